@@ -1,0 +1,96 @@
+//! The line between a node's logic and the world.
+//!
+//! A ledger, builder or gateway is a [`Process`]: one thread of plain state that is handed messages
+//! and finished jobs, and that reaches clocks, randomness, sockets and other threads only through
+//! its [`Host`], and files only through a [`Disk`]. `sb-node` hosts a process on a real machine;
+//! `sb-sim` hosts the same process on a simulated one.
+
+mod disk;
+mod point;
+
+use std::any::Any;
+
+pub use bytes::Bytes;
+pub use disk::Disk;
+pub use point::Point;
+use sb_protocol::NodeId;
+
+/// The largest message between nodes.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// What a [`Job`] hands back to [`Process::complete`].
+pub type Done = Box<dyn Any + Send>;
+
+/// Work too slow for a process's own thread.
+pub type Job = Box<dyn FnOnce() -> Done + Send>;
+
+/// Where a [`Job`] runs. Lanes do not wait for each other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Writes to the Raft log: one job at a time, in order.
+    Log,
+    /// Writes of history and checkpoints: one job at a time, in order.
+    Store,
+    /// Reads from disk, for clients and for replicas that catch up: in any order.
+    Read,
+    /// Signature checks: in any order, on many cores, at low priority.
+    Compute,
+}
+
+/// The two conversations that a node has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Channel {
+    /// Between replicas of one group, about their log.
+    Replication,
+    /// Between gateways, builders and ledgers, about bundles.
+    Service,
+}
+
+/// The world, as a process sees it.
+pub trait Host {
+    /// Time since some moment before the process started. It never jumps, and runs during a pause.
+    fn uptime_ms(&self) -> u64;
+
+    /// This machine's idea of the time since 1970. It may be wrong, and may jump either way.
+    fn wall_ms(&self) -> u64;
+
+    /// 64 random bits.
+    fn random(&mut self) -> u64;
+
+    /// Sends a message, which may be lost, delayed, repeated or overtaken, but never altered.
+    fn send(&mut self, to: NodeId, channel: Channel, message: Bytes);
+
+    /// Runs `job` elsewhere, and later passes its result to [`Process::complete`].
+    fn spawn(&mut self, lane: Lane, job: Job);
+
+    /// Reports that the process has come to `point`. A test's host may stop the process here.
+    fn reach(&mut self, point: Point);
+
+    /// Adds one sample to the named distribution, such as `seal_ms`.
+    fn observe(&mut self, measure: &'static str, value: u64);
+}
+
+/// Why a process cannot go on. Its host stops it and shows the message.
+#[derive(Debug, thiserror::Error)]
+pub enum Fatal {
+    /// A write or an fsync failed, so nothing more may be acknowledged.
+    #[error("the disk failed, so this node stops: {0}")]
+    Disk(#[from] std::io::Error),
+    /// The data directory is of another format, network or node.
+    #[error("{0}")]
+    Mismatch(String),
+}
+
+/// A node's logic.
+///
+/// The host passes in whatever has arrived, then calls [`Process::advance`].
+pub trait Process {
+    /// Takes a message. The host has made sure that it comes from `from`, in this network.
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes);
+
+    /// Takes the result of a job.
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal>;
+
+    /// Does all that is due. Returns the uptime at which to be called again if nothing arrives.
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal>;
+}

@@ -1,0 +1,69 @@
+//! Deliberate bugs, to show that the checks can fail.
+//!
+//! Without the `sabotage` feature [`Bug::is_planted`] is the constant `false`, so a release build
+//! holds none of them.
+
+use serde::{Deserialize, Serialize};
+
+/// One way to break the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Bug {
+    /// Singles are executed as if no part were open.
+    SinglesIgnoreHolds,
+    /// An open credit counts as money in hand.
+    SpendOpenCredit,
+    /// One vote commits a bundle.
+    CommitOnAnyVote,
+    /// A ledger that has waited long for a certificate voids its parts by itself.
+    LedgerTimesOutLink,
+    /// The builder links a bundle whose last link is still undecided.
+    LinkOpenBundle,
+    /// The builder expires a bundle whose link is still undecided.
+    ExpireOpenBundle,
+    /// A ledger says that an open part is absent.
+    AbsentForOpenPart,
+    /// A replica acknowledges entries before its fsync has returned.
+    AcknowledgeBeforeFsync,
+    /// A restarted replica trusts its disk and votes at once.
+    VoteOnOldDisk,
+    /// One payment may pay for two purchases.
+    PaymentBuysTwice,
+    /// A plain shared sequencer: every bundle is included everywhere, with no simulation or votes.
+    InclusionOnly,
+}
+
+impl Bug {
+    /// Every deliberate bug.
+    pub const ALL: [Self; 11] = [
+        Self::SinglesIgnoreHolds,
+        Self::SpendOpenCredit,
+        Self::CommitOnAnyVote,
+        Self::LedgerTimesOutLink,
+        Self::LinkOpenBundle,
+        Self::ExpireOpenBundle,
+        Self::AbsentForOpenPart,
+        Self::AcknowledgeBeforeFsync,
+        Self::VoteOnOldDisk,
+        Self::PaymentBuysTwice,
+        Self::InclusionOnly,
+    ];
+
+    /// Whether this bug is switched on in this process.
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        return *PLANTED == Some(self);
+        #[cfg(not(feature = "sabotage"))]
+        false
+    }
+}
+
+/// The environment variable that names the bug to plant, such as `commit-on-any-vote`.
+pub const BUG_VARIABLE: &str = "SUPERBUILDER_BUG";
+
+#[cfg(feature = "sabotage")]
+static PLANTED: std::sync::LazyLock<Option<Bug>> = std::sync::LazyLock::new(|| {
+    let name = std::env::var(BUG_VARIABLE).ok()?;
+    Some(serde_json::from_value(name.into()).expect("SUPERBUILDER_BUG names a deliberate bug"))
+});
