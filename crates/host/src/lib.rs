@@ -6,12 +6,14 @@
 //! `sb-sim` hosts the same process on a simulated one.
 
 mod disk;
+mod memory;
 mod point;
 
 use std::any::Any;
 
 pub use bytes::Bytes;
 pub use disk::Disk;
+pub use memory::MemoryDisk;
 pub use point::Point;
 use sb_protocol::NodeId;
 
