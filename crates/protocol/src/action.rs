@@ -1,0 +1,69 @@
+//! The actions of the four built-in kinds of ledger, and the fields of a [`Step`] that each uses.
+//!
+//! `from` always signs. A field that an action does not use must be left at zero.
+
+use crate::{Address, Name, Step};
+
+/// Payments, loyalty: `from` gives `to` `amount`. The only action that can be a payment.
+pub const TRANSFER: Name = Name::new("transfer");
+/// Payments, loyalty: `from`, who must be the ledger's issuer, creates `amount` for `to`.
+pub const ISSUE: Name = Name::new("issue");
+/// Payments, loyalty: from now on `from` gives `amount` of its own points for each whole `price`
+/// paid to it on a ledger that it `accepts`.
+pub const RUN_PROGRAMME: Name = Name::new("run-programme");
+/// Payments, loyalty: `from` takes the points that the payee's programme gives for `payment`.
+pub const EARN: Name = Name::new("earn");
+
+/// Ticketing: `from` offers `amount` counted seats of the new event `asset`, at `price` each, for
+/// money that it `accepts`.
+pub const CREATE_EVENT: Name = Name::new("create-event");
+/// Ticketing: like [`CREATE_EVENT`], with seats numbered from 1 to `amount`.
+pub const CREATE_NUMBERED_EVENT: Name = Name::new("create-numbered-event");
+/// Ticketing: `from` buys `amount` seats of `asset` with `payment`; numbered ones start at `seat`.
+pub const BUY_TICKET: Name = Name::new("buy-ticket");
+/// Ticketing: `from` hands `to` `amount` tickets of `asset`; numbered ones start at `seat`.
+pub const GIVE_TICKET: Name = Name::new("give-ticket");
+
+/// Marketplace: `from` creates, and owns, `amount` of the new item `asset`.
+pub const CREATE_ITEM: Name = Name::new("create-item");
+/// Marketplace: `from` adds `amount` of `asset` to its listing, and sets the whole listing's
+/// `price` and the money that it `accepts`.
+pub const LIST: Name = Name::new("list");
+/// Marketplace: `from` takes `amount` of `asset` back from its listing.
+pub const DELIST: Name = Name::new("delist");
+/// Marketplace: `from` buys `amount` of `asset` from the listing of `to`, with `payment`.
+pub const BUY_ITEM: Name = Name::new("buy-item");
+
+/// The most numbered seats in one step.
+pub const MAX_ADJACENT_SEATS: u64 = 64;
+
+/// The built-in kinds of ledger.
+pub mod kind {
+    use crate::Name;
+
+    /// Money.
+    pub const PAYMENTS: Name = Name::new("payments");
+    /// Items and listings.
+    pub const MARKETPLACE: Name = Name::new("marketplace");
+    /// Events and tickets.
+    pub const TICKETING: Name = Name::new("ticketing");
+    /// Points, under the same rules as money.
+    pub const LOYALTY: Name = Name::new("loyalty");
+}
+
+impl Step {
+    /// A step with every other field at zero.
+    pub fn new(ledger: Name, action: Name, from: Address) -> Self {
+        Self { ledger, action, from, ..Self::default() }
+    }
+
+    /// A [`TRANSFER`].
+    pub fn transfer(ledger: Name, from: Address, to: Address, amount: u64) -> Self {
+        Self { to, amount, ..Self::new(ledger, TRANSFER, from) }
+    }
+
+    /// A [`BUY_TICKET`] of counted seats, paid for by step number `payment`.
+    pub fn buy_ticket(ledger: Name, buyer: Address, event: Name, amount: u64, payment: u8) -> Self {
+        Self { asset: event, amount, payment, ..Self::new(ledger, BUY_TICKET, buyer) }
+    }
+}

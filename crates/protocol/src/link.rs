@@ -1,0 +1,168 @@
+//! Links, the ledgers' votes on them, and the certificates that decide them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, root};
+
+/// Names a link. A builder group opens at most one in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkId {
+    /// The slot, which is also that of every block that holds one of its parts.
+    pub slot: u64,
+    /// The builder group.
+    pub group: Name,
+}
+
+impl LinkId {
+    fn hasher(&self, purpose: &str, network: Name, ledger: Name) -> Hasher {
+        let mut hasher = Hasher::new(purpose);
+        hasher.name(network).name(self.group).number(self.slot).name(ledger);
+        hasher
+    }
+
+    fn vote_digest(&self, network: Name, voter: Name, shares: &Hash) -> Hash {
+        self.hasher("vote", network, voter).bytes(&shares.0).finish()
+    }
+
+    /// What a builder group signs when it tells `ledger` its decisions: the roots of the ids
+    /// committed and of those void, each in the candidate's order.
+    pub fn decision_digest(&self, network: Name, ledger: Name, committed: &Hash, void: &Hash) -> Hash {
+        self.hasher("certificate", network, ledger).bytes(&committed.0).bytes(&void.0).finish()
+    }
+}
+
+/// A ledger's reason to leave a part out of its block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Veto {
+    /// The bundle may be offered again.
+    NotNow,
+    /// The bundle fails.
+    Never,
+}
+
+/// What a vote says to one other ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Share {
+    /// The other ledger.
+    pub peer: Name,
+    /// The root of the accepted bundles that also touch `peer`, in the candidate's order.
+    pub accepted: Hash,
+}
+
+impl Share {
+    fn leaf(&self) -> Hash {
+        Hasher::new("share").name(self.peer).bytes(&self.accepted.0).finish()
+    }
+}
+
+/// A ledger's word on a link that it has sealed.
+///
+/// It signs once, over a root of all its shares, so that each other ledger needs only its own.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The parts that it left out, by their place in the candidate, in order.
+    pub vetoes: Vec<(u32, Veto)>,
+    /// One for each ledger with which it shares an accepted bundle, by name.
+    pub shares: Vec<Share>,
+    /// Its signature over the shares.
+    pub signature: GroupSignature,
+}
+
+impl Vote {
+    /// The vote of `voter`, whose key is `key`.
+    pub fn sign(
+        key: &GroupKey,
+        (network, voter, link): (Name, Name, LinkId),
+        vetoes: Vec<(u32, Veto)>,
+        shares: Vec<Share>,
+    ) -> Self {
+        let signature = key.sign(&link.vote_digest(network, voter, &root(shares.iter().map(Share::leaf))));
+        Self { vetoes, shares, signature }
+    }
+
+    /// The piece of this vote that `peer` needs, where `accepted` lists the shared bundles by their
+    /// place in the peer's candidate.
+    pub fn for_peer(&self, voter: Name, peer: Name, accepted: Vec<u32>) -> Option<PeerVote> {
+        let index = self.shares.iter().position(|share| share.peer == peer)?;
+        let proof = Proof::new(self.shares.iter().map(Share::leaf), index);
+        Some(PeerVote { voter, accepted, proof, signature: self.signature })
+    }
+}
+
+/// Another ledger's vote, cut down to what the certificate's ledger shares with it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PeerVote {
+    /// The other ledger.
+    pub voter: Name,
+    /// The shared bundles that it accepted, as rising indices into [`Certificate::parts`].
+    pub accepted: Vec<u32>,
+    /// Leads from their [`Share`] to what the voter signed.
+    pub proof: Proof,
+    /// The voter's signature.
+    pub signature: GroupSignature,
+}
+
+/// What a builder group's log says of one bundle of a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Decision {
+    /// Nothing yet.
+    Open,
+    /// It is in the chain of each of its ledgers.
+    Committed,
+    /// It is in none of them, through this link.
+    Void,
+}
+
+/// A builder group's decisions on one ledger's candidate. A later instalment repeats the earlier.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The link.
+    pub link: LinkId,
+    /// The ledger that it is for.
+    pub ledger: Name,
+    /// The candidate's parts in order, each with its decision.
+    pub parts: Vec<(BundleId, Decision)>,
+    /// The votes of the other ledgers that those parts touch.
+    pub votes: Vec<PeerVote>,
+    /// The group's signature of [`Certificate::digest`].
+    pub signature: GroupSignature,
+}
+
+impl Certificate {
+    /// The ids with this decision, in order.
+    pub fn ids(&self, decision: Decision) -> impl Iterator<Item = &BundleId> {
+        self.parts.iter().filter(move |(_, made)| *made == decision).map(|(id, _)| id)
+    }
+
+    /// What the builder group signs.
+    pub fn digest(&self, network: Name) -> Hash {
+        let (committed, void) = (root(self.ids(Decision::Committed)), root(self.ids(Decision::Void)));
+        self.link.decision_digest(network, self.ledger, &committed, &void)
+    }
+
+    /// Its digest, if the builder group's signature and every vote in it are genuine.
+    ///
+    /// The ledger must still see that each committed part has all its votes: [`Self::has_vote`].
+    pub fn verify(&self, network: &Network) -> Option<Hash> {
+        let digest = self.digest(network.name);
+        let genuine = network.builder(self.link.group)?.key.signed(&digest, &self.signature)
+            && self.votes.len() <= network.ledgers.len()
+            && self.votes.iter().all(|vote| self.verify_vote(vote, network) == Some(true));
+        genuine.then_some(digest)
+    }
+
+    fn verify_vote(&self, vote: &PeerVote, network: &Network) -> Option<bool> {
+        let ids: Option<Vec<_>> =
+            vote.accepted.iter().map(|&at| Some(self.parts.get(at as usize)?.0)).collect();
+        let share = Share { peer: self.ledger, accepted: root(ids?) };
+        let digest = self.link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
+        Some(vote.accepted.is_sorted() && network.ledger(vote.voter)?.key.signed(&digest, &vote.signature))
+    }
+
+    /// Whether it holds a vote of `voter` for the part at `index`.
+    pub fn has_vote(&self, voter: Name, index: u32) -> bool {
+        self.votes.iter().any(|vote| vote.voter == voter && vote.accepted.binary_search(&index).is_ok())
+    }
+}

@@ -1,0 +1,121 @@
+//! The public description of a network, which every node and client shares.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BundleId, Name, PublicKey};
+
+/// One ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct LedgerInfo {
+    /// Its name, such as `payments-0`.
+    pub name: Name,
+    /// Which rules it runs, such as `payments`.
+    pub kind: Name,
+    /// Checks its blocks and votes.
+    pub key: PublicKey,
+    /// The numbers of its replicas.
+    pub members: Vec<u16>,
+}
+
+/// One builder group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct BuilderInfo {
+    /// Its name, such as `builder-0`.
+    pub name: Name,
+    /// Checks its certificates.
+    pub key: PublicKey,
+    /// The numbers of its replicas.
+    pub members: Vec<u16>,
+    /// It takes its share of the bundles that expire at or after this second. For a group added
+    /// later this lies beyond the expiry of any bundle yet saved, so that no id changes its group.
+    pub from_expiry_s: u32,
+}
+
+/// A network. Ledgers and builder groups are only ever added, at the end of their lists.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct Network {
+    /// Its name, which every bundle signs. No two networks may share one.
+    pub name: Name,
+    /// Rises with each change to this description.
+    pub revision: u64,
+    /// The time between blocks. It never changes.
+    pub slot_ms: u64,
+    /// The longest usual one-way delay between two nodes, for which every timeout leaves room.
+    pub delay_ms: u64,
+    /// How far ahead a bundle's expiry may lie: 600 at most.
+    pub max_lifetime_s: u32,
+    /// For how long blocks, certificates and statuses are kept. `None`: for ever.
+    pub retention_s: Option<u32>,
+    /// The ledgers.
+    pub ledgers: Vec<LedgerInfo>,
+    /// The builder groups.
+    pub builders: Vec<BuilderInfo>,
+    /// The numbers of the gateways.
+    pub gateways: Vec<u16>,
+}
+
+/// The deadlines of one slot, each counted from its start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timing {
+    /// A builder stops waiting for ledgers' state.
+    pub read_ms: u64,
+    /// A ledger stops waiting for candidates.
+    pub grace_ms: u64,
+    /// A builder stops waiting for votes.
+    pub close_ms: u64,
+}
+
+impl Network {
+    /// The longest [`Network::max_lifetime_s`].
+    pub const LONGEST_LIFETIME_S: u32 = 600;
+
+    /// The ledger with this name.
+    pub fn ledger(&self, name: Name) -> Option<&LedgerInfo> {
+        self.ledger_place(name).map(|place| &self.ledgers[place])
+    }
+
+    /// The named ledger's place in [`Network::ledgers`].
+    pub fn ledger_place(&self, name: Name) -> Option<usize> {
+        self.ledgers.iter().position(|ledger| ledger.name == name)
+    }
+
+    /// The builder group with this name.
+    pub fn builder(&self, name: Name) -> Option<&BuilderInfo> {
+        self.builders.iter().find(|builder| builder.name == name)
+    }
+
+    /// The replicas of the named ledger or builder group.
+    pub fn members(&self, group: Name) -> Option<&[u16]> {
+        match self.ledger(group) {
+            Some(ledger) => Some(&ledger.members),
+            None => Some(&self.builder(group)?.members),
+        }
+    }
+
+    /// The names of all ledgers, then of all builder groups.
+    pub fn groups(&self) -> impl Iterator<Item = Name> {
+        self.ledgers.iter().map(|ledger| ledger.name).chain(self.builders.iter().map(|builder| builder.name))
+    }
+
+    /// The group that saves the bundle `id` and knows its status.
+    pub fn home(&self, id: &BundleId) -> Option<Name> {
+        if let Some(place) = id.single_on() {
+            return Some(self.ledgers.get(place)?.name);
+        }
+        let mut serving = self.builders.iter().filter(|builder| builder.from_expiry_s <= id.expiry_s());
+        let draw = u32::from_be_bytes(*id.0.last_chunk().expect("an id has 32 bytes")) as usize;
+        let place = draw.checked_rem(serving.clone().count())?;
+        serving.nth(place).map(|builder| builder.name)
+    }
+
+    /// The slot's deadlines. Short slots keep the order of the steps, with less room for each.
+    pub fn timing(&self) -> Timing {
+        let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
+            (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
+        };
+        Timing { read_ms: allow(200, 4, 45), grace_ms: allow(400, 7, 80), close_ms: allow(600, 10, 150) }
+    }
+}

@@ -1,0 +1,103 @@
+//! Proof, for someone with only the network's public keys, that a bundle landed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bundle, BundleId, GroupSignature, Hash, LinkId, Name, Network, Proof, SignedHeader};
+
+/// Shows that a bundle has its place in one ledger's block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PartProof {
+    /// The block.
+    pub block: SignedHeader,
+    /// Leads from the bundle's id to the root of the own section, or of its link's section.
+    pub proof: Proof,
+}
+
+/// Shows that a builder group committed a bundle, by its certificate for the bundle's first ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitProof {
+    /// The link.
+    pub link: LinkId,
+    /// Leads from the bundle's id to the root of the certificate's committed ids.
+    pub proof: Proof,
+    /// The root of its void ids.
+    pub void: Hash,
+    /// The builder group's signature.
+    pub signature: GroupSignature,
+}
+
+/// Proof that every part of a bundle is in its ledger's chain.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    /// The bundle.
+    pub bundle: Bundle,
+    /// One for each of [`Bundle::ledgers`].
+    pub parts: Vec<PartProof>,
+    /// Absent for a single, which needs no builder.
+    pub commit: Option<CommitProof>,
+}
+
+/// Why a receipt proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Forgery {
+    /// The bundle could not have landed on this network.
+    #[error("the bundle is not one of this network")]
+    Bundle,
+    /// A part is not shown to be in a block.
+    #[error("the receipt does not show the bundle in a signed block of {0}")]
+    Part(Name),
+    /// The bundle is not shown to be committed.
+    #[error("the receipt does not show that the bundle's builder group committed it")]
+    Commit,
+}
+
+impl Receipt {
+    /// The id of the bundle that it proves to have landed on `network`.
+    pub fn verify(&self, network: &Network) -> Result<BundleId, Forgery> {
+        self.bundle.check_form(network).map_err(|_| Forgery::Bundle)?;
+        let id = self.bundle.id(network).ok_or(Forgery::Bundle)?;
+        let ledgers = self.bundle.ledgers();
+        if ledgers.len() != self.parts.len() {
+            return Err(Forgery::Bundle);
+        }
+        let link = match (&self.commit, ledgers.len()) {
+            (None, 1) => None,
+            (Some(commit), 2..) if commit.proves(&id, ledgers[0], network) == Some(true) => Some(commit.link),
+            _ => return Err(Forgery::Commit),
+        };
+        for (&ledger, part) in ledgers.iter().zip(&self.parts) {
+            if part.proves(&id, ledger, link, network) != Some(true) {
+                return Err(Forgery::Part(ledger));
+            }
+        }
+        Ok(id)
+    }
+}
+
+impl CommitProof {
+    fn proves(&self, id: &BundleId, ledger: Name, network: &Network) -> Option<bool> {
+        let digest =
+            self.link.decision_digest(network.name, ledger, &self.proof.root_with(&id.0)?, &self.void);
+        let key = network.builder(self.link.group)?.key;
+        Some(network.home(id) == Some(self.link.group) && key.signed(&digest, &self.signature))
+    }
+}
+
+impl PartProof {
+    fn proves(&self, id: &BundleId, ledger: Name, link: Option<LinkId>, network: &Network) -> Option<bool> {
+        let SignedHeader { header, hash, signature } = &self.block;
+        let section = match link {
+            None => header.own,
+            Some(link) if link.slot != header.slot => return None,
+            Some(link) => header.links.iter().find(|sealed| sealed.group == link.group)?.accepted,
+        };
+        Some(
+            (header.network, header.ledger, header.hash()) == (network.name, ledger, *hash)
+                && network.ledger(ledger)?.key.signed(hash, signature)
+                && self.proof.root_with(&id.0)? == section,
+        )
+    }
+}

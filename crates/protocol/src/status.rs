@@ -1,0 +1,151 @@
+//! What became of a bundle.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+macro_rules! reasons {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// Why a bundle failed. Disks hold these by their order, so add new ones at the end.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum Reason {
+            $($(#[$doc])* #[serde(rename = $name)] $variant,)*
+        }
+
+        impl Reason {
+            /// Every reason, in order.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Its name in the public API.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+reasons! {
+    /// Its expiry passed before it could land.
+    Expired = "expired",
+    /// A single needed what an undecided bundle held, and could wait no longer.
+    Held = "held",
+    /// A ledger's policy said *never*.
+    Vetoed = "vetoed",
+    /// One of its signers cancelled it.
+    Cancelled = "cancelled",
+    /// The payer, or for `earn` the merchant, has too little money or too few points.
+    InsufficientFunds = "insufficient_funds",
+    /// The event has too few seats left, or the listing too few items.
+    SoldOut = "sold_out",
+    /// A numbered seat has an owner already.
+    SeatTaken = "seat_taken",
+    /// The event has no such seat, or the step and the event disagree on whether seats are numbered.
+    NoSuchSeat = "no_such_seat",
+    /// There is no such event, listing or programme.
+    NotFound = "not_found",
+    /// An event or item of that name exists already.
+    AlreadyExists = "already_exists",
+    /// The signer does not own the tickets or items that it would give up.
+    NotOwned = "not_owned",
+    /// Only the ledger's issuer may issue.
+    NotIssuer = "not_issuer",
+    /// The payment goes to someone other than the seller.
+    WrongPayee = "wrong_payee",
+    /// The payment is not exactly the price.
+    WrongAmount = "wrong_amount",
+    /// The seller does not accept that ledger's money.
+    MoneyNotAccepted = "money_not_accepted",
+    /// A balance would pass 2^53 - 1.
+    Overflow = "overflow",
+    /// A rule of a ledger's own kind said no.
+    RuleBroken = "rule_broken",
+}
+
+/// A final failure. Nothing of the bundle took effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Failure {
+    /// Why.
+    pub reason: Reason,
+    /// The step that could not run, counting from 1. `None` if it expired or was cancelled.
+    pub step: Option<u8>,
+    /// That step's ledger.
+    pub ledger: Option<Name>,
+}
+
+impl Failure {
+    /// A failure of one step.
+    pub fn at(step: u8, ledger: Name, reason: Reason) -> Self {
+        Self { reason, step: Some(step), ledger: Some(ledger) }
+    }
+
+    /// A failure of no step in particular.
+    pub fn whole(reason: Reason) -> Self {
+        Self { reason, step: None, ledger: None }
+    }
+}
+
+/// What a pending bundle waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    /// The next slot.
+    Slot,
+    /// This ledger, which does not answer.
+    Ledger(Name),
+    /// The ledgers' votes on the link that it is in.
+    Votes,
+    /// The outcome of another bundle, which holds something that it needs.
+    Hold,
+}
+
+/// A bundle's status, as the group that saves it knows it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Status {
+    /// It has not been saved.
+    Unknown,
+    /// It is older than the history that is kept, and can never run again.
+    Pruned,
+    /// It is saved, and will end as one of the two below.
+    Pending(WaitingFor),
+    /// It is in the block of this slot on each of its ledgers.
+    Applied {
+        /// The slot.
+        slot: u64,
+    },
+    /// It is in no block, and never will be.
+    Failed(Failure),
+}
+
+impl Status {
+    /// Whether it is success or failure.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Applied { .. } | Self::Failed(_))
+    }
+}
+
+/// Whether one ledger's chain holds a bundle's part. While the part is open there is no answer
+/// but *in doubt*.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartStatus {
+    /// It is not in the chain now.
+    Absent,
+    /// It is in the block of this slot.
+    Included {
+        /// The slot.
+        slot: u64,
+    },
+    /// It is older than the history that is kept.
+    Pruned,
+}
+
+/// The point in a ledger's chain at which a read was made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AsOf {
+    /// The newest block that had been cut, or 0.
+    pub height: u64,
+    /// Whether the read comes after that whole block, or after its own section only.
+    pub sealed: bool,
+}
