@@ -1,0 +1,99 @@
+//! Typed errors with stable codes.
+
+use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned};
+use sb_protocol::Refusal;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Why a call, or one item of it, has no result. This is the `data` of the JSON-RPC error.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ApiError {
+    #[error("{0}")]
+    Refused(#[from] Refusal),
+    #[error("it may or may not have been saved: send it again, which is safe")]
+    OutcomeUnknown,
+    #[error("no leader could be reached in time, and nothing was changed: try again")]
+    Unavailable,
+    #[error("in doubt: an undecided bundle touches this, so ask again shortly")]
+    InDoubt,
+    #[error("this is older than the history that is kept")]
+    Pruned,
+    #[error("not found")]
+    NotFound,
+    #[error("over a limit: {0}")]
+    OverLimit(String),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+}
+
+impl ApiError {
+    /// Its JSON-RPC error code. Codes never change; refusals have 1001 to 1999.
+    pub fn code(&self) -> i32 {
+        match self {
+            Self::Refused(refusal) => refusal.code(),
+            Self::OutcomeUnknown => 2001,
+            Self::Unavailable => 2002,
+            Self::InDoubt => 2003,
+            Self::Pruned => 2004,
+            Self::NotFound => 2005,
+            Self::OverLimit(_) => 2006,
+            Self::InvalidRequest(_) => ErrorCode::InvalidParams.code(),
+        }
+    }
+
+    /// Whether the same call may well succeed a moment later, or through another gateway.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::OutcomeUnknown
+                | Self::Unavailable
+                | Self::InDoubt
+                | Self::Refused(Refusal::Overloaded { .. })
+        )
+    }
+}
+
+impl From<ApiError> for ErrorObjectOwned {
+    fn from(error: ApiError) -> Self {
+        ErrorObject::owned(error.code(), error.to_string(), Some(error))
+    }
+}
+
+impl From<ErrorObject<'_>> for ApiError {
+    /// An error without our `data` comes from the JSON-RPC layer, which found fault with the request.
+    fn from(object: ErrorObject<'_>) -> Self {
+        let typed = object.data().and_then(|data| serde_json::from_str(data.get()).ok());
+        typed.unwrap_or_else(|| Self::InvalidRequest(object.message().to_owned()))
+    }
+}
+
+/// The answer for one item of an array: `{"result": …}`, or `{"error": …}` as in JSON-RPC.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Item<T>(pub Result<T, ApiError>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum ItemJson<T> {
+    Result(T),
+    Error(ErrorObjectOwned),
+}
+
+impl<T: Serialize> Serialize for Item<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Ok(result) => ItemJson::Result(result),
+            Err(error) => ItemJson::Error(error.clone().into()),
+        }
+        .serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Item<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(match ItemJson::deserialize(deserializer)? {
+            ItemJson::Result(result) => Ok(result),
+            ItemJson::Error(error) => Err(error.into()),
+        }))
+    }
+}

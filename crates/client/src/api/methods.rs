@@ -1,0 +1,298 @@
+//! The table of all methods and subscriptions.
+
+use sb_protocol::{
+    Address, Block, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt, SignedHeader,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Simulation,
+    Submission, Subscription,
+};
+
+macro_rules! parameters {
+    ($(#[$doc:meta])* $call:ident { $($(#[$about:meta])* $field:ident: $type:ty,)* }) => {
+        $(#[$doc])*
+        #[derive(Debug, Clone, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields, rename_all = "camelCase")]
+        pub struct $call {
+            $($(#[$about])* pub $field: $type,)*
+        }
+    };
+}
+
+macro_rules! methods {
+    ($($(#[$doc:meta])* $name:literal: $call:ident $fields:tt -> $output:ty;)*) => {
+        /// A call of any method, as a gateway takes it.
+        #[derive(Debug, Clone)]
+        pub enum Request {
+            $(#[doc = $name] $call($call),)*
+        }
+
+        /// The result of the [`Request`] of the same name.
+        #[derive(Debug, Clone)]
+        pub enum Reply {
+            $(#[doc = $name] $call($output),)*
+        }
+
+        $(
+            parameters!($(#[$doc])* $call $fields);
+
+            impl From<$call> for Request {
+                fn from(call: $call) -> Self {
+                    Self::$call(call)
+                }
+            }
+
+            impl Method for $call {
+                const NAME: &'static str = $name;
+                type Output = $output;
+
+                fn output(reply: Reply) -> $output {
+                    let Reply::$call(output) = reply else { panic!("a reply that is not of {}", $name) };
+                    output
+                }
+            }
+        )*
+
+        /// Shows `visitor` every method, in the order of the reference.
+        pub fn each_method(visitor: &mut impl MethodVisitor) {
+            $(visitor.visit::<$call>();)*
+        }
+    };
+}
+
+macro_rules! subscriptions {
+    ($($(#[$doc:meta])* $name:literal, $notification:literal, $unsubscribe:literal:
+        $call:ident $fields:tt -> $item:ty;)*) => {$(
+        parameters!($(#[$doc])* $call $fields);
+
+        impl Subscription for $call {
+            const NAME: &'static str = $name;
+            const NOTIFICATION: &'static str = $notification;
+            const UNSUBSCRIBE: &'static str = $unsubscribe;
+            type Item = $item;
+        }
+    )*};
+}
+
+/// Something to do for [`each_method`], such as serving or describing it.
+pub trait MethodVisitor {
+    /// Does it for `M`.
+    fn visit<M: Method>(&mut self);
+}
+
+methods! {
+    /// Saves a bundle and returns its id. From then on it cannot be lost, and it ends applied on all
+    /// its ledgers or failed on all. Sending it again is safe and gives the same id.
+    "sb_sendBundle": SendBundle {
+        /// The bundle and its signatures.
+        bundle: Submission,
+    } -> BundleId;
+
+    /// Saves many bundles. Each gets its own id or error, in order.
+    "sb_sendBundles": SendBundles {
+        /// The bundles and their signatures.
+        bundles: Vec<Submission>,
+        /// An outcome subscription of this connection, on which each saved bundle's outcome is to come.
+        #[serde(default)]
+        notify: Option<u64>,
+    } -> Vec<Item<BundleId>>;
+
+    /// Runs a bundle on the present state of its ledgers, and neither saves it nor needs signatures.
+    "sb_simulate": Simulate {
+        /// The bundle.
+        bundle: Bundle,
+    } -> Simulation;
+
+    /// Fails a pending bundle as `cancelled`, unless it lands first. Returns its status afterwards:
+    /// only a final one says which happened.
+    "sb_cancel": Cancel {
+        /// The bundle's id, and one of its signers' signature of the typed data `Cancel`.
+        cancellation: Cancellation,
+    } -> Report;
+
+    /// A bundle's status, from the group that saves it.
+    "sb_getStatus": GetStatus {
+        /// The bundle.
+        id: BundleId,
+    } -> Report;
+
+    /// Many bundles' statuses. Each gets its own status or error, in order.
+    "sb_getStatuses": GetStatuses {
+        /// The bundles.
+        ids: Vec<BundleId>,
+    } -> Vec<Item<Report>>;
+
+    /// Returns a bundle's status once it is no longer pending, or else when the time is up.
+    "sb_waitForOutcome": WaitForOutcome {
+        /// The bundle.
+        id: BundleId,
+        /// How long to wait: 30,000 at most, which is the default.
+        #[serde(default)]
+        timeout_ms: Option<u64>,
+    } -> Report;
+
+    /// Adds bundles to an outcome subscription of this connection.
+    "sb_watchOutcomes": WatchOutcomes {
+        /// The subscription.
+        subscription: u64,
+        /// The bundles.
+        ids: Vec<BundleId>,
+    } -> ();
+
+    /// An account's money or points.
+    "sb_getBalance": GetBalance {
+        /// A payments or loyalty ledger.
+        ledger: Name,
+        /// The account.
+        account: Address,
+    } -> Reading<u64>;
+
+    /// How many tickets of an event an account has.
+    "sb_getTickets": GetTickets {
+        /// A ticketing ledger.
+        ledger: Name,
+        /// The event.
+        event: Name,
+        /// The account.
+        account: Address,
+    } -> Reading<u64>;
+
+    /// Who has a numbered seat, if anyone.
+    "sb_getSeatOwner": GetSeatOwner {
+        /// A ticketing ledger.
+        ledger: Name,
+        /// The event.
+        event: Name,
+        /// The seat, counting from 1.
+        seat: u32,
+    } -> Reading<Option<Address>>;
+
+    /// An event's terms and the seats left, if there is such an event.
+    "sb_getEvent": GetEvent {
+        /// A ticketing ledger.
+        ledger: Name,
+        /// The event.
+        event: Name,
+    } -> Reading<Option<Event>>;
+
+    /// How many of an item an account owns, without those that it has listed.
+    "sb_getItems": GetItems {
+        /// A marketplace ledger.
+        ledger: Name,
+        /// The item.
+        item: Name,
+        /// The account.
+        account: Address,
+    } -> Reading<u64>;
+
+    /// A seller's listing of an item, if there is one.
+    "sb_getListing": GetListing {
+        /// A marketplace ledger.
+        ledger: Name,
+        /// The item.
+        item: Name,
+        /// The seller.
+        seller: Address,
+    } -> Reading<Option<Listing>>;
+
+    /// Raw keys of any kind of ledger, all read at one point.
+    "sb_getValues": GetValues {
+        /// The ledger.
+        ledger: Name,
+        /// The keys.
+        keys: Vec<Hex>,
+    } -> Reading<Vec<Hex>>;
+
+    /// Whether a ledger's chain holds a bundle's part. An open part is *in doubt*, never absent.
+    "sb_getPart": GetPart {
+        /// The ledger.
+        ledger: Name,
+        /// The bundle.
+        id: BundleId,
+    } -> PartStatus;
+
+    /// Where a ledger's chain ends, and how much of it is kept.
+    "sb_getHead": GetHead {
+        /// The ledger.
+        ledger: Name,
+    } -> Head;
+
+    /// A sealed and settled block.
+    "sb_getBlock": GetBlock {
+        /// The ledger.
+        ledger: Name,
+        /// The height, counting from 1.
+        height: u64,
+    } -> Block;
+
+    /// The same block in the nodes' own encoding, which is a third of the size and far cheaper.
+    "sb_getEncodedBlock": GetEncodedBlock {
+        /// The ledger.
+        ledger: Name,
+        /// The height, counting from 1.
+        height: u64,
+    } -> EncodedBlock;
+
+    /// The block of a slot, such as the one in an applied bundle's status.
+    "sb_getBlockBySlot": GetBlockBySlot {
+        /// The ledger.
+        ledger: Name,
+        /// The slot.
+        slot: u64,
+    } -> Block;
+
+    /// A builder group's decisions on what it offered one ledger in one slot.
+    "sb_getCertificate": GetCertificate {
+        /// The builder group.
+        group: Name,
+        /// The slot.
+        slot: u64,
+        /// The ledger.
+        ledger: Name,
+    } -> Certificate;
+
+    /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline.
+    "sb_getReceipt": GetReceipt {
+        /// The bundle.
+        id: BundleId,
+    } -> Receipt;
+
+    /// The network's ledgers, builder groups and public keys, and the EIP-712 domain and types to sign with.
+    "sb_getNetwork": GetNetwork {} -> NetworkInfo;
+
+    /// Each group's leader and pulse, as this gateway last heard them.
+    "sb_getHealth": GetHealth {} -> Health;
+
+    /// The gateway's time in milliseconds since 1970. An answer shows that it is not frozen.
+    "sb_ping": Ping {} -> u64;
+}
+
+subscriptions! {
+    /// Sends the status of each watched bundle once it is no longer pending, many to a notification.
+    /// An id that was never saved comes back as unknown. `sb_sendBundles` and `sb_watchOutcomes` add ids.
+    "sb_subscribeOutcomes", "sb_outcomes", "sb_unsubscribeOutcomes": SubscribeOutcomes {
+        /// The bundles to watch from the start.
+        #[serde(default)]
+        ids: Vec<BundleId>,
+    } -> Vec<Report>;
+
+    /// Sends a ledger's blocks in order and with no gap, each once it is settled.
+    "sb_subscribeBlocks", "sb_block", "sb_unsubscribeBlocks": SubscribeBlocks {
+        /// The ledger.
+        ledger: Name,
+        /// The first height to send. The default is the next block.
+        #[serde(default)]
+        from_height: Option<u64>,
+    } -> Block;
+
+    /// Sends a ledger's signed headers in order and with no gap, each once it is sealed.
+    "sb_subscribeHeaders", "sb_header", "sb_unsubscribeHeaders": SubscribeHeaders {
+        /// The ledger.
+        ledger: Name,
+        /// The first height to send. The default is the next block.
+        #[serde(default)]
+        from_height: Option<u64>,
+    } -> SignedHeader;
+}

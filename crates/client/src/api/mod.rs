@@ -1,0 +1,45 @@
+//! The methods and subscriptions of the public API, with their JSON types and errors.
+
+mod error;
+mod methods;
+mod report;
+mod types;
+
+pub use error::{ApiError, Item};
+pub use methods::*;
+pub use report::Report;
+use serde::{Serialize, de::DeserializeOwned};
+pub use types::*;
+
+/// The most bundles, ids or keys in one call.
+pub const MAX_ITEMS: usize = 2_000;
+/// The largest request, as JSON.
+pub const MAX_REQUEST_BYTES: u32 = 4 << 20;
+/// The largest answer or notification, as JSON. A full block is the largest.
+pub const MAX_ANSWER_BYTES: u32 = 512 << 20;
+/// The longest [`WaitForOutcome::timeout_ms`].
+pub const MAX_WAIT_MS: u64 = 30_000;
+
+/// The parameters of a call, and through them the call itself.
+pub trait Method: Clone + Serialize + DeserializeOwned + Into<Request> + Send + Sync + 'static {
+    /// Its name in JSON-RPC.
+    const NAME: &'static str;
+    /// Its result.
+    type Output: Clone + Serialize + DeserializeOwned + Send + 'static;
+
+    /// The result in `reply`. Panics if it is the reply of another method.
+    fn output(reply: Reply) -> Self::Output;
+}
+
+/// The parameters of a subscription, which needs a WebSocket. The call's result is the
+/// subscription's id, a number.
+pub trait Subscription: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The method that opens it.
+    const NAME: &'static str;
+    /// The `method` of its notifications.
+    const NOTIFICATION: &'static str;
+    /// The method that closes it, given its id.
+    const UNSUBSCRIBE: &'static str;
+    /// What each notification carries.
+    type Item: Serialize + DeserializeOwned + Send + 'static;
+}

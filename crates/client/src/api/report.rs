@@ -1,0 +1,78 @@
+//! A bundle's status in JSON.
+
+use sb_protocol::{BundleId, Failure, Name, Reason, Status, WaitingFor};
+use serde::{Deserialize, Serialize};
+
+const UNKNOWN: u16 = 0;
+const PRUNED: u16 = 1;
+const PENDING: u16 = 100;
+const APPLIED: u16 = 200;
+const FAILED: u16 = 400;
+
+/// A bundle and its status.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "ReportJson", try_from = "ReportJson")]
+pub struct Report {
+    /// The bundle.
+    pub id: BundleId,
+    /// What has become of it.
+    pub status: Status,
+}
+
+/// A bundle and its status.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct ReportJson {
+    /// The bundle.
+    id: BundleId,
+    /// As in EIP-5792: 100 pending, 200 applied on all its ledgers, 400 failed with no effect on any.
+    /// Outside its ranges, so that neither passes for a failure: 0 never saved, 1 pruned.
+    status: u16,
+    /// For 100: what it waits for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    waiting_for: Option<WaitingFor>,
+    /// For 200: the slot of the block that holds it, on each of its ledgers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slot: Option<u64>,
+    /// For 400: why.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<Reason>,
+    /// For 400: the step that could not run, counting from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    step: Option<u8>,
+    /// For 400: that step's ledger.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ledger: Option<Name>,
+}
+
+impl From<Report> for ReportJson {
+    fn from(Report { id, status }: Report) -> Self {
+        let bare = |status| Self { id, status, ..Self::default() };
+        match status {
+            Status::Unknown => bare(UNKNOWN),
+            Status::Pruned => bare(PRUNED),
+            Status::Pending(what) => Self { waiting_for: Some(what), ..bare(PENDING) },
+            Status::Applied { slot } => Self { slot: Some(slot), ..bare(APPLIED) },
+            Status::Failed(Failure { reason, step, ledger }) => {
+                Self { reason: Some(reason), step, ledger, ..bare(FAILED) }
+            }
+        }
+    }
+}
+
+impl TryFrom<ReportJson> for Report {
+    type Error = &'static str;
+
+    fn try_from(json: ReportJson) -> Result<Self, Self::Error> {
+        let ReportJson { id, step, ledger, .. } = json;
+        let status = match json.status {
+            UNKNOWN => Some(Status::Unknown),
+            PRUNED => Some(Status::Pruned),
+            PENDING => json.waiting_for.map(Status::Pending),
+            APPLIED => json.slot.map(|slot| Status::Applied { slot }),
+            FAILED => json.reason.map(|reason| Status::Failed(Failure { reason, step, ledger })),
+            _ => None,
+        };
+        Ok(Self { id, status: status.ok_or("an unknown status, or one without its details")? })
+    }
+}

@@ -1,0 +1,167 @@
+//! What methods take and return, beyond the protocol's own types.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use sb_protocol::{Address, AsOf, Block, Failure, Name, Network, Refusal, SignedBundle, wire};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_json::value::RawValue;
+
+/// A signed bundle on its way in.
+#[derive(Debug, Clone, Serialize)]
+#[serde(untagged)]
+pub enum Submission {
+    /// One that has the right shape.
+    Signed(SignedBundle),
+    /// Any JSON. A client may write its bundles out beforehand. A server keeps as this what it cannot
+    /// parse, so that one malformed bundle does not fail its neighbours.
+    Json(Box<RawValue>),
+}
+
+impl Submission {
+    /// The bundle, unless it is malformed.
+    pub fn parse(self) -> Result<SignedBundle, Refusal> {
+        /// The parser quotes what it found, which may be as long as the request.
+        const MAX_DETAIL_CHARACTERS: usize = 200;
+        match self {
+            Self::Signed(bundle) => Ok(bundle),
+            Self::Json(json) => serde_json::from_str(json.get()).map_err(|error| Refusal::Malformed {
+                detail: error.to_string().chars().take(MAX_DETAIL_CHARACTERS).collect(),
+            }),
+        }
+    }
+}
+
+impl From<SignedBundle> for Submission {
+    fn from(bundle: SignedBundle) -> Self {
+        Self::Signed(bundle)
+    }
+}
+
+impl<'de> Deserialize<'de> for Submission {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        Ok(serde_json::from_str(json.get()).map_or(Self::Json(json), Self::Signed))
+    }
+}
+
+/// Something read from a ledger's state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Reading<T> {
+    /// What was read.
+    pub value: T,
+    /// The point in the chain at which it had exactly this value.
+    pub as_of: AsOf,
+}
+
+/// An event on a ticketing ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Event {
+    /// Who is paid.
+    pub organizer: Address,
+    /// The price of one seat.
+    pub price: u64,
+    /// The money that is taken: ledgers, or families of them.
+    pub accepts: Vec<Name>,
+    /// Whether buyers name their seats.
+    pub numbered: bool,
+    /// How many seats it has.
+    pub seats: u64,
+    /// How many are unsold.
+    pub seats_left: u64,
+}
+
+/// One seller's offer of an item on a marketplace ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Listing {
+    /// The price of one.
+    pub price: u64,
+    /// The money that is taken: ledgers, or families of them.
+    pub accepts: Vec<Name>,
+    /// How many are for sale.
+    pub items_left: u64,
+}
+
+/// What a bundle would do now.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Simulation {
+    /// Why it would fail, or nothing if it would succeed.
+    pub failure: Option<Failure>,
+    /// The point at which each of its ledgers was read.
+    pub as_of: BTreeMap<Name, AsOf>,
+}
+
+/// The ends of a ledger's chain.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Head {
+    /// The height of the newest sealed block, or 0. It may not be settled yet.
+    pub height: u64,
+    /// That block's slot.
+    pub slot: u64,
+    /// The height of the oldest block that is kept.
+    pub first_height: u64,
+}
+
+/// The network, and how to sign for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NetworkInfo {
+    /// Its description, which is all that is needed to check blocks and receipts.
+    pub network: Network,
+    /// The EIP-712 `domain` and `types`. The primary type is `Bundle`, or `Cancel`.
+    pub typed_data: serde_json::Value,
+}
+
+/// The network as one gateway sees it. It is for people to look at, and promises nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Health {
+    /// The gateway's number.
+    pub gateway: u16,
+    /// Its time since 1970.
+    pub time_ms: u64,
+    /// The ledgers, then the builder groups.
+    pub groups: Vec<GroupHealth>,
+}
+
+/// One ledger or builder group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct GroupHealth {
+    /// Its name.
+    pub name: Name,
+    /// The number of the replica that leads it, unless none has been heard of late.
+    pub leader: Option<u16>,
+}
+
+/// Bytes, written `0x…`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hex(#[serde(with = "const_hex")] pub Vec<u8>);
+
+/// A [`Block`] in the nodes' binary encoding, written in base64.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EncodedBlock(pub Vec<u8>);
+
+impl EncodedBlock {
+    /// The block.
+    pub fn decode(&self) -> Result<Block, wire::Undecodable> {
+        wire::decode(&self.0)
+    }
+}
+
+impl Serialize for EncodedBlock {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedBlock {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Self).map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,166 @@
+//! A client of several gateways.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use sb_protocol::{BundleId, Refusal, SignedBundle, Status};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    CallError, Connection,
+    api::{ApiError, Method, Report, SendBundle, WaitForOutcome},
+};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+/// A frozen gateway looks like a slow one, so after this long the next one is asked as well.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
+/// The pause after an attempt that failed.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// One round of waiting for an outcome. It ends before [`ASK_ANOTHER_AFTER`] unless the gateway froze.
+const WAIT_ROUND_MS: u64 = 400;
+
+/// Calls whichever of its gateways answers. Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Client {
+    gateways: Arc<[Gateway]>,
+    /// The gateway that last gave an answer.
+    preferred: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+#[derive(Debug)]
+struct Gateway {
+    url: String,
+    connection: Mutex<Option<Connection>>,
+}
+
+/// How a call ended, and whether some attempt at it may have taken effect unseen.
+struct Ending<T> {
+    result: Result<T, ApiError>,
+    unsure: bool,
+}
+
+impl Client {
+    /// A client of these gateways, in order of preference. It connects when it needs to.
+    /// Panics if there is none.
+    pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let gateways: Arc<[_]> =
+            urls.into_iter().map(|url| Gateway { url: url.into(), connection: Mutex::default() }).collect();
+        assert!(!gateways.is_empty(), "a client needs a gateway");
+        Self { gateways, preferred: Arc::default(), patience: DEFAULT_PATIENCE }
+    }
+
+    /// Sets for how long one call is tried: 30 s by default.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Makes a call, and again while it gets no answer or a [transient](ApiError::is_transient) error.
+    /// The items of an array are returned as they come; to send bundles, prefer [`Client::send`].
+    pub async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
+        self.persist(&call).await.result
+    }
+
+    /// Saves a bundle. After any error but [`ApiError::OutcomeUnknown`], this has not saved it.
+    pub async fn send(&self, bundle: SignedBundle) -> Result<BundleId, ApiError> {
+        let Ending { result, unsure } = self.persist(&SendBundle { bundle: bundle.into() }).await;
+        result.map_err(|error| match error {
+            ApiError::Refused(ref refusal) if refusal.is_timeless() => error,
+            _ if unsure => ApiError::OutcomeUnknown,
+            _ => error,
+        })
+    }
+
+    /// Waits until a bundle is no longer pending, which its expiry bounds while its group is up.
+    pub async fn wait(&self, id: BundleId) -> Result<Report, ApiError> {
+        loop {
+            let report = self.call(WaitForOutcome { id, timeout_ms: Some(WAIT_ROUND_MS) }).await?;
+            if !matches!(report.status, Status::Pending(_)) {
+                return Ok(report);
+            }
+        }
+    }
+
+    /// Saves a bundle and waits for its outcome. A bundle that fails is an outcome, not an error.
+    pub async fn send_and_wait(&self, bundle: SignedBundle) -> Result<Report, ApiError> {
+        let id = self.send(bundle).await?;
+        self.wait(id).await.map_err(|_| ApiError::OutcomeUnknown)
+    }
+
+    /// Asks the gateways in turn, each at most once at a time, until one gives a lasting answer.
+    async fn persist<M: Method>(&self, call: &M) -> Ending<M::Output> {
+        let mut next_attempt_at = Instant::now();
+        let give_up_at = next_attempt_at + self.patience;
+        let (first, count) = (self.preferred.load(Relaxed), self.gateways.len());
+        let mut idle: Vec<usize> = (first..count).chain(0..first).collect();
+        let mut attempts = FuturesUnordered::new();
+        let mut ending = Ending { result: Err(ApiError::Unavailable), unsure: false };
+        loop {
+            tokio::select! {
+                biased;
+                Some((place, answer)) = attempts.next() => {
+                    let Some(pause) = ending.take_in(answer) else {
+                        self.preferred.store(place, Relaxed);
+                        break;
+                    };
+                    idle.push(place);
+                    next_attempt_at = Instant::now() + pause;
+                }
+                () = sleep_until(give_up_at) => break,
+                // A timer would hold even the first attempt until its next tick.
+                () = async { if next_attempt_at > Instant::now() { sleep_until(next_attempt_at).await } },
+                    if !idle.is_empty() =>
+                {
+                    let place = idle.remove(0);
+                    attempts.push(async move { (place, self.gateways[place].call(call).await) });
+                    next_attempt_at = Instant::now() + ASK_ANOTHER_AFTER;
+                }
+            }
+        }
+        ending.unsure |= !attempts.is_empty();
+        ending
+    }
+}
+
+impl<T> Ending<T> {
+    /// Takes in what came of one attempt. Returns the pause before the next, unless this is the end.
+    fn take_in(&mut self, answer: Option<Result<T, CallError>>) -> Option<Duration> {
+        match answer {
+            None => {}
+            Some(Err(CallError::NoAnswer(_))) => self.unsure = true,
+            Some(Err(CallError::Api(error))) => self.result = Err(error),
+            Some(Ok(output)) => self.result = Ok(output),
+        }
+        self.unsure |= matches!(self.result, Err(ApiError::OutcomeUnknown));
+        match &self.result {
+            Err(ApiError::Refused(Refusal::Overloaded { retry_after_ms })) => {
+                Some(Duration::from_millis(*retry_after_ms))
+            }
+            Err(error) if error.is_transient() => Some(RETRY_AFTER),
+            _ => None,
+        }
+    }
+}
+
+impl Gateway {
+    /// `None` if there is no connection, so that nothing was sent.
+    async fn call<M: Method>(&self, call: &M) -> Option<Result<M::Output, CallError>> {
+        let connection = {
+            let mut connection = self.connection.lock().await;
+            if !connection.as_ref().is_some_and(Connection::is_open) {
+                *connection = Connection::open(&self.url).await.ok();
+            }
+            connection.clone()?
+        };
+        Some(connection.call(call).await)
+    }
+}

@@ -1,0 +1,119 @@
+//! One WebSocket to one gateway.
+
+use std::{sync::Arc, time::Duration};
+
+use jsonrpsee::{
+    core::{
+        client::{self, ClientT, SubscriptionClientT, SubscriptionKind},
+        traits::ToRpcParams,
+    },
+    types::SubscriptionId,
+    ws_client::{WsClient, WsClientBuilder},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::api::{self, ApiError, Method, Report, SubscribeOutcomes, Subscription};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gateway that runs answers every call well before this.
+const CALL_TIMEOUT: Duration = Duration::from_millis(api::MAX_WAIT_MS + 10_000);
+const MAX_CALLS_QUEUED: usize = 4_096;
+/// A stream that falls this far behind ends.
+const MAX_NOTIFICATIONS_UNREAD: usize = 65_536;
+
+/// Why a call on one [`Connection`] has no result.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The gateway answered so.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// There was no answer, so the call may or may not have taken effect.
+    #[error("no answer from the gateway: {0}")]
+    NoAnswer(String),
+}
+
+impl From<client::Error> for CallError {
+    fn from(error: client::Error) -> Self {
+        match error {
+            client::Error::Call(object) => Self::Api(object.into()),
+            other => Self::NoAnswer(other.to_string()),
+        }
+    }
+}
+
+/// One WebSocket to one gateway. Clones share it, and any number of calls may be under way.
+#[derive(Debug, Clone)]
+pub struct Connection(Arc<WsClient>);
+
+impl Connection {
+    /// Connects to `url`: `ws://HOST:PORT`, `wss://…`, the same with `http`, or a bare `HOST:PORT`.
+    pub async fn open(url: &str) -> Result<Self, CallError> {
+        let url = match url.split_once("://") {
+            None => format!("ws://{url}"),
+            Some((scheme, rest)) => format!("{}://{rest}", scheme.replace("http", "ws")),
+        };
+        let builder = WsClientBuilder::new()
+            .connection_timeout(CONNECT_TIMEOUT)
+            .request_timeout(CALL_TIMEOUT)
+            .max_request_size(api::MAX_REQUEST_BYTES)
+            .max_response_size(api::MAX_ANSWER_BYTES)
+            .max_concurrent_requests(MAX_CALLS_QUEUED)
+            .max_buffer_capacity_per_subscription(MAX_NOTIFICATIONS_UNREAD)
+            .set_tcp_no_delay(true);
+        Ok(Self(Arc::new(builder.build(url).await?)))
+    }
+
+    /// Whether it has not yet been seen to close. A frozen gateway's stays open.
+    pub fn is_open(&self) -> bool {
+        self.0.is_connected()
+    }
+
+    /// Makes one call.
+    pub async fn call<M: Method>(&self, call: &M) -> Result<M::Output, CallError> {
+        Ok(self.0.request(M::NAME, ByName(call)).await?)
+    }
+
+    /// Opens a subscription.
+    pub async fn subscribe<S: Subscription>(&self, call: &S) -> Result<Stream<S::Item>, CallError> {
+        let inner = self.0.subscribe(S::NAME, ByName(call), S::UNSUBSCRIBE).await?;
+        let &SubscriptionKind::Subscription(SubscriptionId::Num(id)) = inner.kind() else {
+            return Err(CallError::NoAnswer("the subscription's id is not a number".into()));
+        };
+        Ok(Stream { id, inner, _connection: self.clone() })
+    }
+
+    /// Opens an outcome subscription that watches nothing yet.
+    pub async fn outcomes(&self) -> Result<Stream<Vec<Report>>, CallError> {
+        self.subscribe(&SubscribeOutcomes { ids: Vec::new() }).await
+    }
+}
+
+/// An open subscription. Dropping it unsubscribes.
+#[derive(Debug)]
+pub struct Stream<T> {
+    id: u64,
+    inner: client::Subscription<T>,
+    _connection: Connection,
+}
+
+impl<T: DeserializeOwned> Stream<T> {
+    /// What [`api::SendBundles::notify`] and [`api::WatchOutcomes`] call it.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// The next notification. `None` once it has ended: the connection closed, or this reader was
+    /// too slow. Safe to cancel.
+    pub async fn next(&mut self) -> Option<T> {
+        self.inner.next().await?.ok()
+    }
+}
+
+struct ByName<'a, T>(&'a T);
+
+impl<T: Serialize> ToRpcParams for ByName<'_, T> {
+    fn to_rpc_params(self) -> Result<Option<Box<RawValue>>, serde_json::Error> {
+        to_raw_value(self.0).map(Some)
+    }
+}
