@@ -1,0 +1,96 @@
+//! Getting frames from peers. Everything here blocks, and none of it needs an open store.
+//!
+//! To reach a checkpoint, a peer's or its own damaged one, a replica:
+//!
+//! 1. lists what it lacks with [`missing`];
+//! 2. asks any peer for each range, which the peer gets with [`serve`];
+//! 3. passes each answer to [`accept`];
+//! 4. calls [`install`], and opens the store.
+//!
+//! An intact frame is right whoever wrote it and whenever, so a fetch can turn to another peer or to
+//! a newer manifest and keep what it has. Until step 4 the old checkpoint stands.
+//!
+//! To mend a range while the store is open: steps 2 and 3, then [`sync`].
+
+use std::io;
+
+use bytes::Bytes;
+use sb_host::Disk;
+
+use crate::{FrameRange, Manifest, StoreError};
+
+/// The ranges of `manifest` that the disk lacks or has wrong.
+///
+/// It reads every frame, except those of `trusted`: a checkpoint that this disk is believed to
+/// hold whole. Damage among those is found later, when they are read.
+pub fn missing(
+    disk: &dyn Disk,
+    manifest: &Manifest,
+    trusted: Option<&Manifest>,
+) -> io::Result<Vec<FrameRange>> {
+    let trusted = trusted.filter(|trusted| trusted.layout == manifest.layout);
+    let mut missing = Vec::new();
+    for stream in manifest.stream_ids() {
+        let wanted = manifest.frames(stream);
+        let held = trusted.map_or(0..0, |trusted| trusted.frames(stream));
+        let before = wanted.start..held.start.min(wanted.end);
+        let after = held.end.max(wanted.start)..wanted.end;
+        for range in [before, after].into_iter().flat_map(|frames| manifest.layout.pieces(stream, frames)) {
+            missing.extend(range.damage_in(&range.read(disk)?));
+        }
+    }
+    Ok(missing)
+}
+
+/// The frames of `range`, up to the first that this disk lacks or has wrong.
+///
+/// If that is the very first, the error is [`StoreError::Damaged`], and [`crate::Store::needs`]
+/// tells whether it is this replica's own loss.
+pub fn serve(disk: &dyn Disk, range: FrameRange) -> Result<Bytes, StoreError> {
+    let mut frames = range.read(disk)?;
+    if let Some(&damage) = range.damage_in(&frames).first() {
+        if damage.first == range.first {
+            return Err(StoreError::Damaged { range: damage });
+        }
+        frames.truncate(FrameRange { end: damage.first, ..range }.bytes());
+    }
+    Ok(frames.into())
+}
+
+/// Writes, unsynced, what a peer served for `range`. Returns the part that is still missing.
+pub fn accept(disk: &dyn Disk, range: FrameRange, frames: &[u8]) -> io::Result<Option<FrameRange>> {
+    let end = range.damage_in(frames).first().map_or(range.end, |damage| damage.first);
+    if end > range.first {
+        let intact = FrameRange { end, ..range };
+        intact.write(disk, &frames[..intact.bytes()])?;
+    }
+    Ok((end < range.end).then_some(FrameRange { first: end, ..range }))
+}
+
+/// Makes a range that was accepted durable.
+pub fn sync(disk: &dyn Disk, range: FrameRange) -> io::Result<()> {
+    sync_if_there(disk, &range.file())?;
+    disk.sync_directory()
+}
+
+/// Makes `manifest`, none of which is missing any more, the disk's checkpoint.
+///
+/// It must come after any job of the store that it replaces, so run it on `Lane::Store`.
+pub fn install(disk: &dyn Disk, manifest: &Manifest) -> io::Result<()> {
+    // Frames that did not have to be fetched may be unsynced too, left by a process that died.
+    for stream in manifest.stream_ids() {
+        manifest
+            .layout
+            .files(stream, manifest.frames(stream))
+            .try_for_each(|file| sync_if_there(disk, &file))?;
+    }
+    manifest.write(disk)
+}
+
+/// A missing segment is damage, to be found by whoever reads it, and no reason to stop the node.
+fn sync_if_there(disk: &dyn Disk, file: &str) -> io::Result<()> {
+    match disk.sync(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

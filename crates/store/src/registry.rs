@@ -1,0 +1,191 @@
+//! What became of each id.
+//!
+//! An id starts with its expiry second. Until that second is *retired* its ids are in memory, and
+//! in a journal from which they are restored. Retiring puts them on a shelf, as sorted runs under
+//! the second, and lets the journal's start move on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::Map;
+use crate::value::take_array;
+use crate::{Found, Shelf, ShelfReader, Store, StoreError, StreamId, run};
+
+const ID_BYTES: usize = 32;
+
+/// Its first four bytes are its expiry, in big-endian Unix seconds.
+pub type Id = [u8; ID_BYTES];
+
+/// What is kept for an id.
+pub type Mark = [u8; 8];
+
+const JOURNAL_RECORD_BYTES: u64 = (size_of::<Id>() + size_of::<Mark>()) as u64;
+
+/// One call retires at most this many more ids than were inserted since the last, so that clients
+/// who all choose the same expiry cannot stall a slot.
+const MAX_EXTRA_RETIRED_IDS: usize = 1 << 16;
+
+/// A mark for each id, kept until it is pruned. It uses four streams.
+pub struct Registry {
+    journal: StreamId,
+    shelf: Shelf,
+    seconds: BTreeMap<u32, Second>,
+    /// Ids inserted after their second was retired. The next retirement shelves them.
+    late: Arc<BTreeMap<Id, Mark>>,
+    retirement: Retirement,
+}
+
+/// The ids of an expiry second that is not retired.
+struct Second {
+    ids: Map<ID_BYTES, Mark>,
+    /// Where the first of them is in the journal.
+    journal_offset: u64,
+}
+
+/// How far retiring has come.
+#[derive(Default, Serialize, Deserialize)]
+struct Retirement {
+    /// The first second that is not retired.
+    next_s: u32,
+    /// How many of that second's ids are on the shelf already.
+    shelved_ids: usize,
+    /// The journal's end at the last retirement.
+    journal_offset: u64,
+}
+
+impl Registry {
+    /// The registry at `stream`, which is empty if the stream is. Blocks.
+    pub fn open(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
+        let mut registry = Self {
+            journal: stream,
+            shelf: Shelf::open(store, stream.next())?,
+            seconds: BTreeMap::new(),
+            late: Arc::default(),
+            retirement: store.recall(stream)?,
+        };
+        store.reader(stream).scan("registry", |offset, bytes| {
+            let (id, mark) = (take_array(bytes)?, take_array(bytes)?);
+            if !registry.is_retired(&id) || offset >= registry.retirement.journal_offset {
+                registry.keep(offset, id, mark);
+            }
+            Some(())
+        })?;
+        Ok(registry)
+    }
+
+    /// Records an id that the registry does not have yet, even if its second is retired.
+    pub fn insert(&mut self, store: &mut Store, id: Id, mark: Mark) {
+        let journal = store.stream(self.journal);
+        self.keep(journal.end(), id, mark);
+        journal.append_with(|buffer| {
+            buffer.extend_from_slice(&id);
+            buffer.extend_from_slice(&mark);
+        });
+    }
+
+    /// The id's mark, from memory. `None` is the whole truth unless the id [is retired](Self::is_retired).
+    pub fn recent(&self, id: &Id) -> Option<Mark> {
+        match self.is_retired(id) {
+            true => self.late.get(id).copied(),
+            false => self.seconds.get(&expiry_s(id))?.ids.get(id).copied(),
+        }
+    }
+
+    /// Whether it takes a [reader](Self::reader) to know the id's mark.
+    pub fn is_retired(&self, id: &Id) -> bool {
+        expiry_s(id) < self.retirement.next_s
+    }
+
+    /// Moves the ids of earlier seconds out of memory. Call it once a slot: when there are a great
+    /// many it leaves some seconds to the next calls.
+    pub fn retire_below(&mut self, store: &mut Store, expiry_s: u32) {
+        let journal_end = store.stream(self.journal).end();
+        let inserted = journal_end.saturating_sub(self.retirement.journal_offset) / JOURNAL_RECORD_BYTES;
+        self.shelve_late(store);
+        self.shelve_seconds(store, expiry_s, inserted as usize + MAX_EXTRA_RETIRED_IDS);
+        self.retirement.journal_offset = journal_end;
+        store.remember(self.journal, &self.retirement);
+        let first_needed = self.seconds.values().map(|second| second.journal_offset).min();
+        store.stream(self.journal).drop_below(first_needed.unwrap_or(journal_end));
+    }
+
+    /// Makes readers answer [`Found::Pruned`] for the ids of earlier seconds, and frees their space.
+    pub fn prune_below(&mut self, store: &mut Store, expiry_s: u32) {
+        self.shelf.prune_below(store, expiry_s.into());
+    }
+
+    /// The retired ids as they are now, for use on any thread.
+    pub fn reader(&self, store: &Store) -> RegistryReader {
+        RegistryReader { shelf: self.shelf.reader(store), late: Arc::clone(&self.late) }
+    }
+
+    fn keep(&mut self, journal_offset: u64, id: Id, mark: Mark) {
+        if self.is_retired(&id) {
+            Arc::make_mut(&mut self.late).insert(id, mark);
+        } else {
+            let second = self.seconds.entry(expiry_s(&id));
+            second.or_insert_with(|| Second { ids: Map::new(), journal_offset }).ids.set(id, mark);
+        }
+    }
+
+    fn shelve_late(&mut self, store: &mut Store) {
+        let late = std::mem::take(&mut self.late);
+        let late: Vec<(&Id, &Mark)> = late.iter().collect();
+        for ids in late.chunk_by(|(left, _), (right, _)| expiry_s(left) == expiry_s(right)) {
+            self.shelf.put(store, expiry_s(ids[0].0).into(), run::encode(ids.iter().copied()));
+        }
+    }
+
+    fn shelve_seconds(&mut self, store: &mut Store, below_s: u32, mut budget_ids: usize) {
+        let retirement = &mut self.retirement;
+        while let Some(second) = self.seconds.first_entry().filter(|second| *second.key() < below_s) {
+            let entries = second.get().ids.entries();
+            let positions = retirement.shelved_ids..entries.len().min(retirement.shelved_ids + budget_ids);
+            let ids = positions.clone().map(|position| (&entries[position].0, &entries[position].1));
+            retirement.next_s = *second.key();
+            if !positions.is_empty() {
+                self.shelf.put(store, retirement.next_s.into(), run::encode(ids));
+            }
+            if positions.end < entries.len() {
+                retirement.shelved_ids = positions.end;
+                return;
+            }
+            budget_ids -= positions.len();
+            retirement.shelved_ids = 0;
+            second.remove();
+        }
+        retirement.next_s = retirement.next_s.max(below_s);
+    }
+}
+
+/// A registry's retired ids as they were at one moment.
+#[derive(Clone)]
+pub struct RegistryReader {
+    shelf: ShelfReader,
+    late: Arc<BTreeMap<Id, Mark>>,
+}
+
+impl RegistryReader {
+    /// The mark of an id that was retired when the reader was made. Blocks, for a few small reads.
+    pub fn get(&self, id: &Id) -> Result<Found<Mark>, StoreError> {
+        let key = expiry_s(id).into();
+        if self.shelf.is_pruned(key) {
+            return Ok(Found::Pruned);
+        }
+        if let Some(mark) = self.late.get(id) {
+            return Ok(Found::Present(*mark));
+        }
+        for offsets in self.shelf.locate(key)?.into_iter().rev() {
+            if let Some(mark) = run::search(&self.shelf.records, offsets, id)? {
+                return Ok(Found::Present(mark));
+            }
+        }
+        Ok(Found::Absent)
+    }
+}
+
+fn expiry_s(id: &Id) -> u32 {
+    u32::from_be_bytes([id[0], id[1], id[2], id[3]])
+}

@@ -1,0 +1,187 @@
+//! The streams of one replica, as its own thread sees them.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sb_host::Disk;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::frame::Segment;
+use crate::stream::{Stream, StreamReader};
+use crate::writer::Writer;
+use crate::{FrameRange, Layout, Manifest, StoreError, StoreJob, StreamId, Written};
+
+/// The store's sizes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreConfig {
+    /// For a new store. One that is opened keeps the layout in its manifest.
+    pub layout: Layout,
+    /// How much gathers before it is worth a write.
+    pub write_after_bytes: u64,
+    /// For how many more checkpoints a checkpoint's segments stay, for the sake of readers and of
+    /// peers that are still fetching it.
+    pub linger_checkpoints: usize,
+}
+
+impl StoreConfig {
+    /// For a real node.
+    pub const STANDARD: Self =
+        Self { layout: Layout::STANDARD, write_after_bytes: 256 << 10, linger_checkpoints: 4 };
+
+    /// For tests and the simulator.
+    pub const TINY: Self = Self { layout: Layout::TINY, write_after_bytes: 512, linger_checkpoints: 2 };
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self::STANDARD
+    }
+}
+
+/// Holds the streams that tables, shelves and registries append to.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    config: StoreConfig,
+    /// By id, up to the highest ever used.
+    streams: Vec<Stream>,
+    writer: Arc<Writer>,
+    unfinished_jobs: usize,
+}
+
+impl Store {
+    /// An empty store, in place of any that the disk held. Blocks.
+    pub fn create(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        Self::erase(&*disk)?;
+        Ok(Self::new(disk, config, Vec::new()))
+    }
+
+    /// The store as it was at `manifest`, which must be the disk's own. Blocks.
+    ///
+    /// It discards later frames. Damage is found as the structures are opened and read.
+    pub fn open(disk: Arc<dyn Disk>, config: StoreConfig, manifest: &Manifest) -> Result<Self, StoreError> {
+        cut_back(&*disk, manifest)?;
+        let layout = manifest.layout;
+        let summaries = manifest.stream_ids().zip(&manifest.streams);
+        let streams = summaries.map(|(id, summary)| Stream::open(id, layout, summary)).collect();
+        Ok(Self::new(disk, StoreConfig { layout, ..config }, streams))
+    }
+
+    /// Removes all the store's files. Blocks.
+    ///
+    /// Fetching keeps every intact frame, so a replica must do this first if it may have applied
+    /// commands that its group has since given up, as after an operator's override.
+    pub fn erase(disk: &dyn Disk) -> io::Result<()> {
+        Manifest::remove(disk)?;
+        Segment::list(disk)?.iter().try_for_each(|segment| disk.remove(&segment.file))?;
+        disk.sync_directory()
+    }
+
+    /// A job that writes what was appended, if that is enough and no other job is unfinished.
+    pub fn take_writes(&mut self) -> Option<StoreJob> {
+        let is_due =
+            self.unfinished_jobs == 0 && self.unwritten_bytes() >= self.config.write_after_bytes.max(1);
+        is_due.then(|| self.job(None))
+    }
+
+    /// A job that makes the store, as it is now, the disk's checkpoint.
+    pub fn checkpoint(&mut self, metadata: impl Into<Bytes>, head: impl Into<Bytes>) -> StoreJob {
+        let manifest = Manifest {
+            metadata: metadata.into(),
+            head: head.into(),
+            layout: self.config.layout,
+            streams: self.streams.iter().map(|stream| stream.summary(&self.disk)).collect(),
+        };
+        self.job(Some(manifest))
+    }
+
+    /// Takes a job's result, and frees the memory of what it wrote. Ignores another store's.
+    pub fn finish(&mut self, written: &Written) {
+        if written.is_by(&self.writer) {
+            self.unfinished_jobs -= 1;
+            self.streams.iter_mut().zip(&written.frames).for_each(|(stream, frames)| stream.release(*frames));
+        }
+    }
+
+    /// How much waits in memory for the disk. The caller bounds it by refusing new work.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.streams.iter().map(Stream::unwritten_bytes).sum()
+    }
+
+    /// The part of `range` that should be on this disk, and so is worth repairing. The rest has
+    /// been pruned, or is yet to be written.
+    pub fn needs(&self, range: FrameRange) -> Option<FrameRange> {
+        let wanted = self.streams.get(range.stream.index())?.frames_on_disk();
+        let (first, end) = (range.first.max(wanted.start), range.end.min(wanted.end));
+        (range.layout == self.config.layout && first < end).then_some(FrameRange { first, end, ..range })
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        self.config.layout
+    }
+
+    #[inline]
+    pub(crate) fn stream(&mut self, id: StreamId) -> &mut Stream {
+        while self.streams.len() <= id.index() {
+            self.streams.push(Stream::new(StreamId(self.streams.len() as u8), self.config.layout));
+        }
+        &mut self.streams[id.index()]
+    }
+
+    pub(crate) fn reader(&self, id: StreamId) -> StreamReader {
+        match self.streams.get(id.index()) {
+            Some(stream) => stream.reader(&self.disk),
+            None => Stream::new(id, self.config.layout).reader(&self.disk),
+        }
+    }
+
+    /// Keeps a structure's bookkeeping, to go into every later checkpoint.
+    pub(crate) fn remember(&mut self, id: StreamId, note: &impl Serialize) {
+        self.stream(id).note = postcard::to_stdvec(note).expect("a note can be encoded").into();
+    }
+
+    pub(crate) fn recall<T: DeserializeOwned + Default>(&self, id: StreamId) -> Result<T, StoreError> {
+        match self.streams.get(id.index()).filter(|stream| !stream.note.is_empty()) {
+            Some(stream) => {
+                postcard::from_bytes(&stream.note).map_err(|_| StoreError::Malformed("bookkeeping"))
+            }
+            None => Ok(T::default()),
+        }
+    }
+
+    /// Writes on the calling thread. A failure is reported by the next job, as the writer stays failed.
+    pub(crate) fn write_through(&mut self) {
+        match self.take_writes().map(StoreJob::run) {
+            Some(Ok(written)) => self.finish(&written),
+            Some(Err(_)) => self.unfinished_jobs -= 1,
+            None => {}
+        }
+    }
+
+    fn new(disk: Arc<dyn Disk>, config: StoreConfig, streams: Vec<Stream>) -> Self {
+        let durable_frames = streams.iter().map(|stream| stream.frames_on_disk().end);
+        let writer = Arc::new(Writer::new(Arc::clone(&disk), config, durable_frames));
+        Self { disk, config, streams, writer, unfinished_jobs: 0 }
+    }
+
+    fn job(&mut self, manifest: Option<Manifest>) -> StoreJob {
+        self.unfinished_jobs += 1;
+        let streams = self.streams.iter().map(|stream| stream.reader(&self.disk)).collect();
+        StoreJob { writer: Arc::clone(&self.writer), streams, manifest }
+    }
+}
+
+/// Discards the frames after the checkpoint, which may be torn.
+fn cut_back(disk: &dyn Disk, manifest: &Manifest) -> io::Result<()> {
+    for segment in Segment::list(disk)? {
+        let end = manifest.frames(segment.stream).end;
+        let (last, last_bytes) = (manifest.layout.segment_of(end), manifest.layout.file_offset(end));
+        if segment.number > last {
+            disk.remove(&segment.file)?;
+        } else if segment.number == last && segment.bytes > last_bytes {
+            disk.truncate(&segment.file, last_bytes)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,265 @@
+//! One append-only stream: older bytes on disk, the newest in memory.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sb_host::Disk;
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::StreamSummary;
+use crate::{Layout, StoreError};
+
+/// Small appends are gathered into chunks of this many frames. A new reader copies at most one.
+const CHUNK_FRAMES: u64 = 4;
+
+/// How much a scan reads at a time.
+const SCAN_BYTES: u64 = 256 << 10;
+
+/// Names a stream. A structure may use up to four consecutive ids, from the one that it is given.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u8);
+
+impl StreamId {
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        (0..=u8::MAX).map(Self)
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+#[derive(Clone)]
+struct Chunk {
+    offset: u64,
+    bytes: Bytes,
+}
+
+impl Chunk {
+    fn end(&self) -> u64 {
+        self.offset + self.bytes.len() as u64
+    }
+}
+
+pub(crate) struct Stream {
+    id: StreamId,
+    layout: Layout,
+    start: u64,
+    /// Frames below this one are on disk.
+    written_frames: u64,
+    /// With `newest`, holds at least all that is not on disk. Shared with readers until it changes.
+    chunks: Arc<VecDeque<Chunk>>,
+    newest: Vec<u8>,
+    newest_offset: u64,
+    /// The bookkeeping of the structure that owns the stream.
+    pub(crate) note: Bytes,
+}
+
+impl Stream {
+    pub(crate) fn new(id: StreamId, layout: Layout) -> Self {
+        Self::open(id, layout, &StreamSummary { start: 0, end: 0, tail: Bytes::new(), note: Bytes::new() })
+    }
+
+    pub(crate) fn open(id: StreamId, layout: Layout, summary: &StreamSummary) -> Self {
+        Self {
+            id,
+            layout,
+            start: summary.start,
+            written_frames: layout.frame_at(summary.end),
+            chunks: Arc::default(),
+            newest: summary.tail.to_vec(),
+            newest_offset: summary.end - summary.tail.len() as u64,
+            note: summary.note.clone(),
+        }
+    }
+
+    pub(crate) fn end(&self) -> u64 {
+        self.newest_offset + self.newest.len() as u64
+    }
+
+    /// The frames that are on disk and still wanted.
+    pub(crate) fn frames_on_disk(&self) -> Range<u64> {
+        self.layout.frame_at(self.start)..self.written_frames
+    }
+
+    /// The size of the whole frames that wait to be written.
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        (self.layout.frame_at(self.end()) - self.written_frames) * self.layout.payload_bytes()
+    }
+
+    /// Appends whatever `encode` adds to the buffer.
+    #[inline]
+    pub(crate) fn append_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        encode(&mut self.newest);
+        if self.newest.len() >= self.chunk_bytes() {
+            self.close_newest();
+        }
+    }
+
+    /// Appends, without copying anything large.
+    pub(crate) fn append(&mut self, bytes: Bytes) {
+        if bytes.len() < self.chunk_bytes() {
+            return self.append_with(|buffer| buffer.extend_from_slice(&bytes));
+        }
+        self.close_newest();
+        self.push_chunk(bytes);
+    }
+
+    /// Gives up the bytes below `offset`. Their segments go some checkpoints later.
+    pub(crate) fn drop_below(&mut self, offset: u64) {
+        self.start = self.start.max(offset.min(self.end()));
+    }
+
+    /// Frees the memory of the frames below `frames`, which are now on disk.
+    pub(crate) fn release(&mut self, frames: u64) {
+        if frames <= self.written_frames {
+            return;
+        }
+        self.written_frames = frames;
+        let written = frames * self.layout.payload_bytes();
+        let chunks = Arc::make_mut(&mut self.chunks);
+        while chunks.pop_front_if(|chunk| chunk.end() <= written).is_some() {}
+        if let Some(chunk) = chunks.front_mut().filter(|chunk| chunk.offset < written) {
+            // A slice would keep the whole of a large record in memory.
+            let bytes = Bytes::copy_from_slice(&chunk.bytes[(written - chunk.offset) as usize..]);
+            *chunk = Chunk { offset: written, bytes };
+        }
+    }
+
+    pub(crate) fn reader(&self, disk: &Arc<dyn Disk>) -> StreamReader {
+        StreamReader {
+            disk: Arc::clone(disk),
+            id: self.id,
+            layout: self.layout,
+            start: self.start,
+            chunks: Arc::clone(&self.chunks),
+            newest: Chunk { offset: self.newest_offset, bytes: Bytes::copy_from_slice(&self.newest) },
+        }
+    }
+
+    pub(crate) fn summary(&self, disk: &Arc<dyn Disk>) -> StreamSummary {
+        let end = self.end();
+        let mut tail = Vec::new();
+        self.reader(disk).read_memory(end - end % self.layout.payload_bytes()..end, &mut tail);
+        StreamSummary { start: self.start, end, tail: tail.into(), note: self.note.clone() }
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        (CHUNK_FRAMES * self.layout.payload_bytes()) as usize
+    }
+
+    fn close_newest(&mut self) {
+        // The slack lets the append that fills a chunk do so without moving it.
+        let empty = Vec::with_capacity(self.chunk_bytes() + self.chunk_bytes() / 16);
+        let full = mem::replace(&mut self.newest, empty);
+        self.push_chunk(full.into());
+    }
+
+    fn push_chunk(&mut self, bytes: Bytes) {
+        let chunk = Chunk { offset: self.newest_offset, bytes };
+        self.newest_offset = chunk.end();
+        Arc::make_mut(&mut self.chunks).push_back(chunk);
+    }
+}
+
+/// A stream as it was at one moment.
+#[derive(Clone)]
+pub(crate) struct StreamReader {
+    disk: Arc<dyn Disk>,
+    id: StreamId,
+    layout: Layout,
+    start: u64,
+    chunks: Arc<VecDeque<Chunk>>,
+    newest: Chunk,
+}
+
+impl StreamReader {
+    pub(crate) fn start(&self) -> u64 {
+        self.start
+    }
+
+    pub(crate) fn end(&self) -> u64 {
+        self.newest.end()
+    }
+
+    /// Reads and checks the bytes at `offsets`. Blocks.
+    pub(crate) fn read(&self, offsets: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = Vec::new();
+        self.read_onto(offsets, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Passes the whole stream to `decode`, a little at a time. Blocks.
+    ///
+    /// `decode` is given an offset and the bytes from there on, and takes one record off them. If
+    /// they do not hold a whole record it must do nothing but return `None`.
+    pub(crate) fn scan(
+        &self,
+        what: &'static str,
+        mut decode: impl FnMut(u64, &mut &[u8]) -> Option<()>,
+    ) -> Result<(), StoreError> {
+        let mut buffer = Vec::new();
+        let mut offset = self.start;
+        while offset < self.end() {
+            let end = self.end().min(offset + SCAN_BYTES);
+            self.read_onto(offset..end, &mut buffer)?;
+            offset = end;
+            let mut rest = buffer.as_slice();
+            let mut undecoded = rest.len();
+            while decode(end - undecoded as u64, &mut rest).is_some() {
+                undecoded = rest.len();
+            }
+            buffer.drain(..buffer.len() - undecoded);
+        }
+        if buffer.is_empty() { Ok(()) } else { Err(StoreError::Malformed(what)) }
+    }
+
+    /// Adds the bytes at `offsets`, as far as they are in memory, to `bytes`.
+    pub(crate) fn read_memory(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) {
+        let first = self.chunks.partition_point(|chunk| chunk.end() <= offsets.start);
+        let chunks = self.chunks.range(first..).chain([&self.newest]);
+        for chunk in chunks.take_while(|chunk| chunk.offset < offsets.end) {
+            bytes.extend_from_slice(overlap(chunk.offset, &chunk.bytes, &offsets));
+        }
+    }
+
+    fn read_onto(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        if offsets.start < self.start || offsets.start > offsets.end || offsets.end > self.end() {
+            return Err(StoreError::Malformed("index"));
+        }
+        let memory_start = self.chunks.front().unwrap_or(&self.newest).offset;
+        self.read_disk(offsets.start..offsets.end.min(memory_start), bytes)?;
+        self.read_memory(offsets, bytes);
+        Ok(())
+    }
+
+    fn read_disk(&self, offsets: Range<u64>, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        if offsets.is_empty() {
+            return Ok(());
+        }
+        let payload_bytes = self.layout.payload_bytes();
+        let numbers = self.layout.frame_at(offsets.start)..self.layout.frame_at(offsets.end - 1) + 1;
+        for range in self.layout.pieces(self.id, numbers) {
+            let frames = range.read_intact(&*self.disk)?;
+            bytes.reserve(frames.len());
+            for (number, frame) in (range.first..).zip(frames.chunks_exact(range.frame_bytes())) {
+                let payload = &frame[..payload_bytes as usize];
+                bytes.extend_from_slice(overlap(number * payload_bytes, payload, &offsets));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The part of `bytes`, which start at `offset`, that lies within `wanted`.
+fn overlap<'a>(offset: u64, bytes: &'a [u8], wanted: &Range<u64>) -> &'a [u8] {
+    let place = |wanted: u64| wanted.saturating_sub(offset).min(bytes.len() as u64) as usize;
+    &bytes[place(wanted.start)..place(wanted.end)]
+}

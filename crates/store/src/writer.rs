@@ -1,0 +1,159 @@
+//! The store's work on the disk, away from the replica's own thread.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use sb_host::Disk;
+
+use crate::frame::Segment;
+use crate::stream::StreamReader;
+use crate::{Manifest, StoreConfig, StreamId};
+
+/// A write or a checkpoint. Run jobs on `Lane::Store` in the order that they were made, and pass
+/// each result to [`crate::Store::finish`].
+#[must_use]
+pub struct StoreJob {
+    pub(crate) writer: Arc<Writer>,
+    /// By stream id.
+    pub(crate) streams: Vec<StreamReader>,
+    pub(crate) manifest: Option<Manifest>,
+}
+
+/// What a [`StoreJob`] did.
+#[must_use]
+pub struct Written {
+    writer: Arc<Writer>,
+    /// By stream id, how many frames are now on disk.
+    pub(crate) frames: Vec<u64>,
+    manifest: Option<Manifest>,
+}
+
+impl StoreJob {
+    /// Blocks. Once a job has failed, all later jobs of the store fail too: a second fsync may
+    /// succeed though the bytes that the first one lost are gone.
+    pub fn run(self) -> io::Result<Written> {
+        let mut progress = self.writer.progress.lock().expect("no earlier job panicked");
+        if let Some((kind, message)) = &progress.failure {
+            return Err(io::Error::new(*kind, message.clone()));
+        }
+        if let Err(error) = self.write(&mut progress) {
+            progress.failure = Some((error.kind(), error.to_string()));
+            return Err(error);
+        }
+        let frames = progress.streams.iter().map(|stream| stream.written_frames).collect();
+        drop(progress);
+        Ok(Written { writer: self.writer, frames, manifest: self.manifest })
+    }
+
+    fn write(&self, progress: &mut Progress) -> io::Result<()> {
+        progress.streams.resize(self.streams.len().max(progress.streams.len()), StreamProgress::default());
+        for ((id, stream), progress) in StreamId::all().zip(&self.streams).zip(&mut progress.streams) {
+            self.writer.write_frames(id, stream, progress)?;
+            if self.manifest.is_some() {
+                self.writer.sync_frames(id, progress)?;
+            }
+        }
+        let Some(manifest) = &self.manifest else { return Ok(()) };
+        manifest.write(&*self.writer.disk)?;
+        self.writer.remove_dropped_segments(manifest, progress)
+    }
+}
+
+impl Written {
+    /// The checkpoint that is now durable, if the job was one.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref()
+    }
+
+    pub(crate) fn is_by(&self, writer: &Arc<Writer>) -> bool {
+        Arc::ptr_eq(&self.writer, writer)
+    }
+}
+
+/// What the jobs of one store share.
+pub(crate) struct Writer {
+    disk: Arc<dyn Disk>,
+    config: StoreConfig,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// By stream id.
+    streams: Vec<StreamProgress>,
+    /// For each checkpoint that lingers, oldest first, the first segment of each stream.
+    lingering: VecDeque<Vec<u64>>,
+    /// By stream id, the segment below which all are known to be gone.
+    removed_below: Vec<u64>,
+    failure: Option<(io::ErrorKind, String)>,
+}
+
+#[derive(Default, Clone)]
+struct StreamProgress {
+    written_frames: u64,
+    synced_frames: u64,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        durable_frames: impl Iterator<Item = u64>,
+    ) -> Self {
+        let streams =
+            durable_frames.map(|frames| StreamProgress { written_frames: frames, synced_frames: frames });
+        Self {
+            disk,
+            config,
+            progress: Mutex::new(Progress { streams: streams.collect(), ..Progress::default() }),
+        }
+    }
+
+    fn write_frames(
+        &self,
+        id: StreamId,
+        stream: &StreamReader,
+        progress: &mut StreamProgress,
+    ) -> io::Result<()> {
+        let layout = self.config.layout;
+        let mut payloads = Vec::new();
+        for range in layout.pieces(id, progress.written_frames..layout.frame_at(stream.end())) {
+            payloads.clear();
+            payloads.reserve(range.bytes());
+            let offsets = range.first * layout.payload_bytes()..range.end * layout.payload_bytes();
+            stream.read_memory(offsets, &mut payloads);
+            let frames = range.encode(&payloads);
+            assert_eq!(frames.len(), range.bytes(), "what is not on disk is in memory");
+            range.write(&*self.disk, &frames)?;
+            progress.written_frames = range.end;
+        }
+        Ok(())
+    }
+
+    fn sync_frames(&self, id: StreamId, progress: &mut StreamProgress) -> io::Result<()> {
+        let unsynced = progress.synced_frames..progress.written_frames;
+        self.config.layout.files(id, unsynced).try_for_each(|file| self.disk.sync(&file))?;
+        progress.synced_frames = progress.written_frames;
+        Ok(())
+    }
+
+    /// Removes the segments that neither `manifest` nor a checkpoint that lingers has a use for.
+    fn remove_dropped_segments(&self, manifest: &Manifest, progress: &mut Progress) -> io::Result<()> {
+        let first_segment = |id| manifest.layout.segment_of(manifest.frames(id).start);
+        progress.lingering.push_back(manifest.stream_ids().map(first_segment).collect());
+        if progress.lingering.len() <= self.config.linger_checkpoints {
+            return Ok(());
+        }
+        let oldest = progress.lingering.pop_front().expect("one was just added");
+        if oldest != progress.removed_below {
+            for segment in Segment::list(&*self.disk)? {
+                if oldest.get(segment.stream.index()).is_some_and(|first| segment.number < *first) {
+                    self.disk.remove(&segment.file)?;
+                }
+            }
+            progress.removed_below = oldest;
+        }
+        Ok(())
+    }
+}
