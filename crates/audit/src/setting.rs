@@ -1,0 +1,79 @@
+//! The network on which a record was made, and what the check must allow for.
+
+use std::{fs, io, path::Path, sync::Arc};
+
+use sb_protocol::{Genesis, Network, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{at, damaged};
+
+/// The version of all the files in a saved directory.
+const VERSION: u64 = 1;
+const SETTING_FILE: &str = "setting.json";
+const GENESIS_FILE: &str = "genesis.bin";
+
+/// The network on which a record was made, and what the check must allow for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Setting {
+    /// Its newest description.
+    pub network: Arc<Network>,
+    /// Its opening state.
+    pub genesis: Arc<Genesis>,
+    /// What is not a broken promise here.
+    pub allowances: Allowances,
+}
+
+/// What is not a broken promise in a run. The default allows nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Allowances {
+    /// How far two of the clients' clocks may differ. Zero if they are one clock.
+    pub client_clocks_ms: u64,
+    /// How far a group's time may differ from the clients'. It matters only for expiry.
+    pub group_clocks_ms: u64,
+    /// Some ledger's policy may have said *never*, or denied a sender.
+    pub never_policy: bool,
+    /// Clients that kept no record used the network too.
+    pub other_clients: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SettingFile {
+    version: u64,
+    allowances: Allowances,
+    network: Arc<Network>,
+}
+
+impl Setting {
+    /// Writes it into `directory`.
+    pub fn save(&self, directory: &Path) -> io::Result<()> {
+        let file =
+            SettingFile { version: VERSION, allowances: self.allowances, network: self.network.clone() };
+        fs::create_dir_all(directory)
+            .and_then(|()| fs::write(directory.join(GENESIS_FILE), wire::encode(&self.genesis)))
+            .and_then(|()| fs::write(directory.join(SETTING_FILE), serde_json::to_vec_pretty(&file)?))
+            .map_err(at(directory))
+    }
+
+    /// The one saved in `directory`, unless the directory is of another version.
+    pub fn load(directory: &Path) -> io::Result<Self> {
+        let path = directory.join(SETTING_FILE);
+        let file = fs::read(&path).and_then(|bytes| SettingFile::parse(&bytes)).map_err(at(&path))?;
+        let path = directory.join(GENESIS_FILE);
+        let genesis = fs::read(&path).and_then(|bytes| wire::decode(&bytes).map_err(damaged));
+        Ok(Self { network: file.network, genesis: genesis.map_err(at(&path))?, allowances: file.allowances })
+    }
+}
+
+impl SettingFile {
+    fn parse(bytes: &[u8]) -> io::Result<Self> {
+        let json: serde_json::Value = serde_json::from_slice(bytes)?;
+        if json["version"] != VERSION {
+            let found = &json["version"];
+            return Err(damaged(format!(
+                "the record is of version {found}, and this program reads {VERSION}"
+            )));
+        }
+        Ok(serde_json::from_value(json)?)
+    }
+}
