@@ -1,0 +1,1 @@
+//! Rehearsals: a network of real processes, the traffic sent to it, and the faults it suffers.
