@@ -1,1 +1,4 @@
 //! Rehearsals: a network of real processes, the traffic sent to it, and the faults it suffers.
+
+pub mod scenario;
+pub mod workload;

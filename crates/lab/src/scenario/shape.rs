@@ -1,0 +1,163 @@
+//! The `[network]` and `[[event]]` tables.
+
+use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind};
+use serde::Deserialize;
+
+use super::{BadScenario, require};
+
+/// The most ledgers of one kind, builder groups or gateways.
+const MAX_GROUPS: u16 = 10_000;
+const MAX_REPLICAS: u16 = 9;
+
+/// The size of a network, and of its opening state.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Shape {
+    /// How many payments ledgers there are.
+    pub payments: u16,
+    /// How many marketplace ledgers.
+    pub marketplace: u16,
+    /// How many ticketing ledgers.
+    pub ticketing: u16,
+    /// How many loyalty ledgers.
+    pub loyalty: u16,
+    /// The replicas of each ledger and builder group.
+    pub replicas: u16,
+    /// How many builder groups there are.
+    pub builder_groups: u16,
+    /// How many gateways.
+    pub gateways: u16,
+    /// The time between blocks.
+    pub slot_ms: u64,
+    /// The one-way delay between any two nodes.
+    pub delay_ms: u64,
+    /// The accounts on all ledgers together.
+    pub accounts: u64,
+    /// Those who hold keys, and an account on every ledger.
+    pub users: u32,
+    /// A user's opening balance on each payments and loyalty ledger.
+    pub balance: u64,
+    /// Those who are paid.
+    pub merchants: u32,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            payments: 0,
+            marketplace: 0,
+            ticketing: 0,
+            loyalty: 0,
+            replicas: 3,
+            builder_groups: 1,
+            gateways: 2,
+            slot_ms: 1000,
+            delay_ms: 0,
+            accounts: 1_000_000,
+            users: 10_000,
+            balance: 1_000_000,
+            merchants: 100,
+        }
+    }
+}
+
+impl Shape {
+    fn kinds(&self) -> [(Name, u16); 4] {
+        [
+            (kind::PAYMENTS, self.payments),
+            (kind::MARKETPLACE, self.marketplace),
+            (kind::TICKETING, self.ticketing),
+            (kind::LOYALTY, self.loyalty),
+        ]
+    }
+
+    /// Each ledger's name and kind, in the network's order.
+    pub fn ledgers(&self) -> Vec<(Name, Name)> {
+        let of_kind = |(kind, count)| (0..count).map(move |number| (numbered(kind, number), kind));
+        self.kinds().into_iter().flat_map(of_kind).collect()
+    }
+
+    /// The names of the ledgers of one kind.
+    pub fn ledgers_of(&self, kind: Name) -> Vec<Name> {
+        self.ledgers().into_iter().filter(|ledger| ledger.1 == kind).map(|ledger| ledger.0).collect()
+    }
+
+    /// Whether `name` is one of the ledgers.
+    pub fn has_ledger(&self, name: Name) -> bool {
+        self.ledgers().iter().any(|ledger| ledger.0 == name)
+    }
+
+    /// The names of the builder groups.
+    pub fn builders(&self) -> Vec<Name> {
+        (0..self.builder_groups).map(|number| numbered(Name::new("builder"), number)).collect()
+    }
+
+    /// How many ledgers there are.
+    pub fn ledger_count(&self) -> u64 {
+        self.kinds().iter().map(|&(_, count)| u64::from(count)).sum()
+    }
+
+    /// The accounts that each ledger stores: its even share, or its users and merchants if they are more.
+    pub fn accounts_per_ledger(&self) -> u64 {
+        self.accounts.div_ceil(self.ledger_count()).max(u64::from(self.users) + u64::from(self.merchants))
+    }
+
+    /// The accounts that all ledgers store, but for what rounding the shares up adds.
+    pub(super) fn accounts_stored(&self) -> u64 {
+        self.accounts.max((u64::from(self.users) + u64::from(self.merchants)) * self.ledger_count())
+    }
+
+    pub(super) fn check(&self) -> Result<(), BadScenario> {
+        for (kind, count) in self.kinds() {
+            require(count <= MAX_GROUPS, kind.as_str(), format!("must be at most {MAX_GROUPS}"))?;
+        }
+        require(self.ledger_count() > 0, "payments", "a network needs a ledger of some kind")?;
+        let within = |key, value: u64, least: u64, most: u64| {
+            require((least..=most).contains(&value), key, format!("must be from {least} to {most}"))
+        };
+        within("replicas", self.replicas.into(), 1, MAX_REPLICAS.into())?;
+        within("builder_groups", self.builder_groups.into(), 1, MAX_GROUPS.into())?;
+        within("gateways", self.gateways.into(), 1, MAX_GROUPS.into())?;
+        within("slot_ms", self.slot_ms, 10, 60_000)?;
+        within("delay_ms", self.delay_ms, 0, 10_000)?;
+        within("accounts", self.accounts, 1, MAX_AMOUNT)?;
+        within("users", self.users.into(), 1, u32::MAX.into())?;
+        within("merchants", self.merchants.into(), 1, u32::MAX.into())?;
+        within("balance", self.balance, 0, MAX_AMOUNT)
+    }
+}
+
+fn numbered(family: Name, number: u16) -> Name {
+    Name::new(&format!("{family}-{number}"))
+}
+
+/// An event with few seats.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    /// Its name.
+    pub name: Name,
+    /// The ticketing ledger that sells it.
+    pub ledger: Name,
+    /// How many seats it has.
+    pub seats: u64,
+    /// Whether each buyer names a seat.
+    #[serde(default)]
+    pub numbered: bool,
+    /// The price of one, on any payments ledger.
+    pub price: u64,
+}
+
+impl Event {
+    pub(super) fn check(&self, shape: &Shape) -> Result<(), BadScenario> {
+        let merchant = self.name.as_str().strip_prefix("merchant-").and_then(|rest| rest.parse().ok());
+        let taken =
+            self.name == Genesis::SEASON_PASS || merchant.is_some_and(|number: u32| number < shape.merchants);
+        require(!self.name.is_empty() && !taken, "name", "is empty, or that of an event every ledger has")?;
+        let sold_there = shape.ledgers_of(kind::TICKETING).contains(&self.ledger);
+        require(sold_there, "ledger", format!("{} is not a ticketing ledger of this network", self.ledger))?;
+        let most = if self.numbered { u32::MAX.into() } else { MAX_AMOUNT };
+        require((1..=most).contains(&self.seats), "seats", format!("must be from 1 to {most}"))?;
+        require((1..=MAX_AMOUNT).contains(&self.price), "price", format!("must be from 1 to {MAX_AMOUNT}"))
+    }
+}

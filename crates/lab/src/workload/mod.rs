@@ -1,0 +1,162 @@
+//! What a scenario's clients send, and when. No I/O: the seed fixes all of it.
+//!
+//! Time is cut into windows, each drawn by itself. Poisson arrivals have no memory, so this changes
+//! nothing in them, and it lets many cores, or many machines, draw and sign one workload.
+
+mod cast;
+mod flaw;
+mod ranks;
+mod stream;
+
+use std::{ops::Range, str::FromStr};
+
+pub use cast::{genesis, issuer, user};
+pub use flaw::Flaw;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use sb_protocol::{Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, eip712};
+use stream::Stream;
+
+use crate::scenario::Scenario;
+
+/// The length of a window.
+pub const WINDOW_US: u64 = 50_000;
+/// The longest time until a client sends a transaction a second time, for no reason.
+const MAX_RESEND_US: u64 = 2_000_000;
+/// The longest-lived transaction stays this far from the limit, which a group measures by its own clock.
+const LIFETIME_MARGIN_S: u64 = 2;
+
+/// One of several equal shares of a workload, written `0/4` to `3/4`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Share {
+    /// Which, from 0.
+    pub index: u32,
+    /// Of how many.
+    pub count: u32,
+}
+
+impl Share {
+    /// All of the workload.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+impl FromStr for Share {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let read = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
+        };
+        let share = text.split_once('/').and_then(read).filter(|share| share.index < share.count);
+        share.ok_or("a share is I/N, with I from 0 to N - 1")
+    }
+}
+
+/// One transaction, and what its client does with it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Order {
+    /// When it is due to be sent, counted from the start of warm-up.
+    pub due_us: u64,
+    /// Its stream's place in the scenario.
+    pub stream: usize,
+    /// The number of the user who signs.
+    pub signer: u32,
+    /// What is signed.
+    pub bundle: Bundle,
+    /// Why it must be turned down, if it was made so on purpose.
+    pub flaw: Option<Flaw>,
+    /// How long after it is due it is sent a second time, if it is.
+    pub resend_after_us: Option<u64>,
+    /// Whether its status, parts and balances are polled through every gateway.
+    pub watched: bool,
+}
+
+/// A scenario's traffic.
+pub struct Workload<'a> {
+    seed: u64,
+    share: Share,
+    network: Name,
+    genesis: &'a Genesis,
+    streams: Vec<Stream>,
+    length_us: u64,
+}
+
+impl<'a> Workload<'a> {
+    /// One share of the traffic of `scenario`, for the network named `network`, which began with
+    /// the [`genesis`] of the same scenario and seed.
+    pub fn new(scenario: &Scenario, seed: u64, share: Share, network: Name, genesis: &'a Genesis) -> Self {
+        let streams = scenario.traffic.iter().map(|traffic| Stream::new(traffic, scenario)).collect();
+        let length_us = microseconds(scenario.warmup_s + scenario.duration_s);
+        Self { seed, share, network, genesis, streams, length_us }
+    }
+
+    /// How many windows there are.
+    pub fn windows(&self) -> u64 {
+        self.length_us.div_ceil(WINDOW_US)
+    }
+
+    /// How many orders these windows hold on average.
+    pub fn expected_orders(&self, windows: Range<u64>) -> f64 {
+        let expected = |stream: &Stream| {
+            let span_us = stream.active_within(windows.start * WINDOW_US..windows.end * WINDOW_US);
+            self.arrivals_per_us(stream) * span_us.end.saturating_sub(span_us.start) as f64
+        };
+        self.streams.iter().map(expected).sum()
+    }
+
+    /// The orders due in one window, earliest first. `start_ms` is the start of warm-up since 1970;
+    /// only the expiries depend on it.
+    pub fn orders(&self, window: u64, start_ms: u64) -> Vec<Order> {
+        let mut orders = Vec::new();
+        for (place, stream) in self.streams.iter().enumerate() {
+            let mut hasher = Hasher::new("orders");
+            hasher.number(self.seed).number(self.share.index.into()).number(place as u64).number(window);
+            let mut rng = ChaCha8Rng::from_seed(hasher.finish().0);
+            let span_us = stream.active_within(window * WINDOW_US..(window + 1) * WINDOW_US);
+            let mut due_us = span_us.start as f64;
+            loop {
+                due_us += rng.sample::<f64, _>(Exp1) / self.arrivals_per_us(stream);
+                if due_us >= span_us.end as f64 {
+                    break;
+                }
+                orders.push(self.order(place, due_us as u64, start_ms, &mut rng));
+            }
+        }
+        orders.sort_by_key(|order| order.due_us);
+        orders
+    }
+
+    /// The order's bundle as its client sends it, and its id. This takes about 40 µs.
+    pub fn sign(&self, order: &Order, network: &Network) -> (BundleId, SignedBundle) {
+        let digest = eip712::bundle_digest(&order.bundle);
+        let id = order.bundle.id_from(&digest, network).expect("the network has the scenario's ledgers");
+        let forged = order.flaw == Some(Flaw::BadSignature);
+        let wallet = if forged { cast::forger(self.seed) } else { user(self.seed, order.signer) };
+        (id, SignedBundle { bundle: order.bundle.clone(), signatures: [wallet.sign_digest(&digest)].into() })
+    }
+
+    fn arrivals_per_us(&self, stream: &Stream) -> f64 {
+        stream.traffic.rate * (1.0 + stream.traffic.invalid) / f64::from(self.share.count) / 1e6
+    }
+
+    fn order(&self, place: usize, due_us: u64, start_ms: u64, rng: &mut ChaCha8Rng) -> Order {
+        let stream = &self.streams[place];
+        let traffic = &stream.traffic;
+        let (signer, steps) = stream.draw(self.genesis, rng);
+        let due_ms = start_ms + due_us / 1000;
+        let latest_s = due_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S) - LIFETIME_MARGIN_S;
+        let expires_at = (due_ms + (traffic.expires_s * 1e3) as u64).div_ceil(1000).min(latest_s) as u32;
+        let mut bundle = Bundle { network: self.network, steps, expires_at, salt: Salt(rng.random()) };
+        let invalid = rng.random_bool(traffic.invalid / (1.0 + traffic.invalid));
+        let flaw = invalid.then(|| Flaw::plant(&mut bundle, due_ms, rng));
+        let resend_after_us = rng.random_bool(traffic.resend).then(|| rng.random_range(0..=MAX_RESEND_US));
+        let watched = rng.random_bool(traffic.watch);
+        Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched }
+    }
+}
+
+/// A scenario's time in whole microseconds. Before 0 it is 0.
+pub(crate) fn microseconds(time_s: f64) -> u64 {
+    (time_s * 1e6).round() as u64
+}
