@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, CheckedBundle, GroupSignature, Hash, Hasher, Name};
@@ -23,7 +24,7 @@ impl Base {
 }
 
 /// One builder group's link, as a block records it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SealedLink {
     /// The builder group. The link's slot is the block's.
@@ -33,7 +34,7 @@ pub struct SealedLink {
 }
 
 /// What a block's hash covers.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct Header {
     /// The network.
@@ -73,7 +74,7 @@ impl Header {
 }
 
 /// A header with its ledger's signature.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedHeader {
     /// The header.
@@ -85,7 +86,7 @@ pub struct SignedHeader {
 }
 
 /// What became of one link's parts in a block.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct LinkedSection {
     /// The builder group.
@@ -114,7 +115,7 @@ impl LinkedSection {
 }
 
 /// A sealed and wholly settled block. Replay `own`, then each of `linked`, in order.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Block {
     /// Its header, hash and signature.
     pub seal: SignedHeader,

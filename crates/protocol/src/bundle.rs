@@ -1,5 +1,6 @@
 //! What a wallet signs.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -50,7 +51,7 @@ impl BundleId {
 }
 
 /// One action on one ledger. [`action`] says which fields each action uses.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Step {
     /// Where it runs.
@@ -94,7 +95,7 @@ pub struct Payment {
 }
 
 /// Steps that take effect together or not at all.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct Bundle {
     /// The only network on which it may land.
@@ -215,7 +216,7 @@ fn distinct<T: PartialEq>(items: impl Iterator<Item = T>) -> SmallVec<[T; 4]> {
 }
 
 /// A bundle as a client sends it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedBundle {
     /// What is signed.
@@ -241,7 +242,7 @@ impl SignedBundle {
 }
 
 /// A bundle that passed [`SignedBundle::check`], as logs and blocks hold it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct CheckedBundle {
     /// Its id.
     pub id: BundleId,
@@ -259,7 +260,7 @@ impl CheckedBundle {
 }
 
 /// A signer's wish that a pending bundle should not land.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Cancellation {
     /// The bundle.

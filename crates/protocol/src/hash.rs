@@ -1,5 +1,6 @@
 //! BLAKE3 hashes of records, and Merkle roots of lists.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Name, wire::byte_string};
@@ -75,7 +76,7 @@ fn crown(count: u64, top: &[u8; 32]) -> Hash {
 }
 
 /// Shows that one leaf is in the list with a certain [`root`].
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
     /// The leaf's place, from 0.

@@ -20,6 +20,7 @@ mod network;
 mod receipt;
 mod refusal;
 pub mod sabotage;
+mod schema;
 mod status;
 mod wallet;
 pub mod wire;

@@ -1,11 +1,12 @@
 //! Links, the ledgers' votes on them, and the certificates that decide them.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, root};
 
 /// Names a link. A builder group opens at most one in a slot.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LinkId {
     /// The slot, which is also that of every block that holds one of its parts.
@@ -91,7 +92,7 @@ impl Vote {
 }
 
 /// Another ledger's vote, cut down to what the certificate's ledger shares with it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct PeerVote {
     /// The other ledger.
     pub voter: Name,
@@ -104,7 +105,7 @@ pub struct PeerVote {
 }
 
 /// What a builder group's log says of one bundle of a link.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub enum Decision {
     /// Nothing yet.
@@ -116,7 +117,7 @@ pub enum Decision {
 }
 
 /// A builder group's decisions on one ledger's candidate. A later instalment repeats the earlier.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Certificate {
     /// The link.
     pub link: LinkId,

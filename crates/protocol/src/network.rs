@@ -1,11 +1,12 @@
 //! The public description of a network, which every node and client shares.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, Name, PublicKey};
 
 /// One ledger.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct LedgerInfo {
     /// Its name, such as `payments-0`.
@@ -19,7 +20,7 @@ pub struct LedgerInfo {
 }
 
 /// One builder group.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct BuilderInfo {
     /// Its name, such as `builder-0`.
@@ -34,7 +35,7 @@ pub struct BuilderInfo {
 }
 
 /// A network. Ledgers and builder groups are only ever added, at the end of their lists.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub struct Network {
     /// Its name, which every bundle signs. No two networks may share one.

@@ -1,11 +1,12 @@
 //! Proof, for someone with only the network's public keys, that a bundle landed.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bundle, BundleId, GroupSignature, Hash, LinkId, Name, Network, Proof, SignedHeader};
 
 /// Shows that a bundle has its place in one ledger's block.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PartProof {
     /// The block.
@@ -15,7 +16,7 @@ pub struct PartProof {
 }
 
 /// Shows that a builder group committed a bundle, by its certificate for the bundle's first ledger.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommitProof {
     /// The link.
@@ -29,7 +30,7 @@ pub struct CommitProof {
 }
 
 /// Proof that every part of a bundle is in its ledger's chain.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
     /// The bundle.

@@ -1,11 +1,12 @@
 //! Why a bundle was turned down before any acknowledgement.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
 
 /// A bundle that was refused was not saved by that call. Steps count from 1.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case", rename_all_fields = "camelCase")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {

@@ -1,5 +1,6 @@
 //! What became of a bundle.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
@@ -7,7 +8,7 @@ use crate::Name;
 macro_rules! reasons {
     ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
         /// Why a bundle failed. Disks hold these by their order, so add new ones at the end.
-        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
         pub enum Reason {
             $($(#[$doc])* #[serde(rename = $name)] $variant,)*
         }
@@ -64,7 +65,7 @@ reasons! {
 }
 
 /// A final failure. Nothing of the bundle took effect.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Failure {
     /// Why.
     pub reason: Reason,
@@ -87,7 +88,7 @@ impl Failure {
 }
 
 /// What a pending bundle waits for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitingFor {
     /// The next slot.
@@ -127,7 +128,7 @@ impl Status {
 
 /// Whether one ledger's chain holds a bundle's part. While the part is open there is no answer
 /// but *in doubt*.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PartStatus {
     /// It is not in the chain now.
@@ -142,7 +143,7 @@ pub enum PartStatus {
 }
 
 /// The point in a ledger's chain at which a read was made.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct AsOf {
     /// The newest block that had been cut, or 0.
     pub height: u64,

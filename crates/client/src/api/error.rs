@@ -1,11 +1,12 @@
 //! Typed errors with stable codes.
 
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned};
-use sb_protocol::Refusal;
+use sb_protocol::{Name, Refusal};
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Why a call, or one item of it, has no result. This is the `data` of the JSON-RPC error.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ApiError {
@@ -42,6 +43,36 @@ impl ApiError {
         }
     }
 
+    /// One error of each code, for the reference.
+    pub fn examples() -> Vec<Self> {
+        let (step, ledger, detail) = (2, Name::new("payments-9"), || "…".to_owned());
+        let refusals = [
+            Refusal::Malformed { detail: detail() },
+            Refusal::TooLarge,
+            Refusal::WrongNetwork,
+            Refusal::UnknownLedger { step, ledger },
+            Refusal::InvalidStep { step, detail: detail() },
+            Refusal::AmountOverflow { step },
+            Refusal::NoPayment { step },
+            Refusal::PaymentReused { step },
+            Refusal::BadSignature,
+            Refusal::Expired,
+            Refusal::LivesTooLong,
+            Refusal::Denied,
+            Refusal::Overloaded { retry_after_ms: 500 },
+        ];
+        let others = [
+            Self::OutcomeUnknown,
+            Self::Unavailable,
+            Self::InDoubt,
+            Self::Pruned,
+            Self::NotFound,
+            Self::OverLimit(detail()),
+            Self::InvalidRequest(detail()),
+        ];
+        refusals.into_iter().map(Self::Refused).chain(others).collect()
+    }
+
     /// Whether the same call may well succeed a moment later, or through another gateway.
     pub fn is_transient(&self) -> bool {
         matches!(
@@ -69,21 +100,39 @@ impl From<ErrorObject<'_>> for ApiError {
 }
 
 /// The answer for one item of an array: `{"result": …}`, or `{"error": …}` as in JSON-RPC.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, JsonSchema)]
+#[schemars(with = "ItemJson<T>", bound = "T: JsonSchema", inline)]
 pub struct Item<T>(pub Result<T, ApiError>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
+#[schemars(inline)]
 enum ItemJson<T> {
     Result(T),
-    Error(ErrorObjectOwned),
+    Error(ErrorJson),
+}
+
+/// A JSON-RPC error.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "Error")]
+struct ErrorJson {
+    /// Stable.
+    code: i32,
+    /// For people.
+    message: String,
+    /// The same, typed.
+    data: ApiError,
 }
 
 impl<T: Serialize> Serialize for Item<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
             Ok(result) => ItemJson::Result(result),
-            Err(error) => ItemJson::Error(error.clone().into()),
+            Err(error) => ItemJson::Error(ErrorJson {
+                code: error.code(),
+                message: error.to_string(),
+                data: error.clone(),
+            }),
         }
         .serialize(serializer)
     }
@@ -93,7 +142,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Item<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(Self(match ItemJson::deserialize(deserializer)? {
             ItemJson::Result(result) => Ok(result),
-            ItemJson::Error(error) => Err(error.into()),
+            ItemJson::Error(error) => Err(error.data),
         }))
     }
 }

@@ -3,6 +3,7 @@
 use sb_protocol::{
     Address, Block, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt, SignedHeader,
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
 macro_rules! parameters {
     ($(#[$doc:meta])* $call:ident { $($(#[$about:meta])* $field:ident: $type:ty,)* }) => {
         $(#[$doc])*
-        #[derive(Debug, Clone, Serialize, Deserialize)]
+        #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
         #[serde(deny_unknown_fields, rename_all = "camelCase")]
         pub struct $call {
             $($(#[$about])* pub $field: $type,)*

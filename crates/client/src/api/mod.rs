@@ -2,12 +2,17 @@
 
 mod error;
 mod methods;
+mod openrpc;
+mod reference;
 mod report;
 mod types;
 
 pub use error::{ApiError, Item};
 pub use methods::*;
+pub use openrpc::openrpc;
+pub use reference::reference;
 pub use report::Report;
+use schemars::JsonSchema;
 use serde::{Serialize, de::DeserializeOwned};
 pub use types::*;
 
@@ -21,11 +26,13 @@ pub const MAX_ANSWER_BYTES: u32 = 512 << 20;
 pub const MAX_WAIT_MS: u64 = 30_000;
 
 /// The parameters of a call, and through them the call itself.
-pub trait Method: Clone + Serialize + DeserializeOwned + Into<Request> + Send + Sync + 'static {
+pub trait Method:
+    Clone + Serialize + DeserializeOwned + JsonSchema + Into<Request> + Send + Sync + 'static
+{
     /// Its name in JSON-RPC.
     const NAME: &'static str;
     /// Its result.
-    type Output: Clone + Serialize + DeserializeOwned + Send + 'static;
+    type Output: Clone + Serialize + DeserializeOwned + JsonSchema + Send + 'static;
 
     /// The result in `reply`. Panics if it is the reply of another method.
     fn output(reply: Reply) -> Self::Output;
@@ -33,7 +40,7 @@ pub trait Method: Clone + Serialize + DeserializeOwned + Into<Request> + Send + 
 
 /// The parameters of a subscription, which needs a WebSocket. The call's result is the
 /// subscription's id, a number.
-pub trait Subscription: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Subscription: Clone + Serialize + DeserializeOwned + JsonSchema + Send + Sync + 'static {
     /// The method that opens it.
     const NAME: &'static str;
     /// The `method` of its notifications.
@@ -41,5 +48,5 @@ pub trait Subscription: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// The method that closes it, given its id.
     const UNSUBSCRIBE: &'static str;
     /// What each notification carries.
-    type Item: Serialize + DeserializeOwned + Send + 'static;
+    type Item: Serialize + DeserializeOwned + JsonSchema + Send + 'static;
 }

@@ -1,6 +1,7 @@
 //! A bundle's status in JSON.
 
 use sb_protocol::{BundleId, Failure, Name, Reason, Status, WaitingFor};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const UNKNOWN: u16 = 0;
@@ -10,7 +11,7 @@ const APPLIED: u16 = 200;
 const FAILED: u16 = 400;
 
 /// A bundle and its status.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(into = "ReportJson", try_from = "ReportJson")]
 pub struct Report {
     /// The bundle.
@@ -20,8 +21,9 @@ pub struct Report {
 }
 
 /// A bundle and its status.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
+#[schemars(inline)]
 struct ReportJson {
     /// The bundle.
     id: BundleId,

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use sb_protocol::{Address, AsOf, Block, Failure, Name, Network, Refusal, SignedBundle, wire};
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
 
 /// A signed bundle on its way in.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, JsonSchema)]
 #[serde(untagged)]
+#[schemars(with = "SignedBundle", inline)]
 pub enum Submission {
     /// One that has the right shape.
     Signed(SignedBundle),
@@ -46,8 +48,9 @@ impl<'de> Deserialize<'de> for Submission {
 }
 
 /// Something read from a ledger's state.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
+#[schemars(inline)]
 pub struct Reading<T> {
     /// What was read.
     pub value: T,
@@ -56,7 +59,7 @@ pub struct Reading<T> {
 }
 
 /// An event on a ticketing ledger.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Event {
     /// Who is paid.
@@ -74,7 +77,7 @@ pub struct Event {
 }
 
 /// One seller's offer of an item on a marketplace ledger.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Listing {
     /// The price of one.
@@ -86,7 +89,7 @@ pub struct Listing {
 }
 
 /// What a bundle would do now.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Simulation {
     /// Why it would fail, or nothing if it would succeed.
@@ -96,7 +99,7 @@ pub struct Simulation {
 }
 
 /// The ends of a ledger's chain.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Head {
     /// The height of the newest sealed block, or 0. It may not be settled yet.
@@ -108,7 +111,7 @@ pub struct Head {
 }
 
 /// The network, and how to sign for it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct NetworkInfo {
     /// Its description, which is all that is needed to check blocks and receipts.
@@ -118,7 +121,7 @@ pub struct NetworkInfo {
 }
 
 /// The network as one gateway sees it. It is for people to look at, and promises nothing.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Health {
     /// The gateway's number.
@@ -130,7 +133,7 @@ pub struct Health {
 }
 
 /// One ledger or builder group.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct GroupHealth {
     /// Its name.
@@ -140,11 +143,16 @@ pub struct GroupHealth {
 }
 
 /// Bytes, written `0x…`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hex(#[serde(with = "const_hex")] pub Vec<u8>);
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Hex(
+    #[serde(with = "const_hex")]
+    #[schemars(with = "String")]
+    pub Vec<u8>,
+);
 
 /// A [`Block`] in the nodes' binary encoding, written in base64.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, JsonSchema)]
+#[schemars(with = "String")]
 pub struct EncodedBlock(pub Vec<u8>);
 
 impl EncodedBlock {
