@@ -1,0 +1,123 @@
+//! What can be done to a local network's nodes. Doing any of it twice is the same as doing it once.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sb_host::Point;
+use sb_node::admin::AdminError;
+use sb_node::{NodeProcess, Strike, Switches};
+use sb_protocol::NodeId;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::{LocalNetwork, Node};
+
+/// Between attempts to reach a node that is still starting.
+const RETRY: Duration = Duration::from_millis(20);
+const SWITCH_PATIENCE: Duration = Duration::from_secs(10);
+
+impl LocalNetwork {
+    /// Sends SIGKILL at once, then waits until the process is gone and its files are still.
+    pub async fn kill(&self, id: NodeId) {
+        let Some(mut process) = std::mem::take(&mut *self.node(id)).process else { return };
+        process.kill();
+        while process.exit_status().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Starts the node on its data directory and its latest switches, unless it is running.
+    pub fn restart(&self, id: NodeId) -> Result<()> {
+        let mut node = self.node(id);
+        if node.process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
+            let process = NodeProcess::start(&self.site.binary, &self.host, id)
+                .with_context(|| format!("cannot start {id} with {}", self.site.binary.display()))?;
+            *node = Node { process: Some(process), ..Node::default() };
+        }
+        Ok(())
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&self, id: NodeId) {
+        let node = &mut *self.node(id);
+        if let Some(process) = &mut node.process {
+            process.pause();
+            node.paused = true;
+        }
+    }
+
+    /// SIGCONT, at once. Then passes on any switches that were set during the pause.
+    pub async fn resume(&self, id: NodeId) -> Result<()> {
+        let unsent = {
+            let mut node = self.node(id);
+            node.process.iter_mut().for_each(NodeProcess::resume);
+            node.paused = false;
+            node.unsent.take()
+        };
+        match unsent {
+            Some(switches) => self.send_switches(id, switches).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Replaces the node's switches, now and after any restart. The network's own delay is added.
+    pub async fn set_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
+        self.save_switches(id, switches.clone())?;
+        self.send_switches(id, switches).await
+    }
+
+    async fn send_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
+        let deadline = Instant::now() + SWITCH_PATIENCE;
+        while self.should_run(id) {
+            match self.admin.switch(id, self.with_delay(switches.clone())).await {
+                Err(AdminError::Unreachable(..)) if Instant::now() < deadline => sleep(RETRY).await,
+                outcome => return Ok(outcome?),
+            }
+        }
+        self.node(id).unsent = Some(switches);
+        Ok(())
+    }
+
+    /// Sets a trap at `point` on each of the nodes, again whenever one restarts, and returns the first
+    /// to walk into it, already struck: as if [`Self::pause`], [`Self::kill`] or [`Self::set_switches`]
+    /// had been called at that very point. The other traps are taken away, as all are if the future is dropped.
+    pub async fn trap(
+        &self,
+        point: Point,
+        strikes: impl IntoIterator<Item = (NodeId, Strike)>,
+    ) -> Result<NodeId> {
+        let mut traps = JoinSet::new();
+        for (id, strike) in strikes {
+            let admin = self.admin.clone();
+            let sent = match strike.clone() {
+                Strike::Switch(switches) => Strike::Switch(self.with_delay(switches)),
+                other => other,
+            };
+            traps.spawn(async move {
+                loop {
+                    match async { admin.trap(id, point, sent.clone()).await?.sprung().await }.await {
+                        Err(AdminError::Unreachable(..)) => sleep(RETRY).await,
+                        outcome => return outcome.map(|()| (id, strike)),
+                    }
+                }
+            });
+        }
+        let (id, strike) = traps.join_next().await.context("a trap needs a node")???;
+        drop(traps);
+        match strike {
+            Strike::Die => self.kill(id).await,
+            Strike::Switch(switches) => self.save_switches(id, switches)?,
+            Strike::Freeze => self.await_freeze(id).await,
+        }
+        Ok(id)
+    }
+
+    /// A SIGSTOP from here must not overtake the node's own, which would then strike after the SIGCONT.
+    async fn await_freeze(&self, id: NodeId) {
+        let is_moving = |process: &mut NodeProcess| process.exit_status().is_none() && !process.is_paused();
+        while self.node(id).process.as_mut().is_some_and(is_moving) {
+            tokio::task::yield_now().await;
+        }
+        self.pause(id);
+    }
+}

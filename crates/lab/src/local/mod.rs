@@ -1,0 +1,255 @@
+//! A whole network as processes on this machine, with real sockets, TLS and fsyncs.
+//!
+//! Its directory holds the operator's folder (`operator/`) and that of its one host (`host/`), just
+//! as a deployment's would. Every node is a lab node.
+
+mod faults;
+mod ports;
+mod shape;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ports::Ports;
+use sb_node::admin::{Admin, Health, NodeStatus};
+use sb_node::{Endpoint, HostFolder, NetworkFile, NodeConfig, NodeProcess, OperatorFolder, Switches};
+use sb_protocol::{Genesis, Name, Network, NodeId};
+pub use shape::Shape;
+
+const READY_POLL: Duration = Duration::from_millis(100);
+const LOG_TAIL_LINES: usize = 5;
+
+/// Where a local network lives, and what runs it.
+#[derive(Debug, Clone)]
+pub struct Site {
+    /// Holds its configs, keys, logs and data. Nothing here ever removes it.
+    pub directory: PathBuf,
+    /// The `superbuilder` command, or one built on it.
+    pub binary: PathBuf,
+    /// The first gateway's port, if that is free. Every other port is drawn.
+    pub rpc_port: Option<u16>,
+}
+
+impl Site {
+    /// A site whose ports are all drawn.
+    pub fn new(directory: impl Into<PathBuf>, binary: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into(), binary: binary.into(), rpc_port: None }
+    }
+
+    /// Whether a network has been created here.
+    pub fn holds_network(&self) -> bool {
+        self.host().network_file().exists()
+    }
+
+    /// The operator's folder, which `superbuilder status` and `superbuilder admin` take.
+    pub fn operator(&self) -> PathBuf {
+        self.directory.join("operator")
+    }
+
+    fn host(&self) -> HostFolder {
+        HostFolder::at(&self.directory.join("host"))
+    }
+
+    fn lock(&self) -> Result<File> {
+        fs::create_dir_all(&self.directory)
+            .with_context(|| format!("cannot create {}", self.directory.display()))?;
+        let lock = File::open(&self.directory)?;
+        ensure!(lock.try_lock().is_ok(), "a network is already running in {}", self.directory.display());
+        Ok(lock)
+    }
+}
+
+/// A running local network. Its processes end when it is dropped, or when this process dies.
+pub struct LocalNetwork {
+    site: Site,
+    host: HostFolder,
+    file: NetworkFile,
+    admin: Admin,
+    nodes: BTreeMap<NodeId, Mutex<Node>>,
+    _ports: Ports,
+    _lock: File,
+}
+
+#[derive(Default)]
+struct Node {
+    /// `None` once it has been killed on purpose.
+    process: Option<NodeProcess>,
+    paused: bool,
+    /// Switches that were set while it was paused.
+    unsent: Option<Switches>,
+}
+
+impl LocalNetwork {
+    /// Writes a new network's files, founds its groups and starts every node. Then see [`Self::ready`].
+    pub fn create(site: Site, shape: &Shape, genesis: &Genesis) -> Result<Self> {
+        let lock = site.lock()?;
+        let operator = OperatorFolder::create(&site.operator(), shape.name)?;
+        let file = NetworkFile { network: shape.describe(&operator)?, nodes: BTreeMap::new() };
+        let host = site.host();
+        host.write_genesis(genesis)?;
+        for id in file.members() {
+            operator.provision(&host, id, |_| {})?;
+        }
+        Self::start(site, file, lock)
+    }
+
+    /// Starts the network that an earlier [`Self::create`] left, on its data and on fresh ports.
+    pub fn reopen(site: Site) -> Result<Self> {
+        let lock = site.lock()?;
+        let file = NetworkFile::load(&site.host().network_file())?;
+        Self::start(site, file, lock)
+    }
+
+    fn start(site: Site, mut file: NetworkFile, lock: File) -> Result<Self> {
+        let host = site.host();
+        let mut ports = Ports::default();
+        let mut first_rpc_port = site.rpc_port.filter(|&port| ports::listen(port).is_some());
+        file.nodes.clear();
+        for id in file.members() {
+            let rpc_port = id.is_gateway().then(|| first_rpc_port.take().map_or_else(|| ports.take(), Ok));
+            let endpoint = Endpoint {
+                address: "127.0.0.1".into(),
+                peer_port: ports.take()?,
+                admin_port: ports.take()?,
+                monitor_port: ports.take()?,
+                rpc_port: rpc_port.transpose()?,
+            };
+            file.nodes.insert(id, endpoint);
+        }
+        file.save(&site.operator().join("network.toml"))?;
+        file.save(&host.network_file())?;
+        let admin = OperatorFolder::open(&site.operator())?.admin()?;
+        let nodes = file.nodes.keys().map(|&id| (id, Mutex::default())).collect();
+        let network = Self { site, host, file, admin, nodes, _ports: ports, _lock: lock };
+        for id in network.nodes() {
+            network.save_switches(id, Switches::default())?;
+            network.restart(id)?;
+        }
+        Ok(network)
+    }
+
+    /// Waits until every node that was neither killed nor paused is ready and every group has a leader.
+    pub async fn ready(&self, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        let mut waiting: Vec<NodeId> = self.nodes().filter(|&id| self.should_run(id)).collect();
+        loop {
+            if let Some((id, how)) = self.crashed().into_iter().next() {
+                bail!("{id} stopped: {how}");
+            }
+            let mut statuses = self.admin.statuses(waiting).await;
+            statuses.retain(|_, status| !status.as_ref().is_ok_and(|status| status.role.ready));
+            let Some((id, status)) = statuses.first_key_value() else { return Ok(()) };
+            if Instant::now() > deadline {
+                let why = match status.as_ref().map(|status| &status.role.health) {
+                    Ok(Health::Degraded(why) | Health::Down(why)) => why.clone(),
+                    Ok(Health::Good) => "it is still starting".into(),
+                    Err(error) => error.to_string(),
+                };
+                bail!("{} nodes are not ready after {patience:?}, such as {id}: {why}", statuses.len());
+            }
+            waiting = statuses.into_keys().collect();
+            tokio::time::sleep(READY_POLL).await;
+        }
+    }
+
+    /// Its public description.
+    pub fn network(&self) -> &Network {
+        &self.file.network
+    }
+
+    /// Each gateway's public API, such as `http://127.0.0.1:10245`, by the gateway's number.
+    pub fn gateway_urls(&self) -> Vec<String> {
+        self.file.gateway_urls()
+    }
+
+    /// Every node, sorted by group and number.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.keys().copied()
+    }
+
+    /// Where the node listens.
+    pub fn endpoint(&self, id: NodeId) -> &Endpoint {
+        &self.file.nodes[&id]
+    }
+
+    /// Its process id, unless it has been killed.
+    pub fn pid(&self, id: NodeId) -> Option<u32> {
+        self.node(id).process.as_ref().map(NodeProcess::pid)
+    }
+
+    /// Holds the output of all its processes so far.
+    pub fn log_file(&self, id: NodeId) -> PathBuf {
+        self.host.log_file(id)
+    }
+
+    /// A flat directory. A gateway has none. A replica may be restarted without it.
+    pub fn data_directory(&self, id: NodeId) -> PathBuf {
+        self.host.node_folder(id).join("data")
+    }
+
+    /// The operator's way to the nodes.
+    pub fn admin(&self) -> &Admin {
+        &self.admin
+    }
+
+    /// The node's health, standing and counters. The counters start from 0 with each process.
+    pub async fn status(&self, id: NodeId) -> Result<NodeStatus> {
+        Ok(self.admin.status(id).await?)
+    }
+
+    /// The running replica that leads `group`, if one does just now.
+    pub async fn leader(&self, group: Name) -> Option<NodeId> {
+        let running = self.nodes().filter(|&id| id.group == group && self.should_run(id));
+        let statuses = self.admin.statuses(running).await.into_values().flatten();
+        statuses
+            .filter(|status| status.role.leading)
+            .max_by_key(|status| status.role.term)
+            .map(|status| status.id)
+    }
+
+    /// The nodes that ended without being killed from here, each with how, and its last words.
+    pub fn crashed(&self) -> Vec<(NodeId, String)> {
+        let crash = |id| {
+            let exit = self.node(id).process.as_mut()?.exit_status()?;
+            Some((id, format!("{exit}\n{}", tail(&self.log_file(id)))))
+        };
+        self.nodes().filter_map(crash).collect()
+    }
+
+    fn should_run(&self, id: NodeId) -> bool {
+        let node = self.node(id);
+        node.process.is_some() && !node.paused
+    }
+
+    fn node(&self, id: NodeId) -> MutexGuard<'_, Node> {
+        self.nodes[&id].lock().expect("nothing panics while it holds a node")
+    }
+
+    fn save_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
+        let switches = self.with_delay(switches);
+        Ok(NodeConfig::edit(&self.host.config_file(id), |config| config.lab = Some(switches))?)
+    }
+
+    fn with_delay(&self, switches: Switches) -> Switches {
+        Switches { delay_ms: switches.delay_ms + self.network().delay_ms, ..switches }
+    }
+}
+
+impl Drop for LocalNetwork {
+    /// Kills them all before waiting for any, and only then gives up the ports and the directory.
+    fn drop(&mut self) {
+        let nodes = self.nodes.values_mut().filter_map(|node| node.get_mut().ok());
+        nodes.filter_map(|node| node.process.as_mut()).for_each(NodeProcess::kill);
+        self.nodes.clear();
+    }
+}
+
+fn tail(log: &Path) -> String {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<&str> = text.lines().collect();
+    lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+}

@@ -1,0 +1,83 @@
+//! What a network is made of.
+
+use anyhow::Result;
+use sb_node::OperatorFolder;
+use sb_protocol::action::kind;
+use sb_protocol::{BuilderInfo, LedgerInfo, Name, Network};
+
+/// The groups and timing of a network. The default is Tidewell's.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Shape {
+    /// The network's name.
+    pub name: Name,
+    /// How many ledgers there are of each kind. They are named `KIND-0`, `KIND-1`, and so on.
+    pub ledgers: Vec<(Name, u16)>,
+    /// The replicas of each ledger and builder group, numbered from 0.
+    pub replicas: u16,
+    /// Named `builder-0`, and so on.
+    pub builder_groups: u16,
+    /// Numbered from 0.
+    pub gateways: u16,
+    /// The time between blocks.
+    pub slot_ms: u64,
+    /// The one-way delay between two nodes. A local network adds it to every message.
+    pub delay_ms: u64,
+    /// How far ahead a bundle's expiry may lie.
+    pub max_lifetime_s: u32,
+    /// For how long history is kept. `None`: for ever.
+    pub retention_s: Option<u32>,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            name: Name::new("local"),
+            ledgers: vec![
+                (kind::PAYMENTS, 4),
+                (kind::MARKETPLACE, 3),
+                (kind::TICKETING, 3),
+                (kind::LOYALTY, 2),
+            ],
+            replicas: 3,
+            builder_groups: 1,
+            gateways: 1,
+            slot_ms: 1000,
+            delay_ms: 0,
+            max_lifetime_s: Network::LONGEST_LIFETIME_S,
+            retention_s: None,
+        }
+    }
+}
+
+impl Shape {
+    /// The first revision of a network of this shape, whose groups' keys `operator` draws and keeps.
+    pub fn describe(&self, operator: &OperatorFolder) -> Result<Network> {
+        let members: Vec<u16> = (0..self.replicas).collect();
+        let ledger = |(kind, index): (Name, u16)| {
+            let name = format!("{kind}-{index}").parse()?;
+            Ok(LedgerInfo { name, kind, key: operator.group_key(name)?, members: members.clone() })
+        };
+        let builder = |index| {
+            let name = format!("builder-{index}").parse()?;
+            Ok(BuilderInfo {
+                name,
+                key: operator.group_key(name)?,
+                members: members.clone(),
+                from_expiry_s: 0,
+            })
+        };
+        let ledgers =
+            self.ledgers.iter().flat_map(|&(kind, count)| (0..count).map(move |index| (kind, index)));
+        Ok(Network {
+            name: self.name,
+            revision: 1,
+            slot_ms: self.slot_ms,
+            delay_ms: self.delay_ms,
+            max_lifetime_s: self.max_lifetime_s,
+            retention_s: self.retention_s,
+            ledgers: ledgers.map(ledger).collect::<Result<_>>()?,
+            builders: (0..self.builder_groups).map(builder).collect::<Result<_>>()?,
+            gateways: (0..self.gateways).collect(),
+        })
+    }
+}

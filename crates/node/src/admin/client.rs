@@ -1,0 +1,126 @@
+//! The operator's end of the admin port.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sb_host::Point;
+use sb_protocol::NodeId;
+use serde::de::DeserializeOwned;
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+
+use super::{NodeStatus, Request, read_line, write_line};
+use crate::tls::Purpose;
+use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
+
+type Stream = BufReader<TlsStream<TcpStream>>;
+
+/// Why a node did not do what the operator asked.
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    /// It is down, frozen or cut off, or turned the caller away. It may have acted all the same.
+    #[error("{0} did not answer: {1}")]
+    Unreachable(NodeId, io::Error),
+    /// It answered no.
+    #[error("{0} refused: {1}")]
+    Refused(NodeId, String),
+}
+
+/// Calls on the admin ports of a network's nodes. Cheap to clone.
+#[derive(Clone)]
+pub struct Admin {
+    credentials: Credentials,
+    nodes: Arc<BTreeMap<NodeId, Endpoint>>,
+    patience: Duration,
+}
+
+impl Admin {
+    /// Calls `nodes` with `credentials`, which only the operator's will get an answer to.
+    pub fn new(credentials: Credentials, nodes: BTreeMap<NodeId, Endpoint>) -> Self {
+        Self { credentials, nodes: Arc::new(nodes), patience: Duration::from_secs(3) }
+    }
+
+    /// The same, giving up on each call after `patience`.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// How the node is doing.
+    pub async fn status(&self, node: NodeId) -> Result<NodeStatus, AdminError> {
+        self.call(node, &Request::Status).await
+    }
+
+    /// Asks all of `nodes` at once.
+    pub async fn statuses(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> BTreeMap<NodeId, Result<NodeStatus, AdminError>> {
+        let mut calls = tokio::task::JoinSet::new();
+        for node in nodes {
+            let admin = self.clone();
+            calls.spawn(async move { (node, admin.status(node).await) });
+        }
+        calls.join_all().await.into_iter().collect()
+    }
+
+    /// Has the node read its network file and its policy again.
+    pub async fn reload(&self, node: NodeId) -> Result<(), AdminError> {
+        self.call(node, &Request::Reload).await
+    }
+
+    /// Has the node save `file` as its network file, and run on it.
+    pub async fn publish(&self, node: NodeId, file: &NetworkFile) -> Result<(), AdminError> {
+        self.call(node, &Request::Publish(file.clone())).await
+    }
+
+    /// Replaces a lab node's fault switches, until it restarts.
+    pub async fn switch(&self, node: NodeId, switches: Switches) -> Result<(), AdminError> {
+        self.call(node, &Request::Switch(switches)).await
+    }
+
+    /// Sets a trap on a lab node, for the next time that it reaches `point`.
+    pub async fn trap(&self, node: NodeId, point: Point, strike: Strike) -> Result<Trap, AdminError> {
+        let (stream, ()) = self.open(node, &Request::Trap { point: point.name().into(), strike }).await?;
+        Ok(Trap { node, stream })
+    }
+
+    async fn call<T: DeserializeOwned>(&self, node: NodeId, request: &Request) -> Result<T, AdminError> {
+        Ok(self.open(node, request).await?.1)
+    }
+
+    async fn open<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &Request,
+    ) -> Result<(Stream, T), AdminError> {
+        let exchange = async {
+            let endpoint = self.nodes.get(&node).ok_or(io::Error::other("it is not in the network file"))?;
+            let socket = TcpStream::connect((endpoint.address.as_str(), endpoint.admin_port)).await?;
+            let mut stream = BufReader::new(self.credentials.connect(socket, node, Purpose::Admin).await?);
+            write_line(&mut stream, request).await?;
+            let answer: Result<T, String> = read_line(&mut stream).await?;
+            Ok((stream, answer))
+        };
+        let outcome =
+            tokio::time::timeout(self.patience, exchange).await.unwrap_or_else(|late| Err(late.into()));
+        let (stream, answer) = outcome.map_err(|error| AdminError::Unreachable(node, error))?;
+        Ok((stream, answer.map_err(|why| AdminError::Refused(node, why))?))
+    }
+}
+
+/// A trap that is set. Dropping it takes the trap away.
+pub struct Trap {
+    node: NodeId,
+    stream: Stream,
+}
+
+impl Trap {
+    /// Waits until the node walks into it. The strike follows within microseconds, and the node
+    /// does nothing in between. Fails if the node dies first.
+    pub async fn sprung(mut self) -> Result<(), AdminError> {
+        read_line(&mut self.stream).await.map_err(|error| AdminError::Unreachable(self.node, error))
+    }
+}

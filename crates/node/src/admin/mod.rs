@@ -1,0 +1,98 @@
+//! The admin port: mutual TLS for the operator alone, then one line of JSON each way for each request.
+
+mod client;
+
+use std::collections::BTreeMap;
+use std::io;
+
+pub use client::{Admin, AdminError, Trap};
+use sb_host::Point;
+use sb_protocol::NodeId;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{NetworkFile, Strike, Switches};
+
+const MAX_LINE_BYTES: u64 = 16 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Request {
+    Status,
+    /// Reads the network file and the policy again.
+    Reload,
+    /// Replaces the network file, then reloads.
+    Publish(NetworkFile),
+    Switch(Switches),
+    /// Answered twice: when the trap is set, and when it springs. Hanging up removes it.
+    Trap {
+        point: String,
+        strike: Strike,
+    },
+}
+
+/// Whether a node is doing its job.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "state", content = "reason")]
+pub enum Health {
+    /// All is well.
+    Good,
+    /// It serves, but something needs attention.
+    Degraded(String),
+    /// It cannot serve.
+    Down(String),
+}
+
+/// What a node's role says of itself.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    /// Whether it is doing its job.
+    pub health: Health,
+    /// A replica is in good standing, has caught up and knows a leader; a gateway takes calls.
+    pub ready: bool,
+    /// Whether it leads its group.
+    pub leading: bool,
+    /// Its Raft term. Of two replicas that both think they lead, the higher term does.
+    pub term: u64,
+    /// Its gauges, by their names in `/metrics`.
+    pub gauges: BTreeMap<String, f64>,
+    /// Everything that the role knows, for people.
+    pub detail: serde_json::Value,
+}
+
+/// What a node says of itself.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Who it is.
+    pub id: NodeId,
+    /// Drawn when its process started.
+    pub run: u64,
+    /// The revision of the network file that it runs on.
+    pub revision: u64,
+    /// How its role is doing.
+    pub role: RoleStatus,
+    /// How often this process has reached each [`Point`], by name.
+    pub points: BTreeMap<String, u64>,
+}
+
+impl NodeStatus {
+    /// How often this process has reached `point`.
+    pub fn reached(&self, point: Point) -> u64 {
+        self.points.get(point.name()).copied().unwrap_or(0)
+    }
+}
+
+async fn write_line(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    stream.write_all(&line).await?;
+    stream.flush().await
+}
+
+async fn read_line<T: DeserializeOwned>(stream: &mut (impl AsyncBufRead + Unpin)) -> io::Result<T> {
+    let mut line = Vec::new();
+    if stream.take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(serde_json::from_slice(&line)?)
+}

@@ -1,0 +1,73 @@
+//! Reading and writing the small files that set a node up.
+
+use std::fmt::Display;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A config, key, certificate or other file of the setup is missing or wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct SetupError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it, naming the key if there is one.
+    pub problem: String,
+}
+
+impl SetupError {
+    pub(crate) fn new(path: &Path, problem: impl Display) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Names the file that an error is about.
+pub(crate) trait InFile<T> {
+    fn in_file(self, path: &Path) -> Result<T, SetupError>;
+}
+
+impl<T, E: Display> InFile<T> for Result<T, E> {
+    fn in_file(self, path: &Path) -> Result<T, SetupError> {
+        self.map_err(|error| SetupError::new(path, error))
+    }
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
+    toml::from_str(&fs::read_to_string(path).in_file(path)?).in_file(path)
+}
+
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), SetupError> {
+    write_public(path, toml::to_string(value).in_file(path)?.as_bytes())
+}
+
+/// Reads a key file, unless others could have read it too.
+pub(crate) fn read_secret(path: &Path) -> Result<String, SetupError> {
+    if fs::metadata(path).in_file(path)?.mode() & 0o077 != 0 {
+        return Err(SetupError::new(path, "a key file must be private: chmod 600 it"));
+    }
+    fs::read_to_string(path).in_file(path)
+}
+
+pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), SetupError> {
+    replace(path, text.as_bytes(), 0o600).in_file(path)
+}
+
+pub(crate) fn write_public(path: &Path, bytes: &[u8]) -> Result<(), SetupError> {
+    replace(path, bytes, 0o644).in_file(path)
+}
+
+/// Durably, and in one step, since all the nodes of a host read and write one network file.
+fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    fs::create_dir_all(folder)?;
+    let draft = path.with_extension(format!("{:016x}", rand::random::<u64>()));
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    fs::rename(draft, &path)?;
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,123 @@
+//! The file that all nodes share: the network, and where its nodes are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use sb_protocol::{Network, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, InFile, SetupError};
+
+/// The public description of a network, and each node's address. It holds no secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    /// What clients also see.
+    pub network: Network,
+    /// The only nodes that are let in: taking one out revokes its certificate.
+    pub nodes: BTreeMap<NodeId, Endpoint>,
+}
+
+/// Where one node listens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    /// A host name or an IP address.
+    pub address: String,
+    /// For other nodes.
+    pub peer_port: u16,
+    /// For the operator.
+    pub admin_port: u16,
+    /// For health checks and metrics.
+    pub monitor_port: u16,
+    /// For a gateway's clients.
+    pub rpc_port: Option<u16>,
+}
+
+impl Endpoint {
+    /// A gateway's public API.
+    pub fn rpc_url(&self) -> Option<String> {
+        Some(format!("http://{}:{}", self.address, self.rpc_port?))
+    }
+}
+
+impl NetworkFile {
+    /// Reads and checks the file.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        let file: Self = files::read_toml(path)?;
+        file.check().in_file(path)?;
+        Ok(file)
+    }
+
+    /// Checks the contents, and replaces the file in one step.
+    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+        self.check().in_file(path)?;
+        files::write_toml(path, self)
+    }
+
+    /// The replicas of every ledger and builder group, then the gateways.
+    pub fn members(&self) -> Vec<NodeId> {
+        let replicas = self.network.groups().flat_map(|group| {
+            self.network.members(group).into_iter().flatten().map(move |&number| NodeId { group, number })
+        });
+        replicas.chain(self.network.gateways.iter().map(|&number| NodeId::gateway(number))).collect()
+    }
+
+    /// The public API of each gateway.
+    pub fn gateway_urls(&self) -> Vec<String> {
+        self.nodes.values().filter_map(Endpoint::rpc_url).collect()
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let network = &self.network;
+        if network.slot_ms == 0 {
+            return Err("`network.slotMs` must be at least 1".into());
+        }
+        if !(1..=Network::LONGEST_LIFETIME_S).contains(&network.max_lifetime_s) {
+            return Err(format!("`network.maxLifetimeS` must be from 1 to {}", Network::LONGEST_LIFETIME_S));
+        }
+        if network.builders.first().is_none_or(|first| first.from_expiry_s != 0) {
+            return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
+        }
+        let mut names = BTreeSet::from([NodeId::GATEWAYS]);
+        for group in network.groups() {
+            if !names.insert(group) {
+                return Err(format!("`name`: {group} is taken"));
+            }
+            if network.members(group).is_none_or(<[u16]>::is_empty) {
+                return Err(format!("`members` of {group} is empty"));
+            }
+        }
+        for id in self.members() {
+            let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
+            if endpoint.rpc_port.is_some() != id.is_gateway() {
+                return Err(format!("`nodes.\"{id}\".rpc_port` is for every gateway, and for no other node"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a node that runs on this file may change to `next`: ids and votes that have been
+    /// given out must keep their meaning.
+    pub fn allows(&self, next: &Self) -> Result<(), String> {
+        next.check()?;
+        let (old, new) = (&self.network, &next.network);
+        let ledgers = |network: &Network| -> Vec<_> {
+            network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind, ledger.key)).collect()
+        };
+        let builders = |network: &Network| -> Vec<_> {
+            network.builders.iter().map(|group| (group.name, group.key, group.from_expiry_s)).collect()
+        };
+        if (old.name, old.slot_ms) != (new.name, new.slot_ms) {
+            Err("`network.name` and `network.slotMs` never change".into())
+        } else if new.revision <= old.revision && new != old {
+            Err(format!("`network.revision` must be above {}", old.revision))
+        } else if !ledgers(new).starts_with(&ledgers(old)) {
+            Err("`network.ledgers` only ever grows at its end".into())
+        } else if !builders(new).starts_with(&builders(old)) {
+            Err("`network.builders` only ever grows at its end".into())
+        } else {
+            Ok(())
+        }
+    }
+}

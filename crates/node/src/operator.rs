@@ -1,0 +1,207 @@
+//! The folders of a deployment: the operator's, which holds every secret, and each host's, which
+//! holds only those of its own nodes.
+//!
+//! ```text
+//! operator/                       a host/
+//!   network.toml                    network.toml
+//!   authority.pem                   authority.pem
+//!   authority.key                   genesis.bin
+//!   identity.pem                    nodes/payments-0.2/
+//!   groups/payments-0.key             node.toml  identity.pem  group.key  node.log  data/
+//! ```
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair};
+use sb_protocol::{Genesis, GroupKey, Name, NodeId, PublicKey, wire};
+
+use crate::admin::Admin;
+use crate::files::{self, InFile, SetupError};
+use crate::{Credentials, Identity, Listen, NetworkFile, NodeConfig};
+
+const NETWORK: &str = "network.toml";
+const AUTHORITY: &str = "authority.pem";
+const AUTHORITY_KEY: &str = "authority.key";
+const IDENTITY: &str = "identity.pem";
+const GROUP_KEY: &str = "group.key";
+const GENESIS: &str = "genesis.bin";
+
+/// The operator's folder: the network's authority, the groups' keys and the newest network file.
+#[derive(Debug, Clone)]
+pub struct OperatorFolder {
+    path: PathBuf,
+    network: Name,
+}
+
+impl OperatorFolder {
+    /// Makes a new authority for `network`, and the operator's own certificate.
+    pub fn create(path: &Path, network: Name) -> Result<Self, SetupError> {
+        if path.join(NETWORK).exists() {
+            return Err(SetupError::new(path, "there is a network here already"));
+        }
+        let folder = Self { path: path.to_owned(), network };
+        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(path)?;
+        let certificate = folder.authority().self_signed(&key).in_file(path)?;
+        files::write_secret(&path.join(AUTHORITY_KEY), &key.serialize_pem())?;
+        files::write_public(&path.join(AUTHORITY), certificate.pem().as_bytes())?;
+        folder.certify(Identity::Operator, &path.join(IDENTITY))?;
+        Ok(folder)
+    }
+
+    /// The folder of an existing network.
+    pub fn open(path: &Path) -> Result<Self, SetupError> {
+        Ok(Self { path: path.to_owned(), network: NetworkFile::load(&path.join(NETWORK))?.network.name })
+    }
+
+    /// Where the newest network file is kept.
+    pub fn network_file(&self) -> PathBuf {
+        self.path.join(NETWORK)
+    }
+
+    /// A way to the nodes' admin ports.
+    pub fn admin(&self) -> Result<Admin, SetupError> {
+        let credentials =
+            Credentials::load(self.network, &self.path.join(AUTHORITY), &self.path.join(IDENTITY))?;
+        Ok(Admin::new(credentials, NetworkFile::load(&self.network_file())?.nodes))
+    }
+
+    /// The public key of `group`, whose secret is drawn if it has none yet.
+    pub fn group_key(&self, group: Name) -> Result<PublicKey, SetupError> {
+        let path = self.group_key_file(group);
+        if !path.exists() {
+            files::write_secret(&path, &const_hex::encode(rand::random::<[u8; 32]>()))?;
+        }
+        Ok(read_group_key(&path)?.public())
+    }
+
+    /// Gives `host` the config, certificate and group key of the node `id`.
+    pub fn provision(
+        &self,
+        host: &HostFolder,
+        id: NodeId,
+        adjust: impl FnOnce(&mut NodeConfig),
+    ) -> Result<(), SetupError> {
+        let folder = host.node_folder(id);
+        if !host.path.join(AUTHORITY).exists() {
+            let authority = self.path.join(AUTHORITY);
+            files::write_public(&host.path.join(AUTHORITY), &fs::read(&authority).in_file(&authority)?)?;
+        }
+        self.certify(Identity::Node(id), &folder.join(IDENTITY))?;
+        let is_replica = !id.is_gateway();
+        if is_replica {
+            files::write_secret(
+                &folder.join(GROUP_KEY),
+                &files::read_secret(&self.group_key_file(id.group))?,
+            )?;
+        }
+        let shared = Path::new("../..");
+        let mut config = NodeConfig {
+            id,
+            network: shared.join(NETWORK),
+            authority: shared.join(AUTHORITY),
+            identity: IDENTITY.into(),
+            group_key: is_replica.then(|| GROUP_KEY.into()),
+            genesis: is_replica.then(|| shared.join(GENESIS)),
+            data: is_replica.then(|| "data".into()),
+            listen: Listen::default(),
+            policy: toml::Table::new(),
+            lab: None,
+        };
+        adjust(&mut config);
+        files::write_toml(&host.config_file(id), &config)
+    }
+
+    fn group_key_file(&self, group: Name) -> PathBuf {
+        self.path.join("groups").join(format!("{group}.key"))
+    }
+
+    fn authority(&self) -> CertificateParams {
+        let mut authority = subject(format!("{} authority", self.network));
+        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        authority
+    }
+
+    fn certify(&self, holder: Identity, file: &Path) -> Result<(), SetupError> {
+        let key_file = self.path.join(AUTHORITY_KEY);
+        let issuer = Issuer::new(
+            self.authority(),
+            KeyPair::from_pem(&files::read_secret(&key_file)?).in_file(&key_file)?,
+        );
+        let name = holder.certified_name(self.network).in_file(file)?.to_str().into_owned();
+        let mut claims = subject(format!("{holder} of {}", self.network));
+        claims.subject_alt_names = vec![rcgen::SanType::DnsName(name.try_into().in_file(file)?)];
+        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(file)?;
+        let certificate = claims.signed_by(&key, &issuer).in_file(file)?;
+        files::write_secret(file, &(certificate.pem() + &key.serialize_pem()))
+    }
+}
+
+/// Certificates never expire, since a wrong clock must not cut a node off. The network file revokes.
+fn subject(common_name: String) -> CertificateParams {
+    let mut claims = CertificateParams::default();
+    claims.distinguished_name = DistinguishedName::new();
+    claims.distinguished_name.push(DnType::CommonName, common_name);
+    claims
+}
+
+pub(crate) fn read_group_key(path: &Path) -> Result<GroupKey, SetupError> {
+    let secret = const_hex::decode_to_array(files::read_secret(path)?.trim());
+    secret.map(GroupKey::from_secret).map_err(|_| SetupError::new(path, "expected 32 bytes in hexadecimal"))
+}
+
+/// All that one machine needs to run its nodes.
+#[derive(Debug, Clone)]
+pub struct HostFolder {
+    path: PathBuf,
+}
+
+impl HostFolder {
+    /// The folder at `path`, which need not exist yet.
+    pub fn at(path: &Path) -> Self {
+        Self { path: path.to_owned() }
+    }
+
+    /// The network file that its nodes share.
+    pub fn network_file(&self) -> PathBuf {
+        self.path.join(NETWORK)
+    }
+
+    /// The opening state that its ledgers share.
+    pub fn genesis_file(&self) -> PathBuf {
+        self.path.join(GENESIS)
+    }
+
+    /// Writes [`Self::genesis_file`].
+    pub fn write_genesis(&self, genesis: &Genesis) -> Result<(), SetupError> {
+        files::write_public(&self.genesis_file(), &wire::encode(genesis))
+    }
+
+    /// The nodes that have a config here.
+    pub fn nodes(&self) -> Result<Vec<NodeId>, SetupError> {
+        let folder = self.path.join("nodes");
+        let names = fs::read_dir(&folder).in_file(&folder)?.flatten().map(|entry| entry.file_name());
+        let ids = names.filter_map(|name| {
+            let (group, number) = name.to_str()?.rsplit_once('.')?;
+            Some(NodeId { group: group.parse().ok()?, number: number.parse().ok()? })
+        });
+        let mut ids: Vec<_> = ids.filter(|&id| self.config_file(id).exists()).collect();
+        ids.sort();
+        Ok(ids)
+    }
+
+    /// Holds the node's config, keys and log, and by default its data directory.
+    pub fn node_folder(&self, id: NodeId) -> PathBuf {
+        self.path.join("nodes").join(format!("{}.{}", id.group, id.number))
+    }
+
+    /// The node's [`NodeConfig`].
+    pub fn config_file(&self, id: NodeId) -> PathBuf {
+        self.node_folder(id).join("node.toml")
+    }
+
+    /// Where the node's output goes.
+    pub fn log_file(&self, id: NodeId) -> PathBuf {
+        self.node_folder(id).join("node.log")
+    }
+}

@@ -1,0 +1,187 @@
+//! Who is speaking: mutual TLS 1.3 under one authority for each network.
+//!
+//! A certificate names its holder and its network in a DNS name that is never looked up, such as
+//! `2.payments-0.tidewell.superbuilder`. The version and purpose of a connection are its ALPN
+//! protocol, such as `superbuilder/1/service`, so checking them costs no round trip.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fmt, fs, io};
+
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use sb_host::Channel;
+use sb_protocol::wire::WIRE_VERSION;
+use sb_protocol::{Name, NodeId};
+use tokio::net::TcpStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
+
+use crate::files::{self, InFile, SetupError};
+
+/// The holder of a certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Identity {
+    /// A node, which may speak only as itself.
+    Node(NodeId),
+    /// The network's operator.
+    Operator,
+}
+
+impl Identity {
+    pub(crate) fn certified_name(self, network: Name) -> io::Result<ServerName<'static>> {
+        let name = match self {
+            Self::Node(id) => format!("{}.{}.{network}.superbuilder", id.number, id.group),
+            Self::Operator => format!("operator.{network}.superbuilder"),
+        };
+        name.clone()
+            .try_into()
+            .map_err(|_| io::Error::other(format!("{name} cannot be put in a certificate")))
+    }
+
+    fn of(certificate: &CertificateDer, network: Name) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let name = certificate.valid_dns_names().next()?.strip_suffix(&format!(".{network}.superbuilder"))?;
+        match name.split_once('.') {
+            Some((number, group)) => {
+                Some(Self::Node(NodeId { group: group.parse().ok()?, number: number.parse().ok()? }))
+            }
+            None => (name == "operator").then_some(Self::Operator),
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(id) => id.fmt(f),
+            Self::Operator => f.pad("the operator"),
+        }
+    }
+}
+
+/// What a connection is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Peer(Channel),
+    Admin,
+}
+
+impl Purpose {
+    const ALL: [Self; 3] = [Self::Peer(Channel::Replication), Self::Peer(Channel::Service), Self::Admin];
+
+    fn protocol(self) -> Vec<u8> {
+        let word = match self {
+            Self::Peer(Channel::Replication) => "replication",
+            Self::Peer(Channel::Service) => "service",
+            Self::Admin => "admin",
+        };
+        format!("superbuilder/{WIRE_VERSION}/{word}").into_bytes()
+    }
+}
+
+/// A certificate with its secret key, and the authority whose other certificates it trusts.
+#[derive(Clone)]
+pub struct Credentials {
+    network: Name,
+    identity: Identity,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Reads the authority's certificate, and the private file with the holder's own and its key.
+    pub fn load(network: Name, authority: &Path, identity: &Path) -> Result<Self, SetupError> {
+        let mut roots = RootCertStore::empty();
+        let root =
+            CertificateDer::from_pem_slice(&fs::read(authority).in_file(authority)?).in_file(authority)?;
+        roots.add(root).in_file(authority)?;
+
+        let secret = files::read_secret(identity)?;
+        let unreadable = |_| SetupError::new(identity, "expected a certificate and its key, in PEM");
+        let certificate = CertificateDer::from_pem_slice(secret.as_bytes()).map_err(unreadable)?;
+        let key = PrivateKeyDer::from_pem_slice(secret.as_bytes()).map_err(unreadable)?;
+        let holder = Identity::of(&certificate, network).ok_or_else(|| {
+            SetupError::new(identity, format!("the certificate is not for the network {network}"))
+        })?;
+        let (client, server) = configure(Arc::new(roots), certificate, key).in_file(identity)?;
+        Ok(Self { network, identity: holder, client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    /// Whose they are.
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// Shakes hands with `node`, and with nobody else that may listen at its address.
+    pub(crate) async fn connect(
+        &self,
+        socket: TcpStream,
+        node: NodeId,
+        purpose: Purpose,
+    ) -> io::Result<client::TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
+        let name = Identity::Node(node).certified_name(self.network)?;
+        let connector = TlsConnector::from(self.client.clone());
+        connector.with_alpn(vec![purpose.protocol()]).connect(name, socket).await.map_err(|error| match error
+            .get_ref()
+            .and_then(|cause| cause.downcast_ref())
+        {
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                refusal(format!("{node} does not speak version {WIRE_VERSION} of the wire format"))
+            }
+            _ => error,
+        })
+    }
+
+    /// Shakes hands with a caller, and says who it is and what it wants.
+    pub(crate) async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(server::TlsStream<TcpStream>, Identity, Purpose)> {
+        socket.set_nodelay(true)?;
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let asked = start.client_hello().alpn().and_then(|mut all| all.next()).unwrap_or_default().to_vec();
+        let handshake = start.into_stream(self.server.clone()).await;
+        let purpose =
+            Purpose::ALL.into_iter().find(|purpose| purpose.protocol() == asked).ok_or_else(|| {
+                let asked = asked.escape_ascii();
+                refusal(format!(
+                    "it speaks \"{asked}\", and this node version {WIRE_VERSION} of the wire format"
+                ))
+            })?;
+        let stream = handshake?;
+        let caller = self.caller(stream.get_ref().1).ok_or_else(|| refusal("it is of another network"))?;
+        Ok((stream, caller, purpose))
+    }
+
+    fn caller(&self, session: &CommonState) -> Option<Identity> {
+        Identity::of(session.peer_certificates()?.first()?, self.network)
+    }
+}
+
+/// The other side was reached, and is not one to talk to.
+pub(crate) fn refusal(why: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.into())
+}
+
+fn configure(
+    roots: Arc<RootCertStore>,
+    certificate: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let provider = Arc::new(provider);
+    let client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+        .with_single_cert(vec![certificate], key)?;
+    server.alpn_protocols = Purpose::ALL.map(Purpose::protocol).into();
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
