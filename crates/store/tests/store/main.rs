@@ -1,0 +1,9 @@
+//! The store against a plain model, through crashes, damage and fetching.
+
+mod crashes;
+mod damage;
+mod fetching;
+mod formats;
+mod machine;
+mod replica;
+mod structures;

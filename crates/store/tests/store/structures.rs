@@ -1,0 +1,142 @@
+//! Each structure's bounds, and sizes that the random logs do not reach.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use sb_host::{Disk, MemoryDisk};
+use sb_store::{Found, Id, Registry, Shelf, Store, StoreConfig, StoreError, StreamId, Table};
+
+use crate::machine::{Random, id, key};
+
+const STREAM: StreamId = StreamId(0);
+
+fn create(config: StoreConfig) -> (Arc<MemoryDisk>, Store) {
+    let disk = Arc::new(MemoryDisk::new());
+    (disk.clone(), Store::create(disk, config).unwrap())
+}
+
+fn checkpoint(store: &mut Store) {
+    let written = store.checkpoint("", "").run().unwrap();
+    store.finish(&written);
+}
+
+fn reopen(disk: &Arc<MemoryDisk>, store: &mut Store) {
+    let written = store.checkpoint("", "").run().unwrap();
+    *store = Store::open(disk.clone(), StoreConfig::STANDARD, written.manifest().unwrap()).unwrap();
+}
+
+fn disk_bytes(disk: &MemoryDisk) -> u64 {
+    disk.list().unwrap().iter().map(|(_, length)| length).sum()
+}
+
+#[test]
+fn a_large_genesis_is_written_as_it_is_loaded() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..200_000).chain([5]).map(|number| (key(number), number)));
+    assert!(store.unwritten_bytes() < 1 << 20);
+    reopen(&disk, &mut store);
+    let restored = Table::<u64>::open(&mut store, STREAM).unwrap();
+    for table in [table, restored] {
+        assert!(table.iter().map(|(_, value)| *value).eq(0..200_000));
+        assert!((0..200_000).all(|number| table.get(&key(number)) == Some(&number)));
+        assert_eq!(table.get(&key(200_000)), None);
+    }
+}
+
+#[test]
+fn a_journal_stays_in_proportion_to_its_table() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let random = &mut Random::seed_from_u64(1);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..1_000).map(|number| (key(number), 1_000)));
+    checkpoint(&mut store);
+    let genesis_bytes = disk_bytes(&disk);
+    for _ in 0..500 {
+        (0..200).for_each(|_| table.set(&mut store, key(random.random_range(0..1_000)), 1_000));
+        table.tidy(&mut store);
+        checkpoint(&mut store);
+        assert!(disk_bytes(&disk) < 5 * genesis_bytes);
+    }
+}
+
+#[test]
+fn pruning_frees_the_disk_and_an_old_reader_never_says_absent() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let mut shelf = Shelf::open(&mut store, STREAM).unwrap();
+    let record = Bytes::from(vec![1; 100]);
+    (0..1_000).for_each(|key| shelf.put(&mut store, key, record.clone()));
+    checkpoint(&mut store);
+    let (old_reader, full_bytes) = (shelf.reader(&store), disk_bytes(&disk));
+    shelf.prune_below(&mut store, 990);
+    for _ in 0..StoreConfig::TINY.linger_checkpoints {
+        checkpoint(&mut store);
+        assert_eq!(old_reader.get(0).unwrap(), Found::Present(record.clone()));
+    }
+    checkpoint(&mut store);
+    assert!(disk_bytes(&disk) < full_bytes / 20);
+    assert!(matches!(old_reader.get(0), Err(StoreError::Damaged { range }) if store.needs(range).is_none()));
+    assert_eq!(shelf.reader(&store).get(989).unwrap(), Found::Pruned);
+    assert_eq!(shelf.reader(&store).get(990).unwrap(), Found::Present(record));
+}
+
+#[test]
+fn a_reader_sees_the_shelf_as_it_was() {
+    let (_, mut store) = create(StoreConfig::STANDARD);
+    let mut shelf = Shelf::open(&mut store, STREAM).unwrap();
+    let large: Bytes = (0..3_000_000u32).map(|number| (number % 251) as u8).collect();
+    shelf.put(&mut store, u64::MAX - 1, large.clone());
+    let early = shelf.reader(&store);
+    shelf.put(&mut store, 5, "late".into());
+    shelf.put(&mut store, u64::MAX, "last".into());
+    checkpoint(&mut store);
+    let answers =
+        |reader: sb_store::ShelfReader| [5, u64::MAX - 1, u64::MAX].map(|key| reader.get(key).unwrap());
+    assert_eq!(answers(early), [Found::Absent, Found::Present(large.clone()), Found::Absent]);
+    assert_eq!(answers(shelf.reader(&store)), ["late".into(), large, "last".into()].map(Found::Present));
+}
+
+#[test]
+fn a_huge_second_is_retired_in_pieces_across_restarts() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut registry = Registry::open(&mut store, STREAM).unwrap();
+    let mark = |id: &Id| *id[4..].first_chunk().unwrap();
+    let mut ids: Vec<Id> = (0..150_000).map(|_| id(10, random)).collect();
+    ids.iter().for_each(|id| registry.insert(&mut store, *id, mark(id)));
+    registry.retire_below(&mut store, 10);
+    for _ in 0..2 {
+        registry.retire_below(&mut store, 11);
+        ids.push(id(10, random));
+        registry.insert(&mut store, ids[ids.len() - 1], mark(&ids[ids.len() - 1]));
+        reopen(&disk, &mut store);
+        registry = Registry::open(&mut store, STREAM).unwrap();
+        assert!(ids.iter().all(|id| !registry.is_retired(id) && registry.recent(id) == Some(mark(id))));
+    }
+    registry.retire_below(&mut store, 11);
+    checkpoint(&mut store);
+    assert!(registry.is_retired(&ids[0]));
+    let reader = registry.reader(&store);
+    assert!(ids.iter().all(|id| reader.get(id).unwrap() == Found::Present(mark(id))));
+    assert_eq!(reader.get(&id(10, random)).unwrap(), Found::Absent);
+}
+
+#[test]
+fn ids_that_are_not_evenly_spread_are_found_too() {
+    let (_, mut store) = create(StoreConfig::STANDARD);
+    let mut registry = Registry::open(&mut store, STREAM).unwrap();
+    let id = |number: u32| {
+        let mut id = [0; 32];
+        id[4..8].copy_from_slice(&number.to_le_bytes());
+        id[31] = (number / 3_000) as u8;
+        id
+    };
+    (0..10_000).step_by(2).for_each(|number| registry.insert(&mut store, id(number), [1; 8]));
+    registry.retire_below(&mut store, 1);
+    let reader = registry.reader(&store);
+    for number in 0..10_000 {
+        let expected = if number % 2 == 0 { Found::Present([1; 8]) } else { Found::Absent };
+        assert_eq!(reader.get(&id(number)).unwrap(), expected);
+    }
+}
