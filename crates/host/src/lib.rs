@@ -18,7 +18,7 @@ pub use point::Point;
 use sb_protocol::NodeId;
 
 /// The largest message between nodes.
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 192 << 20;
 
 /// What a [`Job`] hands back to [`Process::complete`].
 pub type Done = Box<dyn Any + Send>;

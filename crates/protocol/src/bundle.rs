@@ -4,9 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{
-    Address, Hash, Name, Network, Refusal, Signature, action, eip712, sabotage::Bug, wire::byte_string,
-};
+use crate::{Address, Hash, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug};
 
 /// The most steps in a bundle.
 pub const MAX_STEPS: usize = 16;

@@ -2,7 +2,7 @@
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 
-use crate::{Hash, wire::byte_string};
+use crate::{Hash, byte_string};
 
 byte_string!(
     /// A group's public key.

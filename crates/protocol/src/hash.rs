@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, wire::byte_string};
+use crate::{Name, byte_string};
 
 /// Children of one node of a Merkle tree. A wide tree costs half the hashing of a binary one.
 const FAN_OUT: usize = 16;

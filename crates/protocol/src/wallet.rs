@@ -5,7 +5,7 @@ use secp256k1::{
     ecdsa::{RecoverableSignature, RecoveryId},
 };
 
-use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, eip712, wire::byte_string};
+use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
 
 byte_string!(
     /// An account: the last 20 bytes of the Keccak-256 of a public key.

@@ -24,6 +24,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
 }
 
 /// Declares a fixed-size byte string: `0x…` in JSON, raw bytes on the wire.
+#[macro_export]
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $length:literal) => {
         $(#[$doc])*
@@ -95,4 +96,3 @@ macro_rules! byte_string {
         }
     };
 }
-pub(crate) use byte_string;

@@ -1,0 +1,122 @@
+//! The four things that a step can do to the state. Rule 2 is kept here, whatever the rules do.
+
+use bytes::Bytes;
+use sb_protocol::{MAX_AMOUNT, Reason, wire};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
+
+use crate::{Key, State};
+
+/// What a part does to one key.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Effect {
+    /// Changes a counter: the net of the part's debits and credits.
+    Add(i64),
+    /// Relies on a cell's value.
+    Read,
+    /// Sets a cell.
+    Write(Bytes),
+}
+
+/// All that a part does. It is recorded at the seal and applied as it is, never computed again.
+pub type Effects = SmallVec<[(Key, Effect); 3]>;
+
+/// Why a step did not run to its end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Halt {
+    /// It fails whichever way the open parts go.
+    No(Reason),
+    /// What happens depends on an open part.
+    Depends,
+}
+
+impl From<Reason> for Halt {
+    fn from(reason: Reason) -> Self {
+        Self::No(reason)
+    }
+}
+
+/// A part's window on the state. Each step sees the effects of the steps before it.
+pub struct Access<'a> {
+    state: &'a dyn State,
+    pub(crate) effects: Effects,
+}
+
+impl<'a> Access<'a> {
+    pub(crate) fn new(state: &'a dyn State) -> Self {
+        Self { state, effects: Effects::new() }
+    }
+
+    /// Takes `amount` from a counter, or fails with `if_short`.
+    pub fn debit(&mut self, key: Key, amount: u64, if_short: Reason) -> Result<(), Halt> {
+        self.add(key, -i128::from(amount), if_short)
+    }
+
+    /// Adds `amount` to a counter.
+    pub fn credit(&mut self, key: Key, amount: u64) -> Result<(), Halt> {
+        self.add(key, amount.into(), Reason::Overflow)
+    }
+
+    /// Debits one counter and credits another.
+    pub fn shift(&mut self, from: Key, to: Key, amount: u64, if_short: Reason) -> Result<(), Halt> {
+        self.debit(from, amount, if_short)?;
+        self.credit(to, amount)
+    }
+
+    fn add(&mut self, key: Key, amount: i128, otherwise: Reason) -> Result<(), Halt> {
+        assert!(!key.is_cell(), "only counters are debited and credited");
+        let earlier = self.effects.iter().position(|(touched, _)| *touched == key);
+        let delta = match earlier.map(|at| &self.effects[at].1) {
+            Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
+            _ => amount,
+        };
+        let range = self.state.counter(&key);
+        let (low, high) = (i128::from(range.low) + delta, i128::from(range.high) + delta);
+        if high < 0 || low > MAX_AMOUNT.into() {
+            return Err(Halt::No(otherwise));
+        }
+        if low < 0 || high > MAX_AMOUNT.into() {
+            return Err(Halt::Depends);
+        }
+        self.record(earlier, key, Effect::Add(delta as i64));
+        Ok(())
+    }
+
+    /// The record in a cell, or `None` if it was never written.
+    pub fn read<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>, Halt> {
+        assert!(key.is_cell(), "only cells are read");
+        let value = match self.own_write(&key).map(|at| &self.effects[at].1) {
+            Some(Effect::Write(value)) => value.clone(),
+            _ => {
+                let value = self.state.cell(&key).certain().ok_or(Halt::Depends)?.clone();
+                self.effects.push((key, Effect::Read));
+                value
+            }
+        };
+        Ok((!value.is_empty()).then(|| wire::decode(&value).expect("a cell holds what its rules wrote")))
+    }
+
+    /// Puts a record in a cell.
+    ///
+    /// Open parts stand in the way only if they would write something else, or rely on something else.
+    pub fn write<T: Serialize>(&mut self, key: Key, record: &T) -> Result<(), Halt> {
+        assert!(key.is_cell(), "only cells are written");
+        let (cell, value) = (self.state.cell(&key), Bytes::from(wire::encode(record)));
+        if cell.open_write.is_some_and(|other| other != value) || (cell.open_read && cell.value != value) {
+            return Err(Halt::Depends);
+        }
+        self.record(self.own_write(&key), key, Effect::Write(value));
+        Ok(())
+    }
+
+    fn own_write(&self, key: &Key) -> Option<usize> {
+        self.effects.iter().position(|(touched, effect)| touched == key && matches!(effect, Effect::Write(_)))
+    }
+
+    fn record(&mut self, replacing: Option<usize>, key: Key, effect: Effect) {
+        match replacing {
+            Some(at) => self.effects[at].1 = effect,
+            None => self.effects.push((key, effect)),
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Runs one ledger's part of a bundle. Builders, ledgers and gateways all use this code. No I/O.
+//!
+//! State is made of [`Key`]s of two sorts. A *counter* can only be debited and credited; a *cell*
+//! is read and written. A part that is sealed but not yet settled is *open*, and its [`Effects`]
+//! are [`Holds`]. [`run`] answers [`Verdict::Yes`] only if the part succeeds whichever way the
+//! open parts go, [`Verdict::No`] only if it fails whichever way, and otherwise
+//! [`Verdict::Depends`]. So any subset of the admitted parts replays in order without a failure.
+//!
+//! What a step means is up to its ledger's [`Rules`]. The built-in ones are in [`kinds`].
+
+mod access;
+mod holds;
+mod key;
+pub mod kinds;
+mod rules;
+mod scratch;
+
+pub use access::{Access, Effect, Effects, Halt};
+pub use holds::{CellView, Holds, Range, State, View};
+pub use key::{Key, Keys};
+pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, keys_of, run};
+pub use scratch::Scratch;

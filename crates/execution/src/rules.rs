@@ -1,0 +1,162 @@
+//! The interface behind which a kind of ledger keeps its rules.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use sb_protocol::{Address, Bundle, Failure, Genesis, Name, Network, Payment, Refusal, Step, action::kind};
+
+use crate::{Access, Effects, Halt, Key, Keys, State, kinds};
+
+/// What the steps on one kind of ledger mean. Each method must be a pure function.
+pub trait Rules: Send + Sync {
+    /// Checks a step without any state. The other methods see only steps that passed.
+    fn check(&self, step: &Step) -> Result<(), BadStep>;
+
+    /// Every key that the step may touch. A builder reads just these.
+    fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys;
+
+    /// Runs the step. `keys` is what [`Rules::keys`] gave, and `payment` the transfer that the step
+    /// names, which lands if and only if the step does, and pays for nothing else.
+    fn execute(
+        &self,
+        step: &Step,
+        payment: Option<Payment>,
+        keys: &[Key],
+        state: &mut Access,
+    ) -> Result<(), Halt>;
+
+    /// The opening state of the ledger `ledger`.
+    fn opening<'a>(&self, _genesis: &'a Genesis, _ledger: Name) -> Opening<'a> {
+        Opening { counters: Box::new(std::iter::empty()), cells: Vec::new() }
+    }
+}
+
+/// A ledger's opening state.
+pub struct Opening<'a> {
+    /// Its counters, of which there may be millions.
+    pub counters: Box<dyn Iterator<Item = (Key, u64)> + 'a>,
+    /// Its cells.
+    pub cells: Vec<(Key, Bytes)>,
+}
+
+/// Why a step can never run.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum BadStep {
+    /// It needs a payment, and names none.
+    Unpaid,
+    /// Anything else, in words.
+    Invalid(String),
+}
+
+/// The fields of a [`Step`] that only some actions use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "named after the fields")]
+pub enum Field {
+    To,
+    Asset,
+    Amount,
+    Price,
+    Seat,
+    Payment,
+    Accepts,
+}
+
+impl Field {
+    /// Checks that `step` sets each `required` field, and no other but the `optional` ones, so that
+    /// a wallet never shows a value that is ignored.
+    pub fn check(step: &Step, required: &[Self], optional: &[Self]) -> Result<(), BadStep> {
+        let fields = [
+            (Self::Payment, "payment", step.payment != 0),
+            (Self::To, "to", step.to != Address::default()),
+            (Self::Asset, "asset", !step.asset.is_empty()),
+            (Self::Amount, "amount", step.amount != 0),
+            (Self::Price, "price", step.price != 0),
+            (Self::Seat, "seat", step.seat != 0),
+            (Self::Accepts, "accepts", !step.accepts.is_empty()),
+        ];
+        for (field, name, is_set) in fields {
+            match (is_set, required.contains(&field)) {
+                (false, true) if field == Self::Payment => return Err(BadStep::Unpaid),
+                (false, true) => return Err(BadStep::Invalid(format!("{} needs `{name}`", step.action))),
+                (true, false) if !optional.contains(&field) => {
+                    return Err(BadStep::Invalid(format!("{} takes no `{name}`", step.action)));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The rules of each kind of ledger in a network.
+#[derive(Clone)]
+pub struct Rulebook(BTreeMap<Name, Arc<dyn Rules>>);
+
+impl Rulebook {
+    /// The four built-in kinds.
+    pub fn standard() -> Self {
+        Self(BTreeMap::new())
+            .with(kind::PAYMENTS, kinds::Money::Currency)
+            .with(kind::LOYALTY, kinds::Money::Points)
+            .with(kind::TICKETING, kinds::Ticketing)
+            .with(kind::MARKETPLACE, kinds::Marketplace)
+    }
+
+    /// Adds or replaces a kind.
+    pub fn with(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
+        self.0.insert(kind, Arc::new(rules));
+        self
+    }
+
+    /// The rules that `ledger` runs.
+    pub fn of(&self, network: &Network, ledger: Name) -> Option<&Arc<dyn Rules>> {
+        self.0.get(&network.ledger(ledger)?.kind)
+    }
+
+    /// Checks every step against its ledger's rules, without any state.
+    pub fn check(&self, network: &Network, bundle: &Bundle) -> Result<(), Refusal> {
+        bundle.ledgers().into_iter().try_for_each(|ledger| self.check_part(network, bundle, ledger))
+    }
+
+    /// Checks the steps on `ledger` alone.
+    pub fn check_part(&self, network: &Network, bundle: &Bundle, ledger: Name) -> Result<(), Refusal> {
+        let rules = self.of(network, ledger);
+        bundle.part(ledger).try_for_each(|(number, step)| {
+            let rules = rules.ok_or(Refusal::UnknownLedger { step: number, ledger })?;
+            rules.check(step).map_err(|bad| match bad {
+                BadStep::Unpaid => Refusal::NoPayment { step: number },
+                BadStep::Invalid(detail) => Refusal::InvalidStep { step: number, detail },
+            })
+        })
+    }
+}
+
+/// What running a part came to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// It succeeds with these effects, whichever way the open parts go.
+    Yes(Effects),
+    /// It fails, whichever way they go.
+    No(Failure),
+    /// The step with this number needs something that an open part holds.
+    Depends(u8),
+}
+
+/// The keys that the part of `bundle` on `ledger` touches, perhaps with repeats.
+pub fn keys_of<'a>(rules: &'a dyn Rules, bundle: &'a Bundle, ledger: Name) -> impl Iterator<Item = Key> + 'a {
+    bundle.part(ledger).flat_map(move |(_, step)| rules.keys(step, bundle.payment_of(step)))
+}
+
+/// Runs the part of `bundle` on `ledger`, changing nothing.
+pub fn run(rules: &dyn Rules, bundle: &Bundle, ledger: Name, state: &dyn State) -> Verdict {
+    let mut access = Access::new(state);
+    for (number, step) in bundle.part(ledger) {
+        let payment = bundle.payment_of(step);
+        match rules.execute(step, payment, &rules.keys(step, payment), &mut access) {
+            Ok(()) => {}
+            Err(Halt::No(reason)) => return Verdict::No(Failure::at(number, ledger, reason)),
+            Err(Halt::Depends) => return Verdict::Depends(number),
+        }
+    }
+    Verdict::Yes(access.effects)
+}

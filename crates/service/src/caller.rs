@@ -1,0 +1,266 @@
+//! Calls to groups whose leaders come and go, over links that lose messages.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use sb_host::Host;
+use sb_protocol::{BundleId, Name, Network, NodeId, Status};
+
+use crate::{Message, Pulse, Request, Response, Stamp};
+
+/// Between pings to a leader.
+const PING_MS: u64 = 100;
+/// Between pings while a call is overdue or the leader is missing.
+const URGENT_PING_MS: u64 = 50;
+/// A leader that has been silent for this long, plus the round trip, counts as missing.
+const SILENCE_MS: u64 = 350;
+
+/// Names a call until it is answered or cancelled.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId {
+    group: Name,
+    number: u64,
+}
+
+/// What a [`Caller`] has heard.
+#[derive(Debug)]
+pub enum CallEvent<T> {
+    /// A call was answered.
+    Answer {
+        /// The group that was called.
+        group: Name,
+        /// What was passed to [`Caller::call`].
+        tag: T,
+        /// What was asked.
+        request: Arc<Request>,
+        /// The answer.
+        response: Response,
+        /// Whether an earlier attempt was sent, which may have taken effect.
+        repeated: bool,
+    },
+    /// Watched bundles have become final. An outcome may be told twice.
+    Outcomes(Vec<(BundleId, Status)>),
+    /// Some outcome from this group may never be told: watch all its pending bundles again.
+    WatchesLost(Name),
+    /// The group's leader has answered a ping: see [`Caller::pulse`].
+    Pulse(Name),
+}
+
+struct Call<T> {
+    tag: T,
+    request: Arc<Request>,
+    attempts: u32,
+    /// The serial of the one attempt that counts.
+    serial: Option<u64>,
+}
+
+struct Leader {
+    number: u16,
+    term: u64,
+    stamp: Stamp,
+    heard_ms: u64,
+    pulse: Pulse,
+}
+
+struct Group<T> {
+    leader: Option<Leader>,
+    calls: BTreeMap<u64, Call<T>>,
+    /// By serial: the call's number, and when the attempt was sent.
+    attempts: BTreeMap<u64, (u64, u64)>,
+    pinged_ms: u64,
+    watches_lost: bool,
+}
+
+/// Keeps calls, each with a tag of type `T`, until they are answered or cancelled. It never gives
+/// up by itself, and puts no bound on their number: both are for its owner.
+pub struct Caller<T> {
+    network: Arc<Network>,
+    calls_builders: bool,
+    groups: BTreeMap<Name, Group<T>>,
+    /// The last number or serial given out. It starts at random, so that no answer to an earlier
+    /// run of this node fits.
+    counter: u64,
+    events: VecDeque<CallEvent<T>>,
+}
+
+impl<T> Caller<T> {
+    /// A caller of all ledgers and, if `calls_builders`, of all builder groups.
+    pub fn new(host: &mut dyn Host, network: Arc<Network>, calls_builders: bool) -> Self {
+        let mut caller = Self {
+            network: network.clone(),
+            calls_builders,
+            groups: BTreeMap::new(),
+            counter: host.random() >> 2,
+            events: VecDeque::new(),
+        };
+        caller.set_network(network);
+        caller
+    }
+
+    /// Takes a newer description of the network.
+    pub fn set_network(&mut self, network: Arc<Network>) {
+        for name in network.groups().filter(|&name| self.calls_builders || network.ledger(name).is_some()) {
+            self.groups.entry(name).or_insert_with(|| Group {
+                leader: None,
+                calls: BTreeMap::new(),
+                attempts: BTreeMap::new(),
+                pinged_ms: 0,
+                watches_lost: false,
+            });
+        }
+        self.network = network;
+    }
+
+    /// Sends `request` to the leader of `group`, now or as soon as there is one.
+    pub fn call(&mut self, host: &mut dyn Host, group: Name, request: Request, tag: T) -> CallId {
+        self.counter += 1;
+        let id = CallId { group, number: self.counter };
+        let call = Call { tag, request: Arc::new(request), attempts: 0, serial: None };
+        self.groups.get_mut(&group).expect("a group of the network").calls.insert(id.number, call);
+        if self.leader(host, group).is_some() {
+            self.attempt(host, id);
+        }
+        id
+    }
+
+    /// Gives up a call that is still open. Returns its tag, and whether it was ever sent.
+    pub fn cancel(&mut self, id: CallId) -> Option<(T, bool)> {
+        let group = self.groups.get_mut(&id.group)?;
+        let call = group.calls.remove(&id.number)?;
+        call.serial.map(|serial| group.attempts.remove(&serial));
+        Some((call.tag, call.attempts > 0))
+    }
+
+    /// The group's leader, if it has been heard from lately.
+    pub fn leader(&self, host: &dyn Host, group: Name) -> Option<NodeId> {
+        let leader = self.groups.get(&group)?.leader.as_ref()?;
+        (host.uptime_ms() <= leader.heard_ms + SILENCE_MS + 2 * self.network.delay_ms)
+            .then_some(NodeId { group, number: leader.number })
+    }
+
+    /// The last that a leader of the group said of it, however long ago.
+    pub fn pulse(&self, group: Name) -> Option<&Pulse> {
+        Some(&self.groups.get(&group)?.leader.as_ref()?.pulse)
+    }
+
+    /// The next thing heard.
+    pub fn next_event(&mut self) -> Option<CallEvent<T>> {
+        self.events.pop_front().or_else(|| {
+            let (&name, group) = self.groups.iter_mut().find(|(_, group)| group.watches_lost)?;
+            group.watches_lost = false;
+            Some(CallEvent::WatchesLost(name))
+        })
+    }
+
+    /// Takes a message. One that is not for a caller is dropped.
+    pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
+        let was_missing = self.leader(host, from.group).is_none();
+        let Some(group) = self.groups.get_mut(&from.group) else { return };
+        let now_ms = host.uptime_ms();
+        let mut again = Vec::new();
+        match message {
+            Message::Answer { serial, stamp, response } => {
+                let Some((number, _)) = group.attempts.remove(&serial) else { return };
+                let Call { tag, request, attempts, .. } = group.calls.remove(&number).expect("an open call");
+                // A notice that overtook this answer may have been about a bundle that it names.
+                group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
+                let repeated = attempts > 1;
+                self.events.push_back(CallEvent::Answer {
+                    group: from.group,
+                    tag,
+                    request,
+                    response,
+                    repeated,
+                });
+            }
+            Message::Notice { stamp, outcomes } => {
+                group.watches_lost |= group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen + 1);
+                self.events.push_back(CallEvent::Outcomes(outcomes));
+            }
+            Message::Pong { term, stamp, forgotten, pulse } => {
+                if let Some(seen) = group.hear(stamp, now_ms) {
+                    group.watches_lost |= stamp.notices > seen;
+                    group.leader.as_mut().expect("just heard").pulse = pulse;
+                    again.extend(forgotten.iter().filter_map(|serial| Some(group.attempts.get(serial)?.0)));
+                } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
+                    group.leader = Some(Leader { number: from.number, term, stamp, heard_ms: now_ms, pulse });
+                    group.watches_lost = true;
+                    again.extend(group.attempts.values().map(|&(number, _)| number));
+                } else {
+                    return;
+                }
+                self.events.push_back(CallEvent::Pulse(from.group));
+            }
+            _ => return,
+        }
+        self.resume(host, from.group, again);
+    }
+
+    /// Sends the calls `again`, and those that have been waiting for a leader.
+    fn resume(&mut self, host: &mut dyn Host, name: Name, mut again: Vec<u64>) {
+        let group = &self.groups[&name];
+        if self.leader(host, name).is_none() {
+            return;
+        }
+        if group.calls.len() > group.attempts.len() {
+            again.extend(
+                group.calls.iter().filter(|(_, call)| call.serial.is_none()).map(|(&number, _)| number),
+            );
+        }
+        again.sort_unstable();
+        again.into_iter().for_each(|number| self.attempt(host, CallId { group: name, number }));
+    }
+
+    fn attempt(&mut self, host: &mut dyn Host, id: CallId) {
+        let group = self.groups.get_mut(&id.group).expect("a group of the network");
+        let call = group.calls.get_mut(&id.number).expect("an open call");
+        self.counter += 1;
+        call.attempts += 1;
+        call.serial.replace(self.counter).map(|superseded| group.attempts.remove(&superseded));
+        group.attempts.insert(self.counter, (id.number, host.uptime_ms()));
+        let leader =
+            NodeId { group: id.group, number: group.leader.as_ref().expect("a known leader").number };
+        Message::Call { serial: self.counter, request: call.request.clone() }.send(host, leader);
+    }
+
+    /// Sends the pings that are due, and returns when to be called again.
+    pub fn advance(&mut self, host: &mut dyn Host) -> u64 {
+        let now_ms = host.uptime_ms();
+        let overdue_ms = URGENT_PING_MS / 2 + 2 * self.network.delay_ms;
+        let mut wake_ms = u64::MAX;
+        for (&name, group) in &mut self.groups {
+            // One late pong is enough to start looking: the leader may have changed already.
+            let leader = group.leader.as_ref().filter(|it| now_ms <= it.heard_ms + 2 * PING_MS + overdue_ms);
+            let period_ms =
+                if leader.is_none() || !group.attempts.is_empty() { URGENT_PING_MS } else { PING_MS };
+            // Pings fall on multiples of their period, so that all groups share one wakeup.
+            wake_ms = wake_ms.min((now_ms / period_ms + 1) * period_ms);
+            if now_ms / period_ms == group.pinged_ms / period_ms {
+                continue;
+            }
+            group.pinged_ms = now_ms;
+            let overdue =
+                group.attempts.iter().take_while(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
+            let ping = Message::Ping { awaited: overdue.map(|(&serial, _)| serial).collect() };
+            let members = self.network.members(name).unwrap_or_default();
+            for &number in leader.map_or(members, |leader| std::slice::from_ref(&leader.number)) {
+                ping.send(host, NodeId { group: name, number });
+            }
+        }
+        wake_ms
+    }
+}
+
+impl<T> Group<T> {
+    /// If `stamp` is of the present leader's session, takes it in, and says how many notices had
+    /// been accounted for before.
+    fn hear(&mut self, stamp: Stamp, now_ms: u64) -> Option<u64> {
+        let leader = self.leader.as_mut().filter(|leader| leader.stamp.session == stamp.session)?;
+        let seen = leader.stamp.notices;
+        leader.stamp.notices = seen.max(stamp.notices);
+        leader.heard_ms = now_ms;
+        Some(seen)
+    }
+}

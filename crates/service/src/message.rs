@@ -1,0 +1,186 @@
+//! Everything that is sent on [`Channel::Service`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sb_execution::{Key, View};
+use sb_host::{Channel, Host};
+use sb_protocol::{
+    AsOf, Base, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, NodeId, PartProof,
+    PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
+};
+use serde::{Deserialize, Serialize};
+
+/// A message between roles.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Message {
+    /// One attempt at a request. Each attempt has a `serial` of its own. Only a leader answers.
+    Call { serial: u64, request: Arc<Request> },
+    /// The answer to that attempt.
+    Answer { serial: u64, stamp: Stamp, response: Response },
+    /// Looks for the leader, and asks after the attempts that are still `awaited`.
+    Ping { awaited: Vec<u64> },
+    /// A leader's answer to a ping, or its announcement. It is not working on the attempts `forgotten`.
+    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, pulse: Pulse },
+    /// The final statuses of watched bundles.
+    Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
+    /// A leader asks one of its followers to check signatures for it.
+    Check { job: u64, bundles: Arc<[SignedBundle]> },
+    /// The follower's verdicts.
+    Checked { job: u64, verdicts: Vec<Result<BundleId, Refusal>> },
+}
+
+impl Message {
+    /// Sends it.
+    pub fn send(&self, host: &mut dyn Host, to: NodeId) {
+        host.send(to, Channel::Service, wire::encode(self).into());
+    }
+}
+
+/// Lets a caller see that a notice was lost, or that its watches went with an old leader.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Drawn afresh for each spell as leader.
+    pub session: u64,
+    /// How many notices this caller has been sent in the session.
+    pub notices: u64,
+}
+
+/// How a group is doing, by its leader's committed state.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The slot of a ledger's last sealed block, or of a builder group's last link.
+    pub slot: u64,
+    /// The height of a ledger's last sealed block.
+    pub height: u64,
+    /// Bundles that are saved and not yet final.
+    pub pending: u64,
+    /// The links with open parts, oldest first.
+    pub open: Vec<LinkId>,
+    /// The group's time.
+    pub time_ms: u64,
+    /// The replicas in good standing that the leader hears from, itself included.
+    pub healthy: Vec<u16>,
+}
+
+/// Names a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockAt {
+    /// By its height.
+    Height(u64),
+    /// By its slot.
+    Slot(u64),
+}
+
+/// What can be asked of a group's leader. Every read is linearizable. Any request may be answered
+/// with [`Response::Trouble`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Request {
+    /// Gateway to the bundles' home: save these; with `watch`, send a notice as each becomes final.
+    Save { bundles: Vec<SignedBundle>, watch: bool },
+    /// Gateway to the bundles' home: their statuses; with `watch`, send a notice for each pending one.
+    Status { ids: Vec<BundleId>, watch: bool },
+    /// Gateway to the bundle's home.
+    Cancel(Cancellation),
+
+    /// Anyone to a ledger: these keys, now. If `patient`, first wait briefly for every one of them to
+    /// be certain; the answer may still hold some that are not.
+    Look { keys: Vec<Key>, patient: bool },
+    /// Gateway to a ledger: whether its chain holds this bundle's part.
+    Part(BundleId),
+    /// Gateway to a ledger: the header of this block, or of the last one sealed.
+    Header(Option<BlockAt>),
+    /// Gateway to a ledger: a whole block. Waits briefly for one that is cut but not sealed or settled.
+    Block(BlockAt),
+    /// Gateway to a ledger: its share of a receipt.
+    PartProof(BundleId),
+
+    /// Gateway to a builder group: its certificate for `ledger` on the link of `slot`.
+    Certificate { slot: u64, ledger: Name },
+    /// Gateway to a builder group: its share of a receipt.
+    CommitProof(BundleId),
+
+    /// Builder to a ledger: check and keep these `bundles`, which will be offered by id, and `forget`
+    /// those that have failed.
+    Stage { bundles: Vec<SignedBundle>, forget: Vec<BundleId> },
+    /// Builder to a ledger: these `keys` at the base of `slot`.
+    Read { slot: u64, keys: Vec<Key> },
+    /// Builder to a ledger: its candidate, which was simulated on `base`.
+    Offer { base: Base, parts: Vec<BundleId> },
+    /// Builder to a ledger: it has no parts in this `slot`.
+    Pass { slot: u64 },
+    /// Builder to a ledger.
+    Settle(Certificate),
+}
+
+impl Request {
+    /// The most bundles in one [`Request::Save`] or [`Request::Stage`].
+    pub const MAX_BUNDLES: usize = 2048;
+    /// The most ids in one [`Request::Status`].
+    pub const MAX_IDS: usize = 16_384;
+}
+
+/// A leader's answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Response {
+    /// To `Save`, one for each bundle. The status is pending, or final for one saved before.
+    Saved(Vec<Result<(BundleId, Status), Refusal>>),
+    /// To `Status`, one for each id.
+    Statuses(Vec<Status>),
+    /// To `Cancel`.
+    Cancelled(CancelOutcome),
+    /// To `Look`.
+    Seen { as_of: AsOf, views: Vec<View> },
+    /// To `Part`.
+    Part(PartStatus),
+    /// To `Header`.
+    Header(Box<SignedHeader>),
+    /// To `Block`: the [`wire`] encoding of a [`sb_protocol::Block`], straight from the disk.
+    Block(Bytes),
+    /// To `PartProof`, with the bundle's body.
+    PartProof(Box<(Bundle, PartProof)>),
+    /// To `Certificate`.
+    Certificate(Box<Certificate>),
+    /// To `CommitProof`, with the bundle's ledgers in order.
+    CommitProof(Box<(Vec<Name>, CommitProof)>),
+    /// To `Stage`: whether each bundle is now kept.
+    Staged(Vec<bool>),
+    /// To `Read`.
+    Base { base: Base, views: Vec<View> },
+    /// To `Offer`.
+    Vote(Vote),
+    /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
+    Missed,
+    /// To `Pass` or `Settle`.
+    Done,
+    /// There is no answer.
+    Trouble(Trouble),
+}
+
+/// Why a request has no answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// It hangs on a part that is still open, or on a block that is not yet sealed.
+    InDoubt,
+    /// There is no such thing, or not yet.
+    NotFound,
+    /// It is older than the history that is kept.
+    Pruned,
+    /// The leader is too busy, or is mending its files. Ask again.
+    Unavailable,
+    /// This caller may not ask that of this group, or the request is forged or too large.
+    Rejected,
+}
+
+/// What a cancellation came to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelOutcome {
+    /// The bundle's status afterwards: failed as `cancelled`; or final in another way, if it came too
+    /// late; or pending on votes, if its link is open, and then it can be tried again; or unknown.
+    Status(Status),
+    /// The signature is not that of one of the bundle's signers.
+    NotSigner,
+}
