@@ -1,0 +1,60 @@
+//! What a replica is told when it starts.
+
+use sb_protocol::{Name, NodeId};
+use sb_store::StoreConfig;
+
+/// A replica's place in the network, and its sizes.
+#[derive(Debug, Clone)]
+pub struct ReplicaConfig {
+    /// This replica.
+    pub id: NodeId,
+    /// Whom to ask first, and who founds the group. The real membership is in the log.
+    pub members: Vec<u16>,
+    /// Names the network, so that another network's data directory is refused.
+    pub network: Name,
+    /// A checkpoint is due when this much log has been applied since the last one.
+    pub checkpoint_after_bytes: u64,
+    /// A checkpoint is also due when the last one is this old and anything has been applied since.
+    pub checkpoint_after_ms: u64,
+    /// The most log that is kept behind the last checkpoint, for members that lag.
+    pub retained_log_bytes: u64,
+    /// A file of the log is closed when it has grown to this size.
+    pub segment_bytes: u64,
+    /// Entries travel in messages of about this size, unless one alone is larger.
+    pub message_bytes: u64,
+    /// This much unapplied log, or twice as much unwritten state, is congestion.
+    pub congested_bytes: u64,
+    /// The store's sizes.
+    pub store: StoreConfig,
+}
+
+impl ReplicaConfig {
+    /// The sizes that suit a real machine.
+    pub fn new(id: NodeId, members: Vec<u16>, network: Name) -> Self {
+        Self {
+            id,
+            members,
+            network,
+            checkpoint_after_bytes: 32 << 20,
+            checkpoint_after_ms: 30_000,
+            retained_log_bytes: 128 << 20,
+            segment_bytes: 16 << 20,
+            message_bytes: 1 << 20,
+            congested_bytes: 64 << 20,
+            store: StoreConfig::STANDARD,
+        }
+    }
+
+    /// Sizes at which a little traffic reaches every path, for tests and the simulator.
+    pub fn tiny(id: NodeId, members: Vec<u16>, network: Name) -> Self {
+        Self {
+            checkpoint_after_bytes: 8 << 10,
+            checkpoint_after_ms: 3_000,
+            retained_log_bytes: 8 << 10,
+            segment_bytes: 4 << 10,
+            message_bytes: 16 << 10,
+            store: StoreConfig::TINY,
+            ..Self::new(id, members, network)
+        }
+    }
+}

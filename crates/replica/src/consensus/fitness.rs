@@ -1,0 +1,80 @@
+//! A leader that is slow but alive would never be voted out, so it passes the lead on by itself.
+//!
+//! Every replica works out how long a commit would take if it led. A slow disk, a delay or a lossy
+//! link raises that figure on the harmed replica alone, since the others have a majority without it.
+
+use sb_host::Host;
+
+use super::Consensus;
+
+/// A peer is clearly fitter if the leader's lag is over twice its own, and this much more.
+const MARGIN_MS: u64 = 60;
+/// It must stay so for this long.
+const OUTDONE_FOR_MS: u64 = 400;
+/// A lead is kept at least this long, so that a busy machine does not pass it round and round.
+const MIN_LEAD_MS: u64 = 3_000;
+/// The lag of a replica that hears no majority.
+const UNREACHABLE_MS: u64 = 60_000;
+/// A longer round trip than this was a pause, and must not stretch the timeouts.
+const MAX_ROUND_TRIP_MS: u64 = 2_500;
+
+impl Consensus {
+    pub(super) fn other_voters(&self) -> impl Iterator<Item = u16> + '_ {
+        self.members.voters.iter().copied().filter(|&voter| voter != self.me())
+    }
+
+    /// The least figure that enough other voters are within to make a majority with this replica.
+    pub(super) fn for_quorum(&self, figure: impl Fn(u16) -> Option<u64>) -> Option<u64> {
+        let mut figures: Vec<u64> = self.other_voters().filter_map(figure).chain([0]).collect();
+        figures.sort_unstable();
+        figures.get(self.members.majority() - 1).copied()
+    }
+
+    /// The round trip to a majority.
+    pub(super) fn round_trip_ms(&self) -> u64 {
+        let round_trip_ms = self.for_quorum(|voter| Some(self.peers.get(&voter)?.round_trip_ms()));
+        round_trip_ms.unwrap_or(0).min(MAX_ROUND_TRIP_MS)
+    }
+
+    /// About how long a commit would take if this replica led.
+    pub(crate) fn lag_ms(&self, now_ms: u64) -> u64 {
+        let quorum_ms = self.for_quorum(|voter| self.peers.get(&voter)?.distance_ms(now_ms));
+        quorum_ms.unwrap_or(UNREACHABLE_MS).saturating_add(self.writer.fsync_ms(now_ms))
+    }
+
+    /// Voters that have been heard lately and are in good standing.
+    pub(crate) fn healthy_peers(&self, now_ms: u64) -> impl Iterator<Item = u16> + '_ {
+        self.other_voters()
+            .filter(move |voter| self.peers.get(voter).is_some_and(|peer| peer.is_healthy(now_ms)))
+    }
+
+    /// Whether one message would give the member all that this leader has committed.
+    pub(super) fn is_close_behind(&self, number: u16) -> bool {
+        let (log, matched) = (self.log(), self.matched(number).unwrap_or(0));
+        matched >= log.base().index
+            && log.bytes_after(matched) <= log.bytes_after(self.commit()) + self.config.message_bytes
+    }
+
+    /// The lag and the number of the peer that could best take over now.
+    pub(super) fn fittest_peer(&self, now_ms: u64) -> Option<(u64, u16)> {
+        let with_lag = |voter| Some((self.peers.get(&voter)?.report.as_ref()?.lag_ms, voter));
+        self.healthy_peers(now_ms).filter(|&voter| self.is_close_behind(voter)).filter_map(with_lag).min()
+    }
+
+    pub(super) fn consider_fitness(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        if self.opening().is_none() {
+            return;
+        }
+        let spare_ms = self.lag_ms(now_ms).saturating_sub(MARGIN_MS);
+        let fitter = self.fittest_peer(now_ms).filter(|&(lag_ms, _)| lag_ms.saturating_mul(2) < spare_ms);
+        let lead = self.lead.as_mut().expect("it has an opening");
+        lead.outdone_since_ms = fitter.and(lead.outdone_since_ms.or(Some(now_ms)));
+        if let Some((_, successor)) = fitter
+            && lead.outdone_since_ms.is_some_and(|since_ms| now_ms >= since_ms + OUTDONE_FOR_MS)
+            && now_ms >= lead.since_ms + MIN_LEAD_MS
+        {
+            self.hand_over(host, successor);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Pings and pongs, from which a replica learns its peers' incarnations, clocks and health.
+
+use std::collections::BTreeSet;
+
+use sb_host::Host;
+
+use super::{Consensus, raft_id};
+use crate::{
+    Standing, clock,
+    message::{Incarnation, Message, Ping, Pong, Report},
+    peer::News,
+};
+
+/// How often a replica pings while it leads, or is not yet in good standing.
+const BRISK_PING_MS: u64 = 100;
+/// How often a settled follower does.
+const SETTLED_PING_MS: u64 = 200;
+/// An unknown incarnation is pinged at once, but not more often than this.
+const MIN_PING_GAP_MS: u64 = 10;
+
+impl Consensus {
+    pub(super) fn ping_all(&mut self, host: &mut dyn Host) {
+        let is_settled = self.lead.is_none() && self.standing() == Standing::Good;
+        self.ping_at_ms = host.uptime_ms() + if is_settled { SETTLED_PING_MS } else { BRISK_PING_MS };
+        for number in self.acquaintances() {
+            self.ping(host, number);
+        }
+    }
+
+    /// Everyone who is a member by the newest word, or may be about to become one.
+    fn acquaintances(&self) -> BTreeSet<u16> {
+        let members = self.newest_members();
+        let mut numbers: BTreeSet<u16> = members.all().chain(self.nominees()).collect();
+        if !self.has_reached_floor() {
+            numbers.extend(&self.config.members);
+            numbers.extend(self.reports().flat_map(|report| &report.nominees));
+        }
+        numbers.retain(|number| *number != self.me() && !members.retired.contains(number));
+        numbers
+    }
+
+    pub(super) fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.peers.values().filter_map(|peer| peer.report.as_ref())
+    }
+
+    fn ping(&mut self, host: &mut dyn Host, number: u16) {
+        let ping = self.peers.entry(number).or_default().ping(self.incarnation, host.uptime_ms());
+        Message::Ping(ping).send(host, self.config.id, number);
+    }
+
+    /// Whether `incarnation` is the peer's present one. If it may be a newer one, finds out.
+    pub(super) fn recognizes(&mut self, host: &mut dyn Host, number: u16, incarnation: Incarnation) -> bool {
+        let peer = self.peers.get(&number);
+        if peer.is_some_and(|peer| peer.incarnation == incarnation) {
+            return true;
+        }
+        if peer.is_none_or(|peer| host.uptime_ms() >= peer.pinged_at_ms + MIN_PING_GAP_MS) {
+            self.ping(host, number);
+        }
+        false
+    }
+
+    pub(super) fn answer_ping(&mut self, host: &mut dyn Host, from: u16, ping: Ping) {
+        let now_ms = host.uptime_ms();
+        let is_known = !self.members.retired.contains(&from) && self.recognizes(host, from, ping.from);
+        let pong = Pong {
+            from: self.incarnation,
+            ping,
+            clock_ms: now_ms as i64 + self.clock.offset_ms(now_ms),
+            report: self.report(now_ms),
+            admitted_at: self.admission(from).filter(|entry| is_known && entry.index <= self.commit()),
+            dropped_up_to: (is_known && self.has_stranded(from)).then(|| self.log().base().index),
+        };
+        Message::Pong(Box::new(pong)).send(host, self.config.id, from);
+    }
+
+    pub(super) fn report(&self, now_ms: u64) -> Report {
+        Report {
+            term: self.raft.term,
+            last: self.claimed_last(),
+            commit: self.commit(),
+            heard_commit: self.heard_commit(),
+            checkpoint: self.local.checkpoint,
+            members: self.members.clone(),
+            nominees: self.nominees(),
+            standing: self.standing(),
+            has_floor: self.floor.is_some(),
+            fsync_ms: self.writer.fsync_ms(now_ms),
+            lag_ms: self.lag_ms(now_ms),
+        }
+    }
+
+    pub(super) fn hear_pong(&mut self, host: &mut dyn Host, from: u16, pong: &Pong) {
+        let peer = self.peers.get_mut(&from).filter(|_| pong.ping.from == self.incarnation);
+        match peer.map_or(News::Stale, |peer| peer.hear(pong, host.uptime_ms())) {
+            News::Stale => return,
+            News::Report => {}
+            News::Incarnation => {
+                self.discard_messages_to(raft_id(from));
+                self.forget_follower(from);
+                self.probe(host);
+            }
+        }
+        if pong.report.members.retired.contains(&self.me()) {
+            self.is_retired = true;
+            self.step_aside(0);
+        }
+        self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
+        self.tend_follower(from, &pong.report);
+        self.seek_floor(host, pong.admitted_at);
+    }
+
+    /// The group's time less this process's uptime.
+    pub(crate) fn group_offset_ms(&self, now_ms: u64) -> i64 {
+        let own_ms = self.clock.offset_ms(now_ms);
+        let offset_ms = |&voter: &u16| {
+            if voter == self.me() { Some(own_ms) } else { self.peers.get(&voter)?.clock_offset_ms }
+        };
+        clock::median(self.members.voters.iter().filter_map(offset_ms).collect()).unwrap_or(own_ms)
+    }
+
+    /// How far the steady clock is ahead of the group's time, and that of the wall clock.
+    pub(crate) fn clock_errors_ms(&self, now_ms: u64) -> (i64, i64) {
+        let group_ms = self.group_offset_ms(now_ms);
+        (
+            self.clock.offset_ms(now_ms).saturating_sub(group_ms),
+            group_ms.saturating_sub(self.clock.wall_offset_ms),
+        )
+    }
+}

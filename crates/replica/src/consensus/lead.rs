@@ -1,0 +1,294 @@
+//! What only a leader does: heartbeats, barriers, admissions, and giving up the lead.
+
+use std::{collections::BTreeMap, mem};
+
+use raft::{
+    ProgressState,
+    eraftpb::{self, MessageType},
+};
+use sb_host::{Host, Point};
+
+use super::{Consensus, raft_id};
+use crate::{
+    Barrier,
+    log::{Payload, Position},
+    message::Report,
+};
+
+const HEARTBEAT_MS: u64 = 50;
+/// While an entry or a barrier is overdue, heartbeats come this often: their answers reveal a loss.
+const HURRIED_HEARTBEAT_MS: u64 = 15;
+/// A leader that has heard no majority for this long steps down.
+const QUORUM_TIMEOUT_MS: u64 = 450;
+/// A hand-over that has not succeeded after this long is called off.
+const HAND_OVER_TIMEOUT_MS: u64 = 400;
+/// The most rounds of barriers under way. Later barriers gather for the next.
+const MAX_BARRIER_ROUNDS: usize = 4;
+/// Entries are not sent again before a link of this speed could have delivered them.
+const REPEAT_BYTES_PER_MS: u64 = 20_000;
+
+#[derive(Debug)]
+pub(super) struct Lead {
+    pub(super) since_ms: u64,
+    /// Since when some peer has been clearly fitter.
+    pub(super) outdone_since_ms: Option<u64>,
+    /// The blank entry that opened the lead, or reopened it after a hand-over was called off.
+    opening: Position,
+    followers: BTreeMap<u16, Follower>,
+    /// The last index that followers have been offered.
+    offered: u64,
+    barrier: Option<Barrier>,
+    heartbeat_at_ms: u64,
+    /// The commit index and the barriers passed when either last moved or nothing waited, and when.
+    progress: ((u64, u64), u64),
+    barrier_rounds: u64,
+    check_quorum_at_ms: u64,
+    hand_over_until_ms: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Follower {
+    heard_at_ms: Option<u64>,
+    /// An entry appended after its present incarnation was seen to have no floor.
+    admission: Option<Position>,
+    /// The first index of the last entries sent, and when they may be sent again.
+    sent: Option<(u64, u64)>,
+}
+
+impl Lead {
+    pub(super) fn excuse_followers_until(&mut self, until_ms: u64) {
+        self.check_quorum_at_ms = self.check_quorum_at_ms.max(until_ms);
+        self.outdone_since_ms = None;
+    }
+
+    /// While `raft` probes a follower it repeats its entries at every heartbeat, however large.
+    pub(super) fn is_hasty_repeat(&mut self, to: u16, message: &eraftpb::Message, now_ms: u64) -> bool {
+        let Some(first) = message.entries.first() else { return false };
+        let follower = self.followers.entry(to).or_default();
+        if follower.sent.is_some_and(|(index, again_at_ms)| index == first.index && now_ms < again_at_ms) {
+            return true;
+        }
+        let bytes: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
+        follower.sent = Some((first.index, now_ms + bytes / REPEAT_BYTES_PER_MS));
+        false
+    }
+}
+
+impl Consensus {
+    pub(super) fn begin_lead(&mut self, host: &mut dyn Host) {
+        tracing::info!(node = %self.config.id, term = self.raft.term, "elected");
+        host.reach(Point::Elected);
+        let (now_ms, opening) = (host.uptime_ms(), self.log().last());
+        self.lead = Some(Lead {
+            since_ms: now_ms,
+            outdone_since_ms: None,
+            opening,
+            followers: BTreeMap::new(),
+            offered: opening.index,
+            barrier: None,
+            heartbeat_at_ms: now_ms,
+            progress: ((0, 0), now_ms),
+            barrier_rounds: 0,
+            check_quorum_at_ms: now_ms + self.quorum_timeout_ms() + self.writer.fsync_ms(now_ms),
+            hand_over_until_ms: None,
+        });
+    }
+
+    /// The entry that opened the present lead, unless there is none or it is being handed over.
+    pub(crate) fn opening(&self) -> Option<Position> {
+        self.lead.as_ref().filter(|lead| lead.hand_over_until_ms.is_none()).map(|lead| lead.opening)
+    }
+
+    /// Appends an entry, which goes out with the next turn.
+    pub(crate) fn append(&mut self, payload: &Payload) -> Position {
+        assert!(self.lead.is_some(), "only a leader appends");
+        assert!(self.raft.append_entry(&mut [payload.to_raft(Position::EMPTY)]), "`raft` was given no bound");
+        self.absorb();
+        self.log().last()
+    }
+
+    /// Asks that `barrier`, and with it all earlier ones, be confirmed.
+    pub(crate) fn raise(&mut self, barrier: Barrier) {
+        self.lead.as_mut().expect("only a leader raises barriers").barrier = Some(barrier);
+    }
+
+    /// The barriers that a majority has confirmed, each with the index that must be applied first.
+    pub(crate) fn confirmed(&mut self) -> impl Iterator<Item = (Barrier, u64)> + use<> {
+        let confirmed = mem::take(&mut self.raft.read_states);
+        if let Some(lead) = &mut self.lead {
+            lead.barrier_rounds += confirmed.len() as u64;
+        }
+        confirmed.into_iter().map(|read| {
+            (Barrier(u64::from_le_bytes(read.request_ctx.try_into().expect("it is a barrier"))), read.index)
+        })
+    }
+
+    pub(super) fn hear_follower(&mut self, number: u16, is_rejection: bool, now_ms: u64) {
+        if let Some(lead) = &mut self.lead {
+            let follower = lead.followers.entry(number).or_default();
+            follower.heard_at_ms = Some(now_ms);
+            follower.sent.take_if(|_| is_rejection);
+        }
+    }
+
+    /// The peer has restarted, so what it acknowledged no longer counts.
+    pub(super) fn forget_follower(&mut self, number: u16) {
+        let Some(lead) = &mut self.lead else { return };
+        lead.followers.remove(&number);
+        let next_index = self.log().last().index + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(number)) {
+            *progress = raft::Progress::new(next_index, super::MAX_APPENDS_IN_FLIGHT);
+        }
+    }
+
+    /// Acts on a member's report: admits it if it has restarted, and notices a fetched checkpoint.
+    pub(super) fn tend_follower(&mut self, number: u16, report: &Report) {
+        let last_index = self.log().last().index;
+        let is_stranded = self.has_stranded(number);
+        if self.opening().is_none() || !self.members.contains(number) {
+            return;
+        }
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(number))
+            && is_stranded
+            && report.commit >= progress.next_idx
+        {
+            progress.become_probe();
+            progress.next_idx = report.commit.min(last_index) + 1;
+        }
+        if !report.has_floor && self.admission(number).is_none() {
+            let admission = self.append(&Payload::Blank);
+            let lead = self.lead.as_mut().expect("it has an opening");
+            lead.followers.entry(number).or_default().admission = Some(admission);
+        }
+    }
+
+    pub(super) fn admission(&self, number: u16) -> Option<Position> {
+        self.lead.as_ref()?.followers.get(&number)?.admission
+    }
+
+    /// Whether this leader has dropped entries that the peer needs.
+    pub(super) fn has_stranded(&self, number: u16) -> bool {
+        let progress = self.raft.prs().get(raft_id(number)).filter(|_| self.lead.is_some());
+        progress.is_some_and(|progress| progress.next_idx <= self.log().base().index)
+    }
+
+    /// How much of this leader's log the member is known to have.
+    pub(crate) fn matched(&self, number: u16) -> Option<u64> {
+        self.lead.as_ref().and(self.raft.prs().get(raft_id(number))).map(|progress| progress.matched)
+    }
+
+    /// Stops taking proposals, and tells `successor` to campaign as soon as it has the whole log.
+    pub(super) fn hand_over(&mut self, host: &mut dyn Host, successor: u16) {
+        tracing::info!(node = %self.config.id, successor, "handing over");
+        host.reach(Point::HandedOver);
+        let until_ms = host.uptime_ms() + HAND_OVER_TIMEOUT_MS + 3 * self.round_trip_ms();
+        self.lead.as_mut().expect("only a leader hands over").hand_over_until_ms = Some(until_ms);
+        self.step_locally(MessageType::MsgTransferLeader, raft_id(successor), Vec::new());
+    }
+
+    pub(super) fn lead_wake_at_ms(&self) -> Option<u64> {
+        let lead = self.lead.as_ref()?;
+        let regular_ms = lead.heartbeat_at_ms + HEARTBEAT_MS;
+        if !self.awaits_followers() {
+            return Some(regular_ms);
+        }
+        let overdue_ms = lead.heartbeat_at_ms.max(lead.progress.1 + self.round_trip_ms());
+        Some(regular_ms.min(overdue_ms + HURRIED_HEARTBEAT_MS))
+    }
+
+    fn awaits_followers(&self) -> bool {
+        self.commit() < self.log().last().index
+            || self.raft.pending_read_count() > 0
+            || self.raft.lead_transferee.is_some()
+    }
+
+    pub(super) fn advance_lead(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        let (commit, awaited) = (self.commit(), self.awaits_followers());
+        let (last_index, rounds) = (self.log().last().index, self.raft.pending_read_count());
+        let Some(lead) = &mut self.lead else { return };
+        let is_idle = rounds == 0 && commit >= lead.offered;
+        if !awaited || is_idle || lead.progress.0 != (commit, lead.barrier_rounds) {
+            lead.progress = ((commit, lead.barrier_rounds), now_ms);
+        }
+        let has_news = mem::replace(&mut lead.offered, last_index) < last_index;
+        let barrier = lead.barrier.take_if(|_| rounds < MAX_BARRIER_ROUNDS);
+        if barrier.is_some() {
+            lead.heartbeat_at_ms = now_ms;
+        }
+        if has_news {
+            self.offer_entries();
+        }
+        if let Some(Barrier(number)) = barrier {
+            let context = eraftpb::Entry { data: number.to_le_bytes().to_vec().into(), ..Default::default() };
+            self.step_locally(MessageType::MsgReadIndex, self.raft.id, vec![context]);
+        }
+        if self.lead_wake_at_ms().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.beat(now_ms);
+        }
+        self.check_quorum(host);
+    }
+
+    fn offer_entries(&mut self) {
+        let (me, last_index) = (self.me(), self.log().last().index);
+        for number in self.members.all().filter(|&number| number != me) {
+            let mut offered = 0;
+            while let Some(progress) = self.raft.prs().get(raft_id(number))
+                && (offered < progress.next_idx && progress.next_idx <= last_index)
+                && (offered == 0 || progress.state == ProgressState::Replicate)
+            {
+                offered = progress.next_idx;
+                self.raft.send_append(raft_id(number));
+            }
+        }
+    }
+
+    fn beat(&mut self, now_ms: u64) {
+        let lead = self.lead.as_mut().expect("only a leader beats");
+        lead.heartbeat_at_ms = now_ms;
+        if lead.hand_over_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
+            lead.since_ms = now_ms;
+            self.raft.abort_leader_transfer();
+            let opening = self.append(&Payload::Blank);
+            self.lead.as_mut().expect("it still leads").opening = opening;
+        }
+        self.raft.bcast_heartbeat();
+        if let Some(successor) = self.raft.lead_transferee
+            && self
+                .raft
+                .prs()
+                .get(successor)
+                .is_some_and(|progress| progress.matched == self.log().last().index)
+        {
+            self.raft.send_timeout_now(successor);
+        }
+    }
+
+    fn check_quorum(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        let Some(lead) = self.lead.as_ref().filter(|lead| now_ms >= lead.check_quorum_at_ms) else { return };
+        let heard_ms = |voter| lead.followers.get(&voter).and_then(|follower| follower.heard_at_ms);
+        let silence_ms = self.for_quorum(|voter| heard_ms(voter).map(|heard_ms| now_ms - heard_ms));
+        let left_ms = silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms().saturating_sub(silence_ms));
+        if left_ms > 0 {
+            self.lead.as_mut().expect("it leads").check_quorum_at_ms = now_ms + left_ms;
+            return;
+        }
+        tracing::warn!(node = %self.config.id, "no majority answers, so this replica steps down");
+        // If they can still hear this replica, it saves them waiting for its silence.
+        if let Some(successor) = self.other_voters().max_by_key(|&voter| self.matched(voter)) {
+            self.raft.send_timeout_now(raft_id(successor));
+        }
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.notice_role(host);
+    }
+
+    fn quorum_timeout_ms(&self) -> u64 {
+        QUORUM_TIMEOUT_MS + 2 * self.round_trip_ms()
+    }
+
+    fn step_locally(&mut self, msg_type: MessageType, from: u64, entries: Vec<eraftpb::Entry>) {
+        let message = eraftpb::Message { msg_type, from, entries: entries.into(), ..Default::default() };
+        self.raft.step(message).expect("`raft` refuses only proposals");
+    }
+}

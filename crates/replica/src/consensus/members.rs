@@ -1,0 +1,167 @@
+//! Changes of membership: one voter at a time, in force once committed.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use sb_host::Host;
+
+use super::{Consensus, raft_id};
+use crate::{
+    Membership, Operation, OperationError, Standing,
+    log::{Payload, Position},
+};
+
+impl Consensus {
+    /// The memberships in the log after `index`.
+    fn memberships_after(&self, index: u64) -> impl Iterator<Item = &Membership> {
+        self.log().after(index).filter_map(|entry| match &entry.payload {
+            Payload::Members(members) => Some(members),
+            Payload::Blank | Payload::Command(_) => None,
+        })
+    }
+
+    /// The voters of any membership in the log that is not known to be committed.
+    pub(super) fn nominees(&self) -> BTreeSet<u16> {
+        self.memberships_after(self.commit()).flat_map(|members| &members.voters).copied().collect()
+    }
+
+    /// Memberships do not wait for the machine, so to `raft` all that is committed is applied.
+    pub(super) fn adopt_committed_members(&mut self) {
+        while self.raft.raft_log.applied < self.commit() {
+            let index = self.raft.raft_log.applied + 1;
+            self.raft.raft_log.applied = index;
+            if let Some(Payload::Members(members)) = self.log().get(index).map(|entry| &entry.payload) {
+                self.set_members(members.clone());
+                // Or a restart would wait for the answer of a member that has been removed.
+                self.writer.summarize();
+            }
+        }
+    }
+
+    pub(super) fn set_members(&mut self, members: Membership) {
+        let old = std::mem::replace(&mut self.members, members);
+        let new = &self.members;
+        let voters = new.voters.difference(&old.voters).map(|&number| (ConfChangeType::AddNode, number));
+        let learners =
+            new.learners.difference(&old.learners).map(|&number| (ConfChangeType::AddLearnerNode, number));
+        let gone = old.all().filter(|&number| !new.contains(number));
+        let changes = voters.chain(learners).chain(gone.map(|number| (ConfChangeType::RemoveNode, number)));
+        for (change_type, number) in changes {
+            let change = ConfChangeSingle { change_type, node_id: raft_id(number), ..Default::default() };
+            let changes = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+            self.raft.apply_conf_change(&changes).expect("a group always has a voter");
+        }
+        self.peers.retain(|number, _| !new.retired.contains(number));
+        self.is_retired |= new.retired.contains(&self.me());
+    }
+
+    pub(crate) fn operate(
+        &mut self,
+        host: &mut dyn Host,
+        operation: Operation,
+    ) -> Result<(), OperationError> {
+        let now_ms = host.uptime_ms();
+        match operation {
+            Operation::Override => self.override_rule(now_ms),
+            _ if self.opening().is_none() => Err(OperationError::NotLeading),
+            Operation::AddMember(number) => self.add(number),
+            Operation::RemoveMember(number) => self.remove(number, now_ms),
+            Operation::HandOver(Some(number)) if number == self.me() => Ok(()),
+            Operation::HandOver(wanted) => {
+                let successor = match wanted {
+                    Some(wanted) => self.healthy_peers(now_ms).find(|&number| number == wanted),
+                    None => self.fittest_peer(now_ms).map(|(_, number)| number),
+                };
+                self.hand_over(host, successor.ok_or(OperationError::NoFitSuccessor)?);
+                Ok(())
+            }
+        }
+    }
+
+    fn add(&mut self, number: u16) -> Result<(), OperationError> {
+        if self.members.contains(number) {
+            return Err(OperationError::AlreadyMember(number));
+        }
+        if self.members.retired.contains(&number) {
+            return Err(OperationError::Retired(number));
+        }
+        let mut members = self.members.clone();
+        members.learners.insert(number);
+        self.propose_members(members)
+    }
+
+    fn remove(&mut self, number: u16, now_ms: u64) -> Result<(), OperationError> {
+        if number == self.me() {
+            return Err(OperationError::Leads(number));
+        }
+        if !self.members.contains(number) {
+            return Err(OperationError::NotMember(number));
+        }
+        let mut members = self.members.clone();
+        members.retire(number);
+        if 1 + self.healthy_peers(now_ms).filter(|&peer| peer != number).count() < members.majority() {
+            return Err(OperationError::WouldLoseMajority(number));
+        }
+        self.propose_members(members)
+    }
+
+    /// Makes a voter of a learner that is in good standing and close behind.
+    pub(super) fn promote_learner(&mut self) {
+        let is_ready = |&number: &u16| {
+            let report = self.peers.get(&number).and_then(|peer| peer.report.as_ref());
+            report.is_some_and(|report| {
+                report.standing == Standing::Good && report.commit >= self.members.index
+            }) && self.is_close_behind(number)
+        };
+        if self.may_change_members()
+            && let Some(number) = self.members.learners.iter().copied().find(is_ready)
+        {
+            let mut members = self.members.clone();
+            members.learners.remove(&number);
+            members.voters.insert(number);
+            self.propose_members(members).expect("it may change members");
+        }
+    }
+
+    fn may_change_members(&self) -> bool {
+        self.opening().is_some_and(|opening| opening.index <= self.commit())
+            && self.memberships_after(self.commit()).next().is_none()
+    }
+
+    fn propose_members(&mut self, members: Membership) -> Result<(), OperationError> {
+        if !self.may_change_members() {
+            return Err(OperationError::ChangeUnderWay);
+        }
+        self.append(&Payload::Members(Membership { index: self.log().last().index + 1, ..members }));
+        Ok(())
+    }
+
+    /// Declares the whole log committed, and ends it with a membership of this replica alone.
+    fn override_rule(&mut self, now_ms: u64) -> Result<(), OperationError> {
+        if self.is_retired {
+            return Err(OperationError::Retired(self.me()));
+        }
+        if self.local.absence.is_some() {
+            return Err(OperationError::NoState);
+        }
+        if self.is_loyal(now_ms) {
+            return Err(OperationError::HasLeader);
+        }
+        self.step_aside(self.reports().map(|report| report.term).fold(self.raft.term, u64::max) + 1);
+        let position = Position { term: self.raft.term, index: self.log().last().index + 1 };
+        let known = self.memberships_after(self.commit()).chain([&self.members, self.newest_members()]);
+        let known = known.flat_map(|members| members.all().chain(members.retired.iter().copied()));
+        let members = Membership {
+            index: position.index,
+            voters: [self.me()].into(),
+            learners: BTreeSet::new(),
+            retired: known.filter(|&number| number != self.me()).collect(),
+        };
+        tracing::warn!(node = %self.config.id, retired = ?members.retired, "an operator has overridden rule 9");
+        self.raft.raft_log.append(&[Payload::Members(members).to_raft(position)]);
+        self.raft.raft_log.commit_to(position.index);
+        self.absorb();
+        self.trust_disk();
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Rebuilding the log from loose entries: one's own after a start, and peers' after damage.
+//!
+//! A leader would send whatever is missing, but there may be none until the newest log is whole
+//! again. So while there is no leader, a replica that lacks entries below its floor asks every
+//! peer for them by position. Replicas damaged in different places thereby mend each other.
+
+use std::collections::BTreeSet;
+
+use sb_host::Host;
+
+use super::Consensus;
+use crate::{
+    log::{Chain, Entry, Position, Salvage},
+    message::Message,
+    wal::{Claim, Summary},
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Mend {
+    /// How far the log went before damage cut it short. Probes are answered with this.
+    pub(super) claim: Option<Claim>,
+    /// Whether this incarnation has acknowledged anything, after which its log may only grow.
+    pub(super) has_followed: bool,
+    salvage: Salvage,
+    /// The entry that was last asked for, and the peers that lack it.
+    wanted: Option<(Position, BTreeSet<u16>)>,
+}
+
+impl Mend {
+    pub(super) fn finish(&mut self) {
+        *self = Self { has_followed: self.has_followed, ..Self::default() };
+    }
+}
+
+impl Consensus {
+    /// Extends the log, which ends at the checkpoint, with the entries found on the disk.
+    pub(super) fn rebuild_log(&mut self, entries: Salvage, summary: &Summary) {
+        let own = Claim { last: summary.last, commit: summary.commit };
+        for claim in [Some(own), summary.claim].into_iter().flatten() {
+            match entries.chain(claim.last, self.log(), self.commit()) {
+                Chain::Whole(chain) => {
+                    chain.into_iter().for_each(|entry| self.raft.raft_log.store.put(entry));
+                    let last_index = self.log().last().index;
+                    self.raft.raft_log.persisted = last_index;
+                    self.raft.raft_log.unstable.offset = last_index + 1;
+                    self.raft.raft_log.commit_to(claim.commit.min(claim.last.index));
+                }
+                Chain::Gap(_) => {
+                    self.mend.claim = Some(Claim { commit: claim.commit.max(own.commit), ..claim })
+                }
+                Chain::Superseded => {}
+            }
+        }
+        self.mend.salvage = entries;
+        self.absorb();
+    }
+
+    pub(super) fn claimed_last(&self) -> Position {
+        self.mend.claim.map_or(self.log().last(), |claim| claim.last)
+    }
+
+    /// The index of an entry that is being asked for in vain.
+    pub(crate) fn missing_index(&self) -> Option<u64> {
+        self.mend.wanted.as_ref().map(|(position, _)| position.index)
+    }
+
+    /// Joins loose entries to the log if they reach the floor, and otherwise asks for what is missing.
+    pub(super) fn mend_log(&mut self, host: &mut dyn Host) {
+        let Some(floor) = self.floor.filter(|_| !self.has_reached_floor() && self.leader().is_none()) else {
+            self.mend.wanted = None;
+            return;
+        };
+        match self.mend.salvage.chain(floor.last, self.log(), self.commit()) {
+            Chain::Whole(chain) => self.splice(&chain),
+            Chain::Gap(gap) => {
+                self.mend.wanted.take_if(|(wanted, _)| *wanted != gap);
+                self.mend.wanted.get_or_insert((gap, BTreeSet::new()));
+                for number in self.witnesses() {
+                    Message::WantEntries(gap).send(host, self.config.id, number);
+                }
+            }
+            Chain::Superseded => {}
+        }
+    }
+
+    fn splice(&mut self, chain: &[Entry]) {
+        let Some(first) = chain.first() else { return };
+        if self.mend.has_followed && first.previous() != self.log().last() {
+            return;
+        }
+        let entries: Vec<_> = chain.iter().map(|entry| entry.payload.to_raft(entry.position)).collect();
+        let (previous, commit) = (first.previous(), self.heard_commit());
+        self.raft.raft_log.maybe_append(previous.index, previous.term, commit, &entries);
+        self.absorb();
+    }
+
+    pub(super) fn serve_entries(&self, host: &mut dyn Host, to: u16, wanted: Position) {
+        let find = |position: Position| {
+            let in_log = self.log().get(position.index).filter(|entry| entry.position == position);
+            in_log.or_else(|| self.mend.salvage.get(position))
+        };
+        let mut bytes = 0;
+        let entries =
+            std::iter::successors(find(wanted), |entry| find(entry.previous())).take_while(|entry| {
+                let has_room = bytes < self.config.message_bytes;
+                bytes += entry.bytes();
+                has_room
+            });
+        Message::Entries { wanted, entries: entries.cloned().collect() }.send(host, self.config.id, to);
+    }
+
+    pub(super) fn hear_entries(
+        &mut self,
+        host: &mut dyn Host,
+        from: u16,
+        gap: Position,
+        entries: Vec<Entry>,
+    ) {
+        let Some((_, lacking)) = self.mend.wanted.as_mut().filter(|(wanted, _)| *wanted == gap) else {
+            return;
+        };
+        if entries.first().is_some_and(|entry| entry.position == gap) {
+            entries.into_iter().for_each(|entry| self.mend.salvage.insert(entry));
+            self.mend_log(host);
+            return;
+        }
+        lacking.insert(from);
+        let lacking = lacking.clone();
+        if self.witnesses().is_subset(&lacking) {
+            self.give_up_on(host, gap);
+        }
+    }
+
+    /// No peer has the entry at `gap`.
+    fn give_up_on(&mut self, host: &mut dyn Host, gap: Position) {
+        if self.reports().any(|report| report.checkpoint >= gap.index) {
+            self.dropped_up_to = self.dropped_up_to.max(gap.index);
+        } else if let Some(claim) = self.mend.claim.filter(|claim| claim.last >= gap)
+            && !self.may_be_committed(gap)
+        {
+            let last = self.mend.salvage.newest_before(gap).unwrap_or(Position::EMPTY);
+            self.mend.claim = Some(Claim { last, ..claim });
+            self.writer.summarize();
+            self.notice_progress();
+            self.probe(host);
+        }
+    }
+
+    /// Whether a majority may once have held the entry, counting damaged and empty disks as holders.
+    fn may_be_committed(&self, entry: Position) -> bool {
+        let may_have_held = |number: &u16| {
+            let report = self.peers.get(number).and_then(|peer| peer.fresh_report());
+            report.is_none_or(|report| report.last >= entry || report.last == Position::EMPTY)
+        };
+        let holders = 1 + self.witnesses().into_iter().filter(may_have_held).count();
+        entry.index <= self.heard_commit()
+            || self.reports().any(|report| entry.index <= report.heard_commit)
+            || holders >= self.newest_members().majority()
+    }
+}

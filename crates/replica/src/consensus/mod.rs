@@ -1,0 +1,350 @@
+//! Agreement on the log: `raft`, and all that is built around it.
+//!
+//! `raft` is never ticked. Its timers are kept here in milliseconds, so it uses no randomness, a
+//! pause cannot turn into a burst of ticks, and an idle replica sleeps until its next deadline.
+
+mod election;
+mod fitness;
+mod gossip;
+mod lead;
+mod members;
+mod mend;
+mod outbox;
+mod rejoin;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use raft::{
+    Raft, RaftLog, StateRole,
+    eraftpb::{self, MessageType},
+};
+use sb_host::{Disk, Host, Point};
+use sb_protocol::sabotage::Bug;
+
+use self::{election::Election, lead::Lead, mend::Mend, outbox::Outbox, rejoin::Floor};
+use crate::{
+    Membership, ReplicaConfig, Standing,
+    clock::Clock,
+    log::{Anchor, Entry, Log, Payload, Position},
+    message::{Incarnation, Message, RaftMessage},
+    peer::Peer,
+    wal::{Recovered, Summary, Writer, Written},
+};
+
+/// The most appends that a follower may leave unacknowledged.
+const MAX_APPENDS_IN_FLIGHT: usize = 64;
+/// A follower takes no more entries while it has this much that is not yet durable or applied.
+const MAX_BACKLOG_BYTES: u64 = 512 << 20;
+/// A turn that comes this late follows a pause, during which messages may have queued up.
+const LATE_MS: u64 = 50;
+
+/// How the machine stands, as far as consensus cares.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Local {
+    /// `Loading` or `Fetching` while there is no machine.
+    pub(crate) absence: Option<Standing>,
+    pub(crate) applied: u64,
+    pub(crate) checkpoint: u64,
+}
+
+/// One replica's part in agreeing on the log.
+pub(crate) struct Consensus {
+    config: ReplicaConfig,
+    incarnation: Incarnation,
+    raft: Raft<Log>,
+    writer: Writer,
+    outbox: Outbox,
+    /// The last membership known to be committed.
+    members: Membership,
+    peers: BTreeMap<u16, Peer>,
+    clock: Clock,
+    local: Local,
+    /// `None` until the replica knows what it may have forgotten.
+    floor: Option<Floor>,
+    mend: Mend,
+    election: Election,
+    lead: Option<Lead>,
+    /// Whether, since the machine was loaded, it has once applied all that was committed.
+    has_caught_up: bool,
+    /// Whether a peer has said that this replica was removed.
+    is_retired: bool,
+    /// Entries up to this index are no longer to be had from the log of those who would send them.
+    dropped_up_to: u64,
+    ping_at_ms: u64,
+    turn_at_ms: u64,
+    /// When the last turn asked for the next one.
+    wake_at_ms: u64,
+}
+
+/// `raft` reserves the id 0.
+fn raft_id(number: u16) -> u64 {
+    u64::from(number) + 1
+}
+
+fn number_of(raft_id: u64) -> Option<u16> {
+    u16::try_from(raft_id.checked_sub(1)?).ok()
+}
+
+fn no_logger() -> slog::Logger {
+    slog::Logger::root(slog::Discard, slog::o!())
+}
+
+impl Consensus {
+    /// A new incarnation that knows nothing, and must be left alone until [`start`](Self::start).
+    pub(crate) fn new(config: ReplicaConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Self {
+        let raft_config = raft::Config {
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: config.message_bytes,
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            ..raft::Config::new(raft_id(config.id.number))
+        };
+        Self {
+            incarnation: host.random().max(1),
+            raft: Raft::new(&raft_config, Log::default(), &no_logger()).expect("the settings are valid"),
+            writer: Writer::new(disk, &config),
+            outbox: Outbox::default(),
+            members: Membership::default(),
+            peers: BTreeMap::new(),
+            clock: Clock::new(host),
+            local: Local { absence: Some(Standing::Loading), applied: 0, checkpoint: 0 },
+            floor: None,
+            mend: Mend::default(),
+            election: Election::default(),
+            lead: None,
+            has_caught_up: false,
+            is_retired: false,
+            dropped_up_to: 0,
+            ping_at_ms: 0,
+            turn_at_ms: host.uptime_ms(),
+            wake_at_ms: u64::MAX,
+            config,
+        }
+    }
+
+    /// Begins with what the disk holds: the log's segments, and a checkpoint at `anchor`.
+    pub(crate) fn start(&mut self, host: &mut dyn Host, anchor: &Anchor, local: Local, recovered: Recovered) {
+        self.local = local;
+        let Recovered { summary, entries, segments, is_damaged } = recovered;
+        self.writer.inherit(segments);
+        self.writer.summarize();
+        (self.raft.term, self.raft.vote) = (summary.term, summary.vote);
+        self.replace_log(entries.log_up_to(anchor.position), anchor);
+        self.rebuild_log(entries, &summary);
+        if is_damaged || self.mend.claim.is_some() {
+            tracing::warn!(node = %self.config.id, "the log is damaged");
+            host.reach(Point::DamageFound);
+        }
+        if Bug::VoteOnOldDisk.is_planted() {
+            self.trust_disk();
+        }
+        self.probe(host);
+        self.wake_at_ms = host.uptime_ms();
+    }
+
+    /// Notes that the store now holds a peer's checkpoint at `anchor`.
+    pub(crate) fn adopt_checkpoint(&mut self, anchor: &Anchor) {
+        self.forget_stranding();
+        if self.log().passes_through(anchor.position) {
+            self.raft.raft_log.commit_to(anchor.position.index);
+        } else if anchor.position.index > self.commit() {
+            self.replace_log(Log::starting_after(anchor.position), anchor);
+        }
+        self.absorb();
+    }
+
+    /// Takes a log that ends at `anchor`.
+    fn replace_log(&mut self, log: Log, anchor: &Anchor) {
+        self.raft.raft_log = RaftLog::new(log, no_logger());
+        self.raft.raft_log.committed = anchor.position.index;
+        self.raft.raft_log.applied = anchor.position.index;
+        self.set_members(anchor.members.clone());
+        self.step_aside(anchor.position.term);
+    }
+
+    /// Stops leading or campaigning, and moves on to `term` if that is later.
+    fn step_aside(&mut self, term: u64) {
+        if term > self.raft.term || self.raft.state != StateRole::Follower {
+            self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+        }
+        self.lead = None;
+    }
+
+    pub(crate) fn receive(&mut self, host: &mut dyn Host, from: u16, message: Message) {
+        match message {
+            Message::Ping(ping) => self.answer_ping(host, from, ping),
+            _ if self.members.retired.contains(&from) => {}
+            Message::Pong(pong) => self.hear_pong(host, from, &pong),
+            Message::Raft { from: sender, to, message } => {
+                if self.recognizes(host, from, sender) && to == self.incarnation {
+                    self.step(host, from, message);
+                }
+            }
+            Message::WantEntries(wanted) => self.serve_entries(host, from, wanted),
+            Message::Entries { wanted, entries } => self.hear_entries(host, from, wanted, entries),
+            Message::Transfer(_) => unreachable!("the keeper takes these"),
+        }
+    }
+
+    fn step(&mut self, host: &mut dyn Host, from: u16, message: RaftMessage) {
+        let Some(message) = message.into_raft(raft_id(from), self.raft.id) else { return };
+        let now_ms = host.uptime_ms();
+        if !self.admits(&message, now_ms) {
+            return;
+        }
+        let (kind, term, is_rejection) = (message.msg_type, message.term, message.reject);
+        self.raft.step(message).expect("`raft` refuses only proposals");
+        self.absorb();
+        if term == self.raft.term {
+            match kind {
+                MessageType::MsgAppend | MessageType::MsgHeartbeat => self.hear_leader(from, now_ms),
+                MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                    self.hear_follower(from, is_rejection, now_ms);
+                }
+                _ => {}
+            }
+        }
+        self.notice_role(host);
+    }
+
+    /// Whether `raft` may see the message.
+    fn admits(&self, message: &eraftpb::Message, now_ms: u64) -> bool {
+        let Some(floor) = self.floor.as_ref().filter(|_| !self.is_retired) else { return false };
+        let candidate = Position { term: message.log_term, index: message.index };
+        let last_index = self.log().last().index;
+        match message.msg_type {
+            MessageType::MsgRequestPreVote => floor.admits(candidate) && !self.is_loyal(now_ms),
+            MessageType::MsgRequestVote => floor.admits(candidate),
+            MessageType::MsgTimeoutNow => self.may_campaign(now_ms),
+            MessageType::MsgAppend => {
+                let done = self.local.applied.min(self.raft.raft_log.persisted);
+                self.log().bytes_after(done) < MAX_BACKLOG_BYTES
+            }
+            MessageType::MsgHeartbeat => message.commit <= last_index || message.term < self.raft.term,
+            MessageType::MsgAppendResponse => message.index <= last_index || message.term > self.raft.term,
+            _ => true,
+        }
+    }
+
+    /// Takes what `raft` has appended into the log, and acts on memberships that it has committed.
+    fn absorb(&mut self) {
+        let raft_log = &mut self.raft.r.raft_log;
+        if let Some(newest) = raft_log.unstable.entries.last() {
+            let (index, term) = (newest.index, newest.term);
+            for fresh in &raft_log.unstable.entries {
+                let previous = raft_log.store.position(fresh.index - 1).expect("the log has no gaps");
+                let position = Position { term: fresh.term, index: fresh.index };
+                let entry =
+                    Entry { position, previous_term: previous.term, payload: Payload::from_raft(fresh) };
+                raft_log.store.put(entry.clone());
+                self.writer.append(entry);
+            }
+            raft_log.stable_entries(index, term);
+        }
+        self.adopt_committed_members();
+        self.notice_progress();
+    }
+
+    /// Does all that is due.
+    pub(crate) fn advance(&mut self, host: &mut dyn Host, local: Local) {
+        let now_ms = host.uptime_ms();
+        (self.local, self.turn_at_ms) = (local, now_ms);
+        self.has_caught_up = local.absence.is_none()
+            && (self.has_caught_up || (self.has_floor_on_disk() && local.applied >= self.commit()));
+        if now_ms.saturating_sub(self.wake_at_ms) > LATE_MS {
+            self.forgive_silence(now_ms);
+        }
+        if now_ms >= self.ping_at_ms {
+            self.clock.adjust(host, self.group_offset_ms(now_ms));
+            self.ping_all(host);
+            self.compact(host);
+            self.mend_log(host);
+            self.promote_learner();
+            self.consider_fitness(host);
+        }
+        self.advance_election(host);
+        self.advance_lead(host);
+        self.flush(host);
+        let role_at_ms = self.lead_wake_at_ms().unwrap_or_else(|| self.election.wake_at_ms());
+        self.wake_at_ms = self.ping_at_ms.min(role_at_ms).max(now_ms);
+    }
+
+    pub(crate) fn wake_at_ms(&self) -> u64 {
+        self.wake_at_ms
+    }
+
+    /// The uptime at the last turn.
+    pub(crate) fn turn_at_ms(&self) -> u64 {
+        self.turn_at_ms
+    }
+
+    /// Notes that a batch is durable.
+    pub(crate) fn written(&mut self, host: &mut dyn Host, written: Written) {
+        let last = self.writer.written(host, written);
+        self.raft.on_persist_entries(last.index, last.term);
+        self.absorb();
+    }
+
+    fn summary(&self) -> Summary {
+        let (term, vote) = (self.raft.term, self.raft.vote);
+        Summary { term, vote, commit: self.commit(), last: self.log().last(), claim: self.mend.claim }
+    }
+
+    /// Drops the entries that every member's checkpoint covers, and any beyond the bound.
+    fn compact(&mut self, host: &mut dyn Host) {
+        let checkpoints = self.members.all().filter(|&number| number != self.me()).map(|number| {
+            self.peers
+                .get(&number)
+                .and_then(|peer| peer.report.as_ref())
+                .map_or(0, |report| report.checkpoint)
+        });
+        let needed = checkpoints.min().unwrap_or(u64::MAX);
+        let limit = self.local.checkpoint.min(self.raft.raft_log.persisted);
+        self.raft.raft_log.store.compact(needed, limit, self.config.retained_log_bytes);
+        self.writer.remove_up_to(host, self.log().base().index);
+    }
+
+    fn me(&self) -> u16 {
+        self.config.id.number
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub(crate) fn commit(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub(crate) fn members(&self) -> &Membership {
+        &self.members
+    }
+
+    pub(crate) fn peers(&self) -> &BTreeMap<u16, Peer> {
+        &self.peers
+    }
+
+    /// Whether only a peer's checkpoint can bring this replica further.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.commit() < self.dropped_up_to
+    }
+
+    /// Waits to be told again, since the leader may have changed.
+    pub(crate) fn forget_stranding(&mut self) {
+        self.dropped_up_to = 0;
+    }
+
+    /// Whether the log holds everything since the group was founded.
+    pub(crate) fn has_whole_log(&self) -> bool {
+        self.log().base() == Position::FOUNDED && self.mend.claim.is_none()
+    }
+
+    /// The bytes of log that are not yet on this replica's disk.
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.log().bytes_after(self.raft.raft_log.persisted)
+    }
+}

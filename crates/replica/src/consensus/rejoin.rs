@@ -1,0 +1,163 @@
+//! Rule 9: a restarted replica does not trust its disk to be recent.
+//!
+//! It takes no part in Raft until it has a *floor*: a term and a log position that are at least as
+//! new as any that an earlier incarnation may have voted in or helped to commit.
+
+use std::collections::BTreeSet;
+
+use sb_host::{Host, Point};
+
+use super::Consensus;
+use crate::{Membership, Standing, log::Position, message::Report};
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Floor {
+    pub(super) last: Position,
+    /// An index known to be committed. The floor is never lowered below it.
+    commit: u64,
+    /// Once the log has come up to the floor, Raft's own rules are enough.
+    is_reached: bool,
+}
+
+impl Floor {
+    /// Whether a candidate whose log ends at `last` may be voted for.
+    pub(super) fn admits(&self, last: Position) -> bool {
+        self.is_reached || last >= self.last
+    }
+}
+
+impl Consensus {
+    pub(crate) fn standing(&self) -> Standing {
+        match self.local.absence {
+            _ if self.is_retired => Standing::Retired,
+            Some(absence) => absence,
+            None if self.floor.is_none() => Standing::Probing,
+            None if self.has_caught_up => Standing::Good,
+            None => Standing::CatchingUp,
+        }
+    }
+
+    pub(super) fn has_reached_floor(&self) -> bool {
+        self.floor.is_some_and(|floor| floor.is_reached)
+    }
+
+    /// Whether the replica once more holds its share of the copies of all that is committed.
+    pub(super) fn has_floor_on_disk(&self) -> bool {
+        let is_durable = |index: u64| index.min(self.log().last().index) <= self.raft.raft_log.persisted;
+        self.floor.is_some_and(|floor| floor.is_reached && is_durable(floor.last.index))
+    }
+
+    /// The index that the log must come up to, if it has not yet.
+    pub(crate) fn unreached_floor_index(&self) -> Option<u64> {
+        self.floor.filter(|floor| !floor.is_reached).map(|floor| floor.last.index)
+    }
+
+    /// Notices that the log has come up to its claim, or to the floor.
+    pub(super) fn notice_progress(&mut self) {
+        let last = self.log().last();
+        self.mend.claim.take_if(|claim| last >= claim.last);
+        if let Some(floor) = &mut self.floor
+            && !floor.is_reached
+            && last >= floor.last
+        {
+            floor.is_reached = true;
+            self.mend.finish();
+        }
+    }
+
+    /// The highest index that this replica has any reason to think committed.
+    pub(super) fn heard_commit(&self) -> u64 {
+        let claimed = self.mend.claim.map_or(0, |claim| claim.commit);
+        self.commit().max(claimed).max(self.floor.map_or(0, |floor| floor.commit))
+    }
+
+    /// Asks every member afresh.
+    ///
+    /// It is done again whenever any of them turns out to have restarted: its old incarnation may
+    /// have committed an entry, with this replica's help, after another member had answered.
+    pub(super) fn probe(&mut self, host: &mut dyn Host) {
+        if !self.has_reached_floor() {
+            self.peers.values_mut().for_each(|peer| peer.begin_probe());
+            self.ping_all(host);
+            self.seek_floor(host, None);
+        }
+    }
+
+    /// Sets or lowers the floor if the answers so far allow it, or a leader's admission does.
+    pub(super) fn seek_floor(&mut self, host: &mut dyn Host, admitted_at: Option<Position>) {
+        if self.has_reached_floor() || self.is_retired {
+            return;
+        }
+        match (self.floor_from_answers(host.uptime_ms()), admitted_at, &mut self.floor) {
+            (Some((term, floor)), _, None) => {
+                host.reach(Point::RejoinedByProbe);
+                self.set_floor(term, floor);
+            }
+            (None, Some(last), None) => {
+                host.reach(Point::RejoinedByLeader);
+                self.set_floor(last.term, Floor { last, commit: last.index, is_reached: false });
+            }
+            // An uncommitted entry has vanished from all who held it, and would be awaited for ever.
+            (Some((_, lower)), _, Some(floor)) if lower.last < floor.last => *floor = lower,
+            _ => {}
+        }
+        self.notice_progress();
+    }
+
+    fn set_floor(&mut self, term: u64, floor: Floor) {
+        self.step_aside(term);
+        // It may have voted in this term, so it acts as if it had.
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+        self.election.skip_term(self.raft.term);
+        self.floor = Some(floor);
+    }
+
+    /// Takes the log as it is for the floor.
+    pub(super) fn trust_disk(&mut self) {
+        self.mend.finish();
+        self.floor = Some(Floor { last: self.log().last(), commit: self.commit(), is_reached: true });
+    }
+
+    fn floor_from_answers(&self, now_ms: u64) -> Option<(u64, Floor)> {
+        if self.newest_members().voters.is_empty() || !self.unanswered().is_empty() {
+            return None;
+        }
+        let own = self.report(now_ms);
+        let answers: Vec<&Report> = self.answers().chain([&own]).collect();
+        let term = answers.iter().map(|answer| answer.term).max()?;
+        let last = answers.iter().map(|answer| answer.last).max()?;
+        let commit = answers.iter().map(|answer| answer.heard_commit).max()?;
+        // Otherwise committed entries are gone from every disk, and only an operator may accept that.
+        let holds_commit = answers.iter().any(|answer| answer.last.index >= commit);
+        holds_commit.then_some((term, Floor { last, commit: commit.min(last.index), is_reached: false }))
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &Report> {
+        self.witnesses().into_iter().filter_map(|number| self.peers.get(&number)?.fresh_report())
+    }
+
+    /// The members whose answer to the probe is still missing.
+    pub(crate) fn unanswered(&self) -> Vec<u16> {
+        let is_missing = |number: &u16| self.peers.get(number).and_then(|peer| peer.fresh_report()).is_none();
+        self.witnesses().into_iter().filter(is_missing).collect()
+    }
+
+    /// Every other replica that may have been in a quorum since the newest committed membership.
+    pub(super) fn witnesses(&self) -> BTreeSet<u16> {
+        let members = self.newest_members();
+        let mut witnesses = self.nominees();
+        witnesses.extend(&members.voters);
+        let reports = members.voters.iter().filter_map(|voter| self.peers.get(voter)?.report.as_ref());
+        witnesses.extend(reports.flat_map(|report| &report.nominees));
+        witnesses.retain(|number| *number != self.me() && !members.retired.contains(number));
+        witnesses
+    }
+
+    /// The newest membership that this replica or any peer knows to be committed.
+    pub(super) fn newest_members(&self) -> &Membership {
+        let heard = self.reports().map(|report| &report.members);
+        heard.chain([&self.members]).max_by_key(|members| members.index).unwrap_or(&self.members)
+    }
+}

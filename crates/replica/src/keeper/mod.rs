@@ -1,0 +1,312 @@
+//! The machine and its store: loading, applying, checkpoints, and fetching from peers.
+//!
+//! Every job that changes the store's files runs on `Lane::Store`, so none overtakes another.
+
+mod checkpoint;
+mod download;
+mod fetch;
+mod transfer;
+
+use std::{any::Any, sync::Arc};
+
+use bytes::Bytes;
+pub(crate) use checkpoint::{Checkpoint, fatal};
+use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
+use sb_protocol::{NodeId, wire};
+use sb_store::{FrameRange, Store, StoreError, StoreJob};
+pub(crate) use transfer::Transfer;
+
+use self::{download::Download, fetch::Fetch};
+use crate::{
+    Machine, ReplicaConfig, Standing,
+    consensus::{Consensus, Local},
+    job::{self, Finished},
+    log::{Anchor, Entry, Payload, Position},
+};
+
+/// A checkpoint is made without waiting for a quiet moment once it is this many times overdue.
+const MAX_OVERDUE: u64 = 4;
+/// Nothing is applied while this much waits to be written to the store.
+const MAX_UNWRITTEN_BYTES: u64 = 1 << 30;
+/// The most damaged ranges being mended in place. Others will be reported when next they are read.
+const MAX_MENDING: usize = 256;
+
+/// What one of the keeper's jobs has done.
+pub(crate) enum StoreNews {
+    /// A `Running<M>`, and the checkpoint that it is at.
+    Loaded(Box<dyn Any + Send>, Checkpoint),
+    LoadFoundDamage,
+    Written(sb_store::Written),
+    Dropped,
+    Surveyed(Checkpoint, Vec<FrameRange>),
+    Accepted {
+        range: FrameRange,
+        rest: Option<FrameRange>,
+    },
+    Installed(Checkpoint),
+    Served {
+        to: u16,
+        message: Bytes,
+        lacking: Option<FrameRange>,
+    },
+}
+
+fn spawn(host: &mut dyn Host, lane: Lane, work: impl FnOnce() -> Result<StoreNews, Fatal> + Send + 'static) {
+    job::spawn(host, lane, move || Ok(Finished::Store(Box::new(work()?))));
+}
+
+pub(crate) struct Keeper<M: Machine> {
+    config: ReplicaConfig,
+    disk: Arc<dyn Disk>,
+    setup: Arc<M::Setup>,
+    /// Where the log begins without a checkpoint. It has no members unless this is a founder.
+    founding: Anchor,
+    state: State<M>,
+    /// The checkpoint that is on the disk.
+    checkpoint: Option<Checkpoint>,
+    /// Whether loading it has failed.
+    is_damaged: bool,
+    /// The ranges of a fetch, or else those being mended in place.
+    download: Download,
+    serving: usize,
+}
+
+enum State<M> {
+    Loading,
+    Running(Box<Running<M>>),
+    Fetching(Fetch),
+}
+
+struct Running<M> {
+    machine: M,
+    store: Store,
+    applied: Anchor,
+    /// The log applied since the last checkpoint was begun, and when that was.
+    fresh_bytes: u64,
+    checkpointed_at_ms: u64,
+    is_checkpointing: bool,
+}
+
+impl<M: Machine> Running<M> {
+    /// The machine at `checkpoint`, or else at its genesis, which is checkpointed. Blocks.
+    fn load(
+        disk: Arc<dyn Disk>,
+        config: &ReplicaConfig,
+        setup: &M::Setup,
+        start: Result<Checkpoint, Anchor>,
+    ) -> Result<(Self, Checkpoint), StoreError> {
+        let (machine, store, checkpoint) = match start {
+            Ok(checkpoint) => {
+                let mut store = Store::open(disk, config.store, &checkpoint.manifest)?;
+                (M::restore(setup, &mut store, &checkpoint.manifest.head)?, store, checkpoint)
+            }
+            Err(founding) => {
+                let mut store = Store::create(disk, config.store)?;
+                let machine = M::genesis(setup, &mut store)?;
+                let written = store.checkpoint(wire::encode(&founding), machine.head()).run()?;
+                store.finish(&written);
+                let manifest = written.manifest().expect("the job was a checkpoint").clone();
+                (machine, store, Checkpoint::new(manifest)?)
+            }
+        };
+        let applied = checkpoint.anchor.clone();
+        let running =
+            Self { machine, store, applied, fresh_bytes: 0, checkpointed_at_ms: 0, is_checkpointing: false };
+        Ok((running, checkpoint))
+    }
+
+    fn checkpoint(&mut self, host: &mut dyn Host) {
+        if !self.is_checkpointing {
+            (self.is_checkpointing, self.fresh_bytes, self.checkpointed_at_ms) = (true, 0, host.uptime_ms());
+            write(host, self.store.checkpoint(wire::encode(&self.applied), self.machine.head()));
+        }
+    }
+}
+
+fn write(host: &mut dyn Host, job: StoreJob) {
+    spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
+}
+
+impl<M: Machine> Keeper<M> {
+    pub(crate) fn new(
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        setup: Arc<M::Setup>,
+        founding: Anchor,
+    ) -> Self {
+        let (state, download) = (State::Loading, Download::default());
+        Self {
+            config,
+            disk,
+            setup,
+            founding,
+            state,
+            checkpoint: None,
+            is_damaged: false,
+            download,
+            serving: 0,
+        }
+    }
+
+    /// Begins with the checkpoint that the disk holds. Returns where it puts the log's start.
+    pub(crate) fn start(
+        &mut self,
+        host: &mut dyn Host,
+        checkpoint: Option<Checkpoint>,
+        was_lost: bool,
+    ) -> Anchor {
+        self.checkpoint = checkpoint;
+        if was_lost {
+            host.reach(Point::DamageFound);
+        }
+        if self.checkpoint.is_some() || (self.founding.position == Position::FOUNDED && !was_lost) {
+            self.load(host);
+        } else {
+            self.begin_fetch(host);
+        }
+        self.checkpoint.as_ref().map_or(&self.founding, |checkpoint| &checkpoint.anchor).clone()
+    }
+
+    fn load(&mut self, host: &mut dyn Host) {
+        (self.state, self.download) = (State::Loading, Download::default());
+        let (disk, config, setup) = (self.disk.clone(), self.config.clone(), self.setup.clone());
+        let start = self.checkpoint.clone().ok_or_else(|| self.founding.clone());
+        spawn(host, Lane::Store, move || match Running::<M>::load(disk, &config, &setup, start) {
+            Ok((running, checkpoint)) => Ok(StoreNews::Loaded(Box::new(running), checkpoint)),
+            Err(error @ StoreError::Damaged { .. }) => {
+                tracing::warn!(node = %config.id, %error, "the store is damaged");
+                Ok(StoreNews::LoadFoundDamage)
+            }
+            Err(error) => Err(fatal(error)),
+        });
+    }
+
+    pub(crate) fn hear(&mut self, host: &mut dyn Host, consensus: &mut Consensus, news: StoreNews) {
+        match news {
+            StoreNews::Loaded(running, checkpoint) => {
+                let mut running: Box<Running<M>> = running.downcast().expect("`load` made it");
+                running.checkpointed_at_ms = host.uptime_ms();
+                (self.state, self.checkpoint) = (State::Running(running), Some(checkpoint));
+            }
+            StoreNews::LoadFoundDamage => {
+                host.reach(Point::DamageFound);
+                self.is_damaged = true;
+                match self.checkpoint.clone() {
+                    Some(own) => self.survey(host, own),
+                    None => self.begin_fetch(host),
+                }
+            }
+            StoreNews::Written(written) => self.written(host, &written),
+            StoreNews::Dropped => {}
+            StoreNews::Surveyed(target, missing) => self.surveyed(target, missing),
+            StoreNews::Accepted { range, rest } => self.download.accepted(range, rest),
+            StoreNews::Installed(checkpoint) => self.installed(host, consensus, checkpoint),
+            StoreNews::Served { to, message, lacking } => {
+                self.serving -= 1;
+                host.send(NodeId { number: to, ..self.config.id }, Channel::Replication, message);
+                lacking.into_iter().for_each(|range| self.mend(host, range));
+            }
+        }
+    }
+
+    fn written(&mut self, host: &mut dyn Host, written: &sb_store::Written) {
+        if let State::Running(running) = &mut self.state {
+            running.store.finish(written);
+            running.is_checkpointing &= written.manifest().is_none();
+        }
+        if let Some(manifest) = written.manifest() {
+            self.checkpoint = Some(Checkpoint::new(manifest.clone()).expect("this replica made it"));
+            host.reach(Point::Checkpointed);
+        }
+    }
+
+    /// Fetches a damaged range again, while the machine runs.
+    pub(crate) fn mend(&mut self, host: &mut dyn Host, range: FrameRange) {
+        if let Some(range) = self.machine().and_then(|(_, store)| store.needs(range))
+            && self.download.ranges_left() < MAX_MENDING
+        {
+            host.reach(Point::DamageFound);
+            self.download.want(range);
+        }
+    }
+
+    /// Does all that is due. The machine is dropped only if `may_drop`.
+    pub(crate) fn advance(&mut self, host: &mut dyn Host, consensus: &mut Consensus, may_drop: bool) {
+        if let State::Running(running) = &mut self.state {
+            if running.fresh_bytes >= self.config.checkpoint_after_bytes.saturating_mul(MAX_OVERDUE) {
+                running.checkpoint(host);
+            }
+            if let Some(job) = running.store.take_writes() {
+                write(host, job);
+            }
+            if may_drop && consensus.is_stranded() {
+                self.begin_fetch(host);
+            } else if self.download.ranges_left() == 0 {
+                return;
+            }
+        }
+        let sources = Self::sources(consensus, host.uptime_ms());
+        self.download.ask(host, self.config.id, &sources);
+        if self.machine().is_some() {
+            self.download.abandon_stuck(&sources);
+        }
+        self.advance_fetch(host, consensus, &sources);
+    }
+
+    pub(crate) fn wake_at_ms(&self) -> u64 {
+        let fetch_at_ms =
+            if let State::Fetching(fetch) = &self.state { fetch.wake_at_ms() } else { u64::MAX };
+        fetch_at_ms.min(self.download.wake_at_ms())
+    }
+
+    /// The index of the next entry to apply, unless the machine cannot take one now.
+    pub(crate) fn next_index(&self) -> Option<u64> {
+        let State::Running(running) = &self.state else { return None };
+        (running.store.unwritten_bytes() < MAX_UNWRITTEN_BYTES).then_some(running.applied.position.index + 1)
+    }
+
+    /// Applies the next entry. Returns the machine's answer if it was a command.
+    pub(crate) fn apply(&mut self, entry: &Entry) -> Option<M::Applied> {
+        let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
+        assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
+        running.applied.position = entry.position;
+        running.fresh_bytes += entry.bytes();
+        match &entry.payload {
+            Payload::Blank => {}
+            Payload::Members(members) => running.applied.members = members.clone(),
+            Payload::Command(command) => return Some(running.machine.apply(&mut running.store, command)),
+        }
+        None
+    }
+
+    pub(crate) fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
+        let State::Running(running) = &mut self.state else { return };
+        let is_old = host.uptime_ms() - running.checkpointed_at_ms >= self.config.checkpoint_after_ms;
+        if running.fresh_bytes >= self.config.checkpoint_after_bytes || (is_old && running.fresh_bytes > 0) {
+            running.checkpoint(host);
+        }
+    }
+
+    pub(crate) fn machine(&self) -> Option<(&M, &Store)> {
+        let State::Running(running) = &self.state else { return None };
+        Some((&running.machine, &running.store))
+    }
+
+    pub(crate) fn local(&self) -> Local {
+        let checkpoint = self.checkpoint_index();
+        let (absence, applied) = match &self.state {
+            State::Loading => (Some(Standing::Loading), checkpoint),
+            State::Fetching(_) => (Some(Standing::Fetching), checkpoint),
+            State::Running(running) => (None, running.applied.position.index),
+        };
+        Local { absence, applied, checkpoint }
+    }
+
+    pub(crate) fn bytes_to_fetch(&self) -> u64 {
+        self.download.bytes_left()
+    }
+
+    fn checkpoint_index(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, Checkpoint::index)
+    }
+}

@@ -1,0 +1,58 @@
+//! One Raft group for any state machine, with no I/O of its own.
+//!
+//! A role owns a [`Replica`] of its [`Machine`], passes it messages and finished jobs, and calls
+//! [`Replica::poll`] for [`Event`]s. Elections and replication are the `raft` crate's. This crate
+//! adds the rest:
+//!
+//! | module | what |
+//! | --- | --- |
+//! | `log`, `wal` | the log in memory and on disk, with one fsync for each batch |
+//! | `consensus` | timers, rule 9, members, handing over to a fitter replica |
+//! | `keeper` | the machine and its store: loading, checkpoints, fetching from peers |
+//! | `peer`, `clock` | what pings tell of each peer, and the group's time (rule 8) |
+//!
+//! # Protocol
+//!
+//! 1. **On disk before it is sent.** No vote or acknowledgement leaves before the fsync that bears
+//!    it out. A command is applied once a majority has it on disk.
+//! 2. **Every start is a new incarnation.** Raft messages pass only between the incarnations that
+//!    they name, and a leader forgets what an earlier incarnation acknowledged.
+//! 3. **A starting replica takes no part until it has a floor**: a term and a log position as new
+//!    as anything that it may have forgotten. It has one when every other voter has answered a
+//!    fresh probe, or when a leader has committed an entry without it since its start. It then votes
+//!    only in later terms, for logs that reach the floor, and campaigns only when its own does.
+//! 4. **A damaged replica still claims all that it held**, and fetches what is lost from any peer:
+//!    entries by position, the store by range. If no copy is left, the group waits for an operator.
+//! 5. **Only [`found`] founds a group.** Empty disks never do.
+//! 6. **A leader's death or freeze costs under 500 ms**, and a leader that is merely slow hands over.
+//!
+//! # What it persists
+//!
+//! | file | contents |
+//! | --- | --- |
+//! | `marker` | twice: the format's version, the network, the node, and the founders if it is one |
+//! | `log-NUMBER-SALT` | checksummed entries, and after each batch the term, the vote and where the log ends |
+//! | `store-*` | the machine's state, as `sb-store` keeps it, with each checkpoint's position and members |
+
+mod clock;
+mod config;
+mod consensus;
+mod job;
+mod keeper;
+mod log;
+mod machine;
+mod membership;
+mod message;
+mod peer;
+mod replica;
+mod samples;
+mod status;
+mod wal;
+
+pub use config::ReplicaConfig;
+pub use machine::{Barrier, Event, Machine, Ticket};
+use membership::Membership;
+pub use membership::{Operation, OperationError};
+pub use replica::{MAX_COMMAND_BYTES, Replica};
+pub use status::{MemberStatus, ReplicaStatus, Standing};
+pub use wal::found;

@@ -1,0 +1,91 @@
+//! Who belongs to the group, and the operator's commands that change it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// A group's members, as one entry of the log sets them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// The index of that entry; 0 on a replica that has not yet learnt of any.
+    pub(crate) index: u64,
+    /// Those that vote and count towards a quorum.
+    pub(crate) voters: BTreeSet<u16>,
+    /// Those that are sent the log, and become voters when they have caught up.
+    pub(crate) learners: BTreeSet<u16>,
+    /// Former members. They are never listened to again, since their logs may have forked.
+    pub(crate) retired: BTreeSet<u16>,
+}
+
+impl Membership {
+    /// The voters and the learners.
+    pub(crate) fn all(&self) -> impl Iterator<Item = u16> + '_ {
+        self.voters.union(&self.learners).copied()
+    }
+
+    /// Whether `number` is a voter or a learner.
+    pub(crate) fn contains(&self, number: u16) -> bool {
+        self.voters.contains(&number) || self.learners.contains(&number)
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub(crate) fn retire(&mut self, number: u16) {
+        self.voters.remove(&number);
+        self.learners.remove(&number);
+        self.retired.insert(number);
+    }
+}
+
+/// An operator's command. Success means that it has begun: the status shows when it is done.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Adds a replica that starts on an empty disk. It votes once it has caught up.
+    AddMember(u16),
+    /// Retires a replica for good.
+    RemoveMember(u16),
+    /// Passes the lead to this voter, or to the fittest.
+    HandOver(Option<u16>),
+    /// Rule 9's override: this replica trusts its disk, and retires every other member. Whatever
+    /// only they held is lost, acknowledged or not. They must stay stopped.
+    Override,
+}
+
+/// Why an [`Operation`] was refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationError {
+    /// Only the leader changes the membership or hands over.
+    #[error("this replica does not lead its group")]
+    NotLeading,
+    /// Members change one at a time.
+    #[error("an earlier change of members is not yet committed")]
+    ChangeUnderWay,
+    /// The replica to be added is there already.
+    #[error("replica {0} is already a member")]
+    AlreadyMember(u16),
+    /// The replica to be removed is not there.
+    #[error("replica {0} is not a member")]
+    NotMember(u16),
+    /// A number is never given to a second machine.
+    #[error("replica {0} was retired; give the new replica a new number")]
+    Retired(u16),
+    /// The leader cannot remove itself.
+    #[error("replica {0} leads the group; hand the lead over first")]
+    Leads(u16),
+    /// The removal would stop the group.
+    #[error("without replica {0}, the healthy voters would be no majority")]
+    WouldLoseMajority(u16),
+    /// Nobody, or not the replica named, can take the lead.
+    #[error("no such voter is reachable and in good standing")]
+    NoFitSuccessor,
+    /// The override needs a state to carry on from.
+    #[error("this replica has no usable state to carry on from")]
+    NoState,
+    /// The override is for a group that cannot go on without it.
+    #[error("the group has a leader, so nothing needs overriding")]
+    HasLeader,
+}

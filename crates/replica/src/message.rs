@@ -1,0 +1,165 @@
+//! What replicas of one group say to each other.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use sb_host::{Channel, Host};
+use sb_protocol::{NodeId, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Membership, Standing,
+    keeper::Transfer,
+    log::{Entry, Payload, Position},
+};
+
+/// A random number that names one run of a replica's process. Never 0.
+pub(crate) type Incarnation = u64;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Asks for a [`Pong`].
+    Ping(Ping),
+    Pong(Box<Pong>),
+    /// Raft, between two incarnations and no others.
+    Raft {
+        from: Incarnation,
+        to: Incarnation,
+        message: RaftMessage,
+    },
+    /// Asks for the entry at this position and some before it.
+    WantEntries(Position),
+    /// Newest first; empty if the sender lacks the one that was wanted.
+    Entries {
+        wanted: Position,
+        entries: Vec<Entry>,
+    },
+    /// About checkpoints.
+    Transfer(Transfer),
+}
+
+impl Message {
+    pub(crate) fn encode(&self) -> Bytes {
+        wire::encode(self).into()
+    }
+
+    /// Sends it to replica `to` of the group that `from` belongs to.
+    pub(crate) fn send(&self, host: &mut dyn Host, from: NodeId, to: u16) {
+        host.send(NodeId { number: to, ..from }, Channel::Replication, self.encode());
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub(crate) from: Incarnation,
+    /// Counts the sender's pings to this peer.
+    pub(crate) number: u64,
+    /// The sender's uptime.
+    pub(crate) sent_ms: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub(crate) from: Incarnation,
+    pub(crate) ping: Ping,
+    /// The sender's steady clock.
+    pub(crate) clock_ms: i64,
+    pub(crate) report: Report,
+    /// From a leader: this entry was committed after the asker's start, and without it.
+    pub(crate) admitted_at: Option<Position>,
+    /// From a leader: the asker needs entries up to this index, which the leader no longer has.
+    pub(crate) dropped_up_to: Option<u64>,
+}
+
+/// How a replica stands. To a restarted peer, it is the answer to a probe.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) term: u64,
+    /// Where its log ends, or ended before it was damaged.
+    pub(crate) last: Position,
+    /// How much of its log it knows to be committed.
+    pub(crate) commit: u64,
+    /// The highest index that it has heard was committed, whether or not it has the entry.
+    pub(crate) heard_commit: u64,
+    /// The index of its last checkpoint.
+    pub(crate) checkpoint: u64,
+    pub(crate) members: Membership,
+    /// The voters of any membership in its log that it does not know to be committed.
+    pub(crate) nominees: BTreeSet<u16>,
+    pub(crate) standing: Standing,
+    pub(crate) has_floor: bool,
+    pub(crate) fsync_ms: u64,
+    /// About how long a commit would take if it led.
+    pub(crate) lag_ms: u64,
+}
+
+/// Those of `raft`'s messages and fields that this crate lets onto the network.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    term: u64,
+    previous: Position,
+    commit: Position,
+    /// The hint of a rejection.
+    rejected: Option<u64>,
+    context: Bytes,
+    /// The entries after `previous`, each with its term.
+    entries: Vec<(u64, Payload)>,
+}
+
+/// A message's `kind` is its place in this list.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+/// No real term or index comes near this, and arithmetic below it cannot overflow.
+const MAX_COUNT: u64 = 1 << 62;
+
+impl RaftMessage {
+    pub(crate) fn from_raft(message: &eraftpb::Message) -> Self {
+        let kind = KINDS.iter().position(|kind| *kind == message.msg_type);
+        Self {
+            kind: kind.expect("`raft` is asked for nothing that sends another kind") as u8,
+            term: message.term,
+            previous: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            rejected: message.reject.then_some(message.reject_hint),
+            context: message.context.clone(),
+            entries: message.entries.iter().map(|entry| (entry.term, Payload::from_raft(entry))).collect(),
+        }
+    }
+
+    /// `None` if no replica could have sent it.
+    pub(crate) fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
+        let is_sound = (1..MAX_COUNT).contains(&self.term)
+            && self.previous.index.max(self.rejected.unwrap_or(0)) < MAX_COUNT;
+        let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| is_sound)?;
+        let entries = self.entries.iter().zip(self.previous.index + 1..);
+        Some(eraftpb::Message {
+            msg_type,
+            from,
+            to,
+            term: self.term,
+            log_term: self.previous.term,
+            index: self.previous.index,
+            commit: self.commit.index,
+            commit_term: self.commit.term,
+            reject: self.rejected.is_some(),
+            reject_hint: self.rejected.unwrap_or(0),
+            entries: entries
+                .map(|((term, payload), index)| payload.to_raft(Position { term: *term, index }))
+                .collect(),
+            context: self.context,
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! What a replica knows of one other, all of it learnt from pings.
+
+use crate::{
+    Standing,
+    message::{Incarnation, Ping, Pong, Report},
+    samples::Samples,
+};
+
+/// A peer that has not answered for this long is taken to be away.
+const SILENCE_MS: u64 = 500;
+/// Loss is measured over this many pings.
+const LOSS_WINDOW: u32 = 20;
+/// This many unanswered pings in a row are an outage, which says nothing about the link after it.
+const OUTAGE_PINGS: u64 = 8;
+/// What each lost ping in the window adds to a peer's distance.
+const LOSS_PENALTY_MS: u64 = 25;
+/// A pong slower than the best by more than this waited somewhere, and would skew the clock.
+const CLOCK_SLACK_MS: u64 = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    /// 0 until it has answered.
+    pub(crate) incarnation: Incarnation,
+    pub(crate) report: Option<Report>,
+    /// Its steady clock less this process's uptime. Kept while it is silent.
+    pub(crate) clock_offset_ms: Option<i64>,
+    pub(crate) pinged_at_ms: u64,
+    heard_at_ms: u64,
+    pings: u64,
+    /// Only an answer to a later ping can show that there is a newer incarnation.
+    pings_at_adoption: u64,
+    /// Only an answer to a later ping is fresh.
+    pings_at_probe: u64,
+    newest_answer: u64,
+    /// Bit `n` is set if the ping `n` before the newest answered one has not been answered.
+    unanswered: u32,
+    round_trips_ms: Samples<4>,
+}
+
+/// What a pong has changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum News {
+    /// Nothing: it is old, or from an incarnation that has ended.
+    Stale,
+    /// The report.
+    Report,
+    /// The peer has restarted, or has answered for the first time.
+    Incarnation,
+}
+
+impl Peer {
+    pub(crate) fn ping(&mut self, from: Incarnation, now_ms: u64) -> Ping {
+        self.pings += 1;
+        self.pinged_at_ms = now_ms;
+        Ping { from, number: self.pings, sent_ms: now_ms }
+    }
+
+    pub(crate) fn hear(&mut self, pong: &Pong, now_ms: u64) -> News {
+        let Ping { number, sent_ms, .. } = pong.ping;
+        let is_restart = pong.from != self.incarnation;
+        if number > self.pings || sent_ms > now_ms || (is_restart && number <= self.pings_at_adoption) {
+            return News::Stale;
+        }
+        if is_restart {
+            self.incarnation = pong.from;
+            self.pings_at_adoption = self.pings;
+            (self.unanswered, self.round_trips_ms) = (0, Samples::default());
+        } else if !self.count_answer(number) {
+            return News::Stale;
+        }
+        self.newest_answer = number;
+        self.heard_at_ms = now_ms;
+        self.report = Some(pong.report.clone());
+        let round_trip_ms = now_ms - sent_ms;
+        self.round_trips_ms.push(round_trip_ms);
+        if round_trip_ms <= self.round_trips_ms.least() + CLOCK_SLACK_MS {
+            self.clock_offset_ms = Some(pong.clock_ms.saturating_sub((sent_ms + round_trip_ms / 2) as i64));
+        }
+        if is_restart { News::Incarnation } else { News::Report }
+    }
+
+    /// Notes that ping `number` was answered. Returns whether no later one had been.
+    fn count_answer(&mut self, number: u64) -> bool {
+        if number <= self.newest_answer {
+            self.unanswered &= !1u32.unbounded_shl((self.newest_answer - number).min(32) as u32);
+            return false;
+        }
+        let step = number - self.newest_answer;
+        self.unanswered = if step > OUTAGE_PINGS { 0 } else { (self.unanswered << step) | ((1 << step) - 2) };
+        true
+    }
+
+    /// From now on, only the answer to a ping not yet sent is fresh.
+    pub(crate) fn begin_probe(&mut self) {
+        self.pings_at_probe = self.pings;
+    }
+
+    pub(crate) fn fresh_report(&self) -> Option<&Report> {
+        self.report.as_ref().filter(|_| self.newest_answer > self.pings_at_probe)
+    }
+
+    /// Its report, unless it has fallen silent.
+    pub(crate) fn recent_report(&self, now_ms: u64) -> Option<&Report> {
+        self.report.as_ref().filter(|_| now_ms < self.heard_at_ms + SILENCE_MS)
+    }
+
+    /// The index of its checkpoint, if it has one and is not silent.
+    pub(crate) fn checkpoint(&self, now_ms: u64) -> Option<u64> {
+        self.recent_report(now_ms).map(|report| report.checkpoint).filter(|&index| index > 0)
+    }
+
+    pub(crate) fn is_healthy(&self, now_ms: u64) -> bool {
+        self.recent_report(now_ms).is_some_and(|report| report.standing == Standing::Good)
+    }
+
+    pub(crate) fn round_trip_ms(&self) -> u64 {
+        self.round_trips_ms.least()
+    }
+
+    /// About how long it takes to have an entry acknowledged by this peer. `None` if it is silent.
+    pub(crate) fn distance_ms(&self, now_ms: u64) -> Option<u64> {
+        let lost = u64::from((self.unanswered & ((1 << LOSS_WINDOW) - 1)).count_ones());
+        let fsync_ms = self.recent_report(now_ms)?.fsync_ms;
+        Some(fsync_ms.saturating_add(self.round_trip_ms() + lost * LOSS_PENALTY_MS))
+    }
+}

@@ -1,0 +1,298 @@
+//! The replica, as its role drives it.
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use sb_host::{Bytes, Disk, Done, Fatal, Host, Lane, MAX_MESSAGE_BYTES};
+use sb_protocol::{NodeId, wire};
+use sb_store::{Store, StoreError};
+
+use crate::{
+    Barrier, Event, Machine, Operation, OperationError, ReplicaConfig, ReplicaStatus, Ticket,
+    consensus::Consensus,
+    job::{self, Finished, Outcome, Started},
+    keeper::{self, Checkpoint, Keeper},
+    log::{Payload, Position},
+    message::Message,
+    status, wal,
+};
+
+/// The largest command, which leaves room in a message for others before it.
+pub const MAX_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 3;
+
+/// After applying for this long, the replica lets its host deliver what has arrived.
+const MAX_APPLYING_MS: u64 = 20;
+/// The most errors reported between two polls. Others will be met again.
+const MAX_REPORTED: usize = 64;
+
+/// One member of a group that replicates an `M`.
+pub struct Replica<M: Machine> {
+    config: ReplicaConfig,
+    consensus: Consensus,
+    keeper: Keeper<M>,
+    /// Until the disk has been read, the replica hears and says nothing.
+    has_started: bool,
+    /// The lead that the role has been told of.
+    tenure: Option<Tenure>,
+    tickets: u64,
+    barriers: u64,
+    reported: Vec<StoreError>,
+    applying_since_ms: Option<u64>,
+    /// Whether something has happened that the next poll must see to.
+    is_stirred: bool,
+}
+
+/// The time between [`Event::Leading`] and [`Event::Deposed`].
+struct Tenure {
+    opening: Position,
+    /// Each proposal that is not yet applied, with its index. Congestion bounds them.
+    tickets: VecDeque<(u64, Ticket)>,
+    /// Each confirmed round of barriers, with the index that must be applied first.
+    barriers: VecDeque<(Barrier, u64)>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Starts a replica on `disk`. Loading goes on in jobs.
+    pub fn new(
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        setup: Arc<M::Setup>,
+        host: &mut dyn Host,
+    ) -> Result<Self, Fatal> {
+        let founding = wal::claim_disk(&*disk, &config)?;
+        let (job_disk, job_config) = (disk.clone(), config.clone());
+        job::spawn(host, Lane::Log, move || read_disk(&*job_disk, &job_config));
+        Ok(Self {
+            consensus: Consensus::new(config.clone(), disk.clone(), host),
+            keeper: Keeper::new(config.clone(), disk, setup, founding),
+            config,
+            has_started: false,
+            tenure: None,
+            tickets: 0,
+            barriers: 0,
+            reported: Vec::new(),
+            applying_since_ms: None,
+            is_stirred: false,
+        })
+    }
+
+    /// Takes a message from `Channel::Replication`.
+    pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Bytes) {
+        if !self.has_started || from.group != self.config.id.group || from == self.config.id {
+            return;
+        }
+        self.is_stirred = true;
+        match wire::decode(&message) {
+            Ok(Message::Transfer(message)) => {
+                self.keeper.receive(host, &self.consensus, from.number, message)
+            }
+            Ok(message) => self.consensus.receive(host, from.number, message),
+            Err(error) => {
+                tracing::warn!(node = %self.config.id, %from, %error, "a peer's message is unusable")
+            }
+        }
+    }
+
+    /// Takes the result of a job, and gives it back if the job was not the replica's own.
+    pub fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<Option<Done>, Fatal> {
+        let outcome = match done.downcast::<Outcome>() {
+            Ok(outcome) => *outcome,
+            Err(done) => return Ok(Some(done)),
+        };
+        self.is_stirred = true;
+        match outcome? {
+            Finished::Started(started) => {
+                let anchor = self.keeper.start(host, started.checkpoint, started.is_checkpoint_damaged);
+                self.consensus.start(host, &anchor, self.keeper.local(), started.log);
+                self.has_started = true;
+            }
+            Finished::Written(written) => self.consensus.written(host, written),
+            Finished::Tidied => {}
+            Finished::Store(news) => self.keeper.hear(host, &mut self.consensus, *news),
+        }
+        Ok(None)
+    }
+
+    /// Does what is due, and applies at most one command. Call it until it gives `None`, acting on
+    /// each event at once, and again after any call that takes `&mut self`.
+    pub fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Event<M::Applied>>, Fatal> {
+        self.is_stirred = false;
+        if !self.has_started {
+            return Ok(None);
+        }
+        for error in mem::take(&mut self.reported) {
+            match error {
+                StoreError::Damaged { range } => self.keeper.mend(host, range),
+                other => return Err(keeper::fatal(other)),
+            }
+        }
+        loop {
+            self.keeper.advance(host, &mut self.consensus, self.tenure.is_none());
+            self.consensus.advance(host, self.keeper.local());
+            if let Some(event) = self.follow_lead() {
+                return Ok(Some(event));
+            }
+            let Some(index) = self.next_to_apply(host.uptime_ms()) else { return Ok(None) };
+            let entry = self.consensus.log().get(index).expect("the log reaches back to the checkpoint");
+            if let Some(applied) = self.keeper.apply(entry) {
+                let tickets = self.tenure.as_mut().map(|tenure| &mut tenure.tickets);
+                let ticket = tickets.and_then(|tickets| tickets.pop_front_if(|(at, _)| *at == index));
+                return Ok(Some(Event::Applied { applied, ticket: ticket.map(|(_, ticket)| ticket) }));
+            }
+        }
+    }
+
+    fn next_to_apply(&mut self, now_ms: u64) -> Option<u64> {
+        let index = self.keeper.next_index().filter(|&index| index <= self.consensus.commit());
+        let since_ms = self.applying_since_ms.take().unwrap_or(now_ms);
+        if index.is_some() && now_ms - since_ms >= MAX_APPLYING_MS {
+            self.is_stirred = true;
+            return None;
+        }
+        self.applying_since_ms = index.map(|_| since_ms);
+        index
+    }
+
+    /// What the role must next be told about its lead, if anything.
+    fn follow_lead(&mut self) -> Option<Event<M::Applied>> {
+        let (opening, local) = (self.consensus.opening(), self.keeper.local());
+        let confirmed = self.consensus.confirmed();
+        let Some(tenure) = &mut self.tenure else {
+            let opening =
+                opening.filter(|opening| local.absence.is_none() && opening.index <= local.applied)?;
+            self.tenure = Some(Tenure { opening, tickets: VecDeque::new(), barriers: VecDeque::new() });
+            self.consensus.forget_stranding();
+            return Some(Event::Leading);
+        };
+        if opening != Some(tenure.opening) {
+            self.tenure = None;
+            return Some(Event::Deposed);
+        }
+        tenure.barriers.extend(confirmed);
+        let passed =
+            std::iter::from_fn(|| tenure.barriers.pop_front_if(|(_, index)| *index <= local.applied));
+        passed.last().map(|(barrier, _)| Event::Confirmed(barrier))
+    }
+
+    /// The uptime at which to poll again if nothing arrives.
+    pub fn wake_at_ms(&self) -> u64 {
+        if self.is_stirred { 0 } else { self.consensus.wake_at_ms().min(self.keeper.wake_at_ms()) }
+    }
+
+    /// Proposes a command of up to [`MAX_COMMAND_BYTES`]. `None` unless leading. The commands of
+    /// one lead are applied in the order proposed, with no gaps.
+    pub fn propose(&mut self, command: Vec<u8>) -> Option<Ticket> {
+        assert!(command.len() <= MAX_COMMAND_BYTES, "a command fits in a message");
+        let tenure = self.tenure.as_mut()?;
+        self.is_stirred = true;
+        self.tickets += 1;
+        // If the lead has just been lost, the role is about to hear that this ticket is void.
+        if self.consensus.opening() == Some(tenure.opening) {
+            let position = self.consensus.append(&Payload::Command(command.into()));
+            tenure.tickets.push_back((position.index, Ticket(self.tickets)));
+        }
+        Some(Ticket(self.tickets))
+    }
+
+    /// Begins a linearizable read. `None` unless leading. Calls between two polls share a round trip.
+    pub fn barrier(&mut self) -> Option<Barrier> {
+        let tenure = self.tenure.as_ref()?;
+        self.is_stirred = true;
+        self.barriers += 1;
+        if self.consensus.opening() == Some(tenure.opening) {
+            self.consensus.raise(Barrier(self.barriers));
+        }
+        Some(Barrier(self.barriers))
+    }
+
+    /// `None` while loading or fetching. Always `Some` while leading.
+    pub fn machine(&self) -> Option<(&M, &Store)> {
+        self.keeper.machine()
+    }
+
+    /// Whether the last word on the lead was [`Event::Leading`].
+    pub fn is_leading(&self) -> bool {
+        self.tenure.is_some()
+    }
+
+    /// The leader, as far as this replica knows.
+    pub fn leader(&self) -> Option<u16> {
+        self.consensus.leader()
+    }
+
+    /// The Raft term.
+    pub fn term(&self) -> u64 {
+        self.consensus.term()
+    }
+
+    /// The other voters that are in good standing and have answered within half a second.
+    pub fn healthy_peers(&self) -> Vec<u16> {
+        self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()
+    }
+
+    /// The group's time (rule 8), in Unix ms. It may step back a little, as when a sample arrives.
+    pub fn time_ms(&self, host: &dyn Host) -> u64 {
+        let now_ms = host.uptime_ms();
+        now_ms.saturating_add_signed(self.consensus.group_offset_ms(now_ms))
+    }
+
+    /// Begins a checkpoint if one is due. Call it at a quiet moment of each slot, on every replica.
+    pub fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
+        self.keeper.checkpoint_if_due(host);
+    }
+
+    /// Takes the error of a read from the store. Damage is fetched again; any other stops the node.
+    pub fn report(&mut self, error: StoreError) {
+        if self.reported.len() < MAX_REPORTED {
+            self.reported.push(error);
+        }
+        self.is_stirred = true;
+    }
+
+    /// Whether the log or the store is so far behind the proposals that new work should be refused.
+    pub fn is_congested(&self) -> bool {
+        let unapplied_bytes = self.consensus.log().bytes_after(self.keeper.local().applied);
+        let store_bytes = self.machine().map_or(0, |(_, store)| store.unwritten_bytes());
+        unapplied_bytes.max(self.consensus.unwritten_bytes()).max(store_bytes / 2)
+            >= self.config.congested_bytes
+    }
+
+    /// How the replica and its group stood at the last poll.
+    pub fn status(&self) -> ReplicaStatus {
+        let (consensus, local, now_ms) = (&self.consensus, self.keeper.local(), self.consensus.turn_at_ms());
+        let (clock_ahead_of_group_ms, group_ahead_of_wall_ms) = consensus.clock_errors_ms(now_ms);
+        ReplicaStatus {
+            id: self.config.id,
+            standing: consensus.standing(),
+            waiting_for: status::waiting_for(consensus, local, self.keeper.bytes_to_fetch()),
+            leading: self.is_leading(),
+            leader: self.leader(),
+            term: self.term(),
+            members: status::members(consensus, self.config.id.number, now_ms),
+            last_index: consensus.log().last().index,
+            commit_index: consensus.commit(),
+            applied_index: local.applied,
+            checkpoint_index: local.checkpoint,
+            log_bytes: consensus.log().bytes_after(0),
+            lag_ms: consensus.lag_ms(now_ms),
+            clock_ahead_of_group_ms,
+            group_ahead_of_wall_ms,
+        }
+    }
+
+    /// Carries out an operator's command.
+    pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
+        self.is_stirred = true;
+        self.consensus.operate(host, operation)
+    }
+}
+
+/// Blocks.
+fn read_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Outcome {
+    let log = wal::recover(disk, config)?;
+    let (checkpoint, is_checkpoint_damaged) = match Checkpoint::read(disk) {
+        Ok(checkpoint) => (checkpoint, false),
+        Err(StoreError::DamagedManifest) => (None, true),
+        Err(error) => return Err(keeper::fatal(error)),
+    };
+    Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged })))
+}

@@ -1,0 +1,108 @@
+//! What a replica says about itself to operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{Consensus, Local};
+
+/// How far a replica has come since it started.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is reading its disk, or computing the first state.
+    Loading,
+    /// It is getting a checkpoint, or the damaged parts of its own, from its peers.
+    Fetching,
+    /// It does not yet know what it may have forgotten, so it takes no part.
+    Probing,
+    /// It knows, and is making up for it.
+    CatchingUp,
+    /// It is a full member.
+    Good,
+    /// It has been removed from the group, and can be stopped.
+    Retired,
+}
+
+/// A replica's view of itself and its group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// This replica, as `group/number`.
+    pub id: sb_protocol::NodeId,
+    /// How far it has come.
+    pub standing: Standing,
+    /// What it waits for, in words. `None` in good standing under a leader.
+    pub waiting_for: Option<String>,
+    /// Whether it leads.
+    pub leading: bool,
+    /// The leader, as far as it knows.
+    pub leader: Option<u16>,
+    /// Its Raft term.
+    pub term: u64,
+    /// The voters and learners, itself included.
+    pub members: Vec<MemberStatus>,
+    /// The last index in its log.
+    pub last_index: u64,
+    /// The last that it knows to be committed.
+    pub commit_index: u64,
+    /// The last that its machine has applied.
+    pub applied_index: u64,
+    /// The index of its checkpoint.
+    pub checkpoint_index: u64,
+    /// The size of the log that it holds.
+    pub log_bytes: u64,
+    /// About how long a commit would take if it led.
+    pub lag_ms: u64,
+    /// How far its steady clock is ahead of the group's time.
+    pub clock_ahead_of_group_ms: i64,
+    /// How far the group's time is ahead of this machine's wall clock.
+    pub group_ahead_of_wall_ms: i64,
+}
+
+/// One member, as a replica sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its number.
+    pub number: u16,
+    /// Whether it votes. Otherwise it is a learner.
+    pub voter: bool,
+    /// `None` if it does not answer.
+    pub standing: Option<Standing>,
+    /// How much of the log it is known to have. Only a leader knows.
+    pub matched_index: Option<u64>,
+}
+
+pub(crate) fn members(consensus: &Consensus, me: u16, now_ms: u64) -> Vec<MemberStatus> {
+    let standing = |number| {
+        let heard = || Some(consensus.peers().get(&number)?.recent_report(now_ms)?.standing);
+        if number == me { Some(consensus.standing()) } else { heard() }
+    };
+    let member = |number| MemberStatus {
+        number,
+        voter: consensus.members().voters.contains(&number),
+        standing: standing(number),
+        matched_index: consensus.matched(number),
+    };
+    consensus.members().all().map(member).collect()
+}
+
+pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u64) -> Option<String> {
+    let unanswered = consensus.unanswered();
+    Some(match consensus.standing() {
+        Standing::Good if consensus.leader().is_some() => return None,
+        Standing::Good => "a leader, which takes a majority in good standing".into(),
+        Standing::Retired => "nothing: it has been removed from its group".into(),
+        Standing::Loading => "its state to load".into(),
+        Standing::Fetching if bytes_to_fetch > 0 => format!("{bytes_to_fetch} bytes of state from its peers"),
+        Standing::Fetching => "a peer's checkpoint".into(),
+        Standing::Probing if unanswered.is_empty() => {
+            "a peer that still has the committed log, or an operator's override".into()
+        }
+        Standing::Probing => {
+            format!("an answer from replicas {unanswered:?}, a leader's admission, or an operator's override")
+        }
+        Standing::CatchingUp => match (consensus.missing_index(), consensus.unreached_floor_index()) {
+            (Some(index), _) => format!("a peer that has entry {index}, or an operator's override"),
+            (None, Some(index)) => format!("its log to reach entry {index}"),
+            (None, None) => format!("entries after {} to be applied", local.applied),
+        },
+    })
+}

@@ -1,0 +1,104 @@
+//! The marker, which says whose data directory this is and whether a group was founded on it.
+
+use std::collections::BTreeSet;
+
+use sb_host::{Disk, Fatal};
+use serde::{Deserialize, Serialize};
+
+use super::record;
+use crate::{
+    Membership, ReplicaConfig,
+    log::{Anchor, Position},
+};
+
+/// The version of the marker and of the log's segments.
+const FORMAT_VERSION: u16 = 1;
+
+const MARKER_FILE: &str = "marker";
+const DRAFT_FILE: &str = "marker.draft";
+const MARKER_SALT: u32 = 0;
+/// One damaged copy must not make a founder forget that it is one.
+const MARKER_COPIES: usize = 2;
+
+/// Opens the marker and every segment. Its encoding is the same in every version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Owner {
+    version: u16,
+    network: String,
+    node: String,
+}
+
+impl Owner {
+    pub(super) fn of(config: &ReplicaConfig) -> Self {
+        Self { version: FORMAT_VERSION, network: config.network.to_string(), node: config.id.to_string() }
+    }
+
+    /// Refuses a file that was written by `found` instead of by this owner.
+    pub(super) fn check(&self, found: &Self) -> Result<(), Fatal> {
+        let Self { version, network, node } = found;
+        if *version != self.version {
+            return Err(Fatal::Mismatch(format!(
+                "the data directory is in format {version}, and this program reads format {}",
+                self.version
+            )));
+        }
+        if found != self {
+            return Err(Fatal::Mismatch(format!(
+                "the data directory belongs to {node} of the network {network}, not to {} of {}",
+                self.node, self.network
+            )));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Marker {
+    owner: Owner,
+    /// Empty unless the group was founded on this disk.
+    founders: BTreeSet<u16>,
+}
+
+/// Founds a group of `config.members`: the operator's explicit command, run once on the empty disk
+/// of each of them. The first state is computed when they start.
+pub fn found(disk: &dyn Disk, config: &ReplicaConfig) -> Result<(), Fatal> {
+    if disk.list()?.iter().any(|(file, _)| file == MARKER_FILE) {
+        let id = config.id;
+        return Err(Fatal::Mismatch(format!("{id} cannot found a group: its data directory is in use")));
+    }
+    write(disk, &Marker { owner: Owner::of(config), founders: config.members.iter().copied().collect() })
+}
+
+/// Checks that the disk is this replica's, and marks it if it is empty. Returns where the log
+/// begins if there is no checkpoint.
+pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anchor, Fatal> {
+    let owner = Owner::of(config);
+    let mut bytes = Vec::new();
+    if let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == MARKER_FILE) {
+        bytes.resize(length as usize, 0);
+        disk.read(MARKER_FILE, 0, &mut bytes)?;
+    }
+    let mut copies: Vec<Marker> = record::scan(&bytes, MARKER_SALT).flatten().collect();
+    let is_whole = copies.len() == MARKER_COPIES;
+    let marker = copies.pop().unwrap_or(Marker { owner: owner.clone(), founders: BTreeSet::new() });
+    owner.check(&marker.owner)?;
+    if !is_whole {
+        write(disk, &marker)?;
+    }
+    if marker.founders.is_empty() {
+        return Ok(Anchor::default());
+    }
+    let position = Position::FOUNDED;
+    let members = Membership { index: position.index, voters: marker.founders, ..Membership::default() };
+    Ok(Anchor { position, members })
+}
+
+fn write(disk: &dyn Disk, marker: &Marker) -> Result<(), Fatal> {
+    let mut bytes = Vec::new();
+    (0..MARKER_COPIES).for_each(|_| record::append(&mut bytes, MARKER_SALT, marker));
+    disk.remove(DRAFT_FILE)?;
+    disk.write(DRAFT_FILE, 0, &bytes)?;
+    disk.sync(DRAFT_FILE)?;
+    disk.rename(DRAFT_FILE, MARKER_FILE)?;
+    Ok(disk.sync_directory()?)
+}

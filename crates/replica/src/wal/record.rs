@@ -1,0 +1,54 @@
+//! Checksummed records, in which both the marker and the log's segments are written.
+//!
+//! A record is `magic, length, checksum of the body, checksum of those three`, then the body. The
+//! header's own checksum lets a reader find the next record after damage. It is salted for each
+//! file, so that a command which imitates a record cannot be mistaken for one.
+
+use sb_protocol::wire;
+use serde::{Serialize, de::DeserializeOwned};
+
+const MAGIC: [u8; 4] = *b"sbLG";
+const HEADER_BYTES: usize = 16;
+
+/// Appends the record of `value` to `buffer`.
+pub(super) fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
+    let body = wire::encode(value);
+    let length = u32::try_from(body.len()).expect("entries are far smaller than 4 GB");
+    let start = buffer.len();
+    buffer.extend(MAGIC);
+    buffer.extend(length.to_le_bytes());
+    buffer.extend(crc32fast::hash(&body).to_le_bytes());
+    buffer.extend(salted_checksum(salt, &buffer[start..]).to_le_bytes());
+    buffer.extend(body);
+}
+
+/// The records in `bytes`, with one `None` for each stretch that is not a record.
+pub(super) fn scan<T: DeserializeOwned>(mut bytes: &[u8], salt: u32) -> impl Iterator<Item = Option<T>> {
+    std::iter::from_fn(move || {
+        if bytes.is_empty() {
+            return None;
+        }
+        if let Some(body) = body_at_start(bytes, salt) {
+            bytes = &bytes[HEADER_BYTES + body.len()..];
+            return Some(wire::decode(body).ok());
+        }
+        let next = (1..bytes.len()).find(|&at| body_at_start(&bytes[at..], salt).is_some());
+        bytes = &bytes[next.unwrap_or(bytes.len())..];
+        Some(None)
+    })
+}
+
+fn body_at_start(bytes: &[u8], salt: u32) -> Option<&[u8]> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let word = |number: usize| u32::from_le_bytes(header.as_chunks().0[number]);
+    if !header.starts_with(&MAGIC) || salted_checksum(salt, &header[..12]) != word(3) {
+        return None;
+    }
+    rest.get(..word(1) as usize).filter(|body| crc32fast::hash(body) == word(2))
+}
+
+fn salted_checksum(salt: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(bytes);
+    hasher.finalize()
+}

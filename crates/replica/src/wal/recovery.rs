@@ -1,0 +1,59 @@
+//! Reading the log back after a start.
+
+use sb_host::{Disk, Fatal};
+
+use super::{Record, Segment, Summary, marker::Owner, record};
+use crate::{ReplicaConfig, log::Salvage};
+
+/// What the segments hold.
+#[derive(Debug, Default)]
+pub(crate) struct Recovered {
+    /// The newest summary that is not part of a torn batch.
+    pub(crate) summary: Summary,
+    /// Every sound entry, also those that were later replaced.
+    pub(crate) entries: Salvage,
+    pub(crate) segments: Vec<Segment>,
+    /// Whether bytes that had been synced were found altered.
+    pub(crate) is_damaged: bool,
+}
+
+/// Reads every segment. Blocks, so it runs in a job.
+pub(crate) fn recover(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Recovered, Fatal> {
+    let owner = Owner::of(config);
+    let mut recovered = Recovered::default();
+    for (file, bytes) in disk.list()? {
+        let Some(segment) = Segment::from_file(&file, bytes) else { continue };
+        // A killed process may have left writes that can be read but are not durable.
+        disk.sync(&file)?;
+        let mut contents = vec![0; bytes as usize];
+        disk.read(&file, 0, &mut contents)?;
+        recovered.read_segment(segment, &contents, &owner)?;
+    }
+    disk.sync_directory()?;
+    Ok(recovered)
+}
+
+impl Recovered {
+    fn read_segment(&mut self, mut segment: Segment, contents: &[u8], owner: &Owner) -> Result<(), Fatal> {
+        let mut is_batch_whole = true;
+        for record in record::scan(contents, segment.salt) {
+            match record {
+                None => is_batch_whole = false,
+                Some(Record::Owner(found)) => owner.check(&found)?,
+                Some(Record::Entry(entry)) => {
+                    segment.highest_index = segment.highest_index.max(entry.position.index);
+                    self.entries.insert(entry);
+                }
+                Some(Record::Summary(summary)) if is_batch_whole => self.summary = summary,
+                Some(Record::Summary(_)) => {}
+                Some(Record::Receipt(summary)) => {
+                    self.summary = summary;
+                    self.is_damaged |= !is_batch_whole;
+                    is_batch_whole = true;
+                }
+            }
+        }
+        self.segments.push(segment);
+        Ok(())
+    }
+}
