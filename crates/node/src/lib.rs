@@ -1,18 +1,52 @@
 //! Hosts a ledger, builder or gateway on a real machine.
+//!
+//! # Threads
+//!
+//! | thread | does |
+//! | --- | --- |
+//! | core | runs the role's [`Process`](sb_host::Process), and reads and writes the sockets to other nodes |
+//! | log, store, read, compute | run the process's jobs, one pool for each [`Lane`](sb_host::Lane) |
+//! | side | dials, shakes hands, and serves the admin and monitor ports |
+//! | rpc | on a gateway, serve the public API |
+//!
+//! # Ports
+//!
+//! | port | for | speaks |
+//! | --- | --- | --- |
+//! | peer | the nodes in the [`NetworkFile`] | framed messages over mutual TLS |
+//! | admin | the operator | lines of JSON over mutual TLS: see [`admin`] |
+//! | monitor | anyone who can reach it | HTTP: `/healthz`, `/readyz`, `/metrics` |
+//! | rpc | a gateway's clients | JSON-RPC over HTTP and WebSocket |
+//!
+//! # What it persists
+//!
+//! Nothing of its own but the network file, when the operator publishes a new one. The data directory
+//! is the replica's. [`OperatorFolder`] and [`HostFolder`] say where configs and keys are kept.
 
 pub mod admin;
 mod child;
 mod config;
+mod core_thread;
 mod files;
+mod host;
+mod listener;
+mod mailbox;
+mod metrics;
+mod monitor;
 mod network_file;
+mod node;
 mod operator;
 mod switches;
 mod tls;
+mod transport;
 
 pub use child::{NodeProcess, die_with};
 pub use config::{Listen, NodeConfig};
+pub use core_thread::{Hosted, Remote};
 pub use files::SetupError;
+pub use host::FileDisk;
 pub use network_file::{Endpoint, NetworkFile};
+pub use node::{Node, Stop};
 pub use operator::{HostFolder, OperatorFolder};
 pub use switches::{Peers, Strike, Switches};
 pub use tls::{Credentials, Identity};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use sb_protocol::{Network, NodeId};
+use sb_protocol::{Genesis, Hash, Hasher, Network, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, InFile, SetupError};
@@ -12,6 +12,8 @@ use crate::files::{self, InFile, SetupError};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NetworkFile {
+    /// The hash of the ledgers' opening state, so that no replica can start from another.
+    pub genesis: Hash,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -42,6 +44,20 @@ impl Endpoint {
 }
 
 impl NetworkFile {
+    /// The file of a new network, with no addresses yet.
+    pub fn new(network: Network, genesis: &Genesis) -> Self {
+        Self { genesis: genesis_hash(&wire::encode(genesis)), network, nodes: BTreeMap::new() }
+    }
+
+    /// Reads the opening state at `path`, which must be this network's.
+    pub fn read_genesis(&self, path: &Path) -> Result<Genesis, SetupError> {
+        let bytes = std::fs::read(path).in_file(path)?;
+        if genesis_hash(&bytes) != self.genesis {
+            return Err(SetupError::new(path, "this is not the `genesis` that the network file names"));
+        }
+        wire::decode(&bytes).in_file(path)
+    }
+
     /// Reads and checks the file.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         let file: Self = files::read_toml(path)?;
@@ -53,6 +69,13 @@ impl NetworkFile {
     pub fn save(&self, path: &Path) -> Result<(), SetupError> {
         self.check().in_file(path)?;
         files::write_toml(path, self)
+    }
+
+    /// Saves it over the file at `path`, unless that is of a later revision or of another network.
+    pub(crate) fn supersede(&self, path: &Path) -> Result<(), SetupError> {
+        let saved = Self::load(path)?;
+        saved.allows(self).in_file(path)?;
+        if saved == *self { Ok(()) } else { self.save(path) }
     }
 
     /// The replicas of every ledger and builder group, then the gateways.
@@ -108,8 +131,8 @@ impl NetworkFile {
         let builders = |network: &Network| -> Vec<_> {
             network.builders.iter().map(|group| (group.name, group.key, group.from_expiry_s)).collect()
         };
-        if (old.name, old.slot_ms) != (new.name, new.slot_ms) {
-            Err("`network.name` and `network.slotMs` never change".into())
+        if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
+            Err("`genesis`, `network.name` and `network.slotMs` never change".into())
         } else if new.revision <= old.revision && new != old {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if !ledgers(new).starts_with(&ledgers(old)) {
@@ -120,4 +143,8 @@ impl NetworkFile {
             Ok(())
         }
     }
+}
+
+fn genesis_hash(encoded: &[u8]) -> Hash {
+    Hasher::new("genesis").bytes(encoded).finish()
 }

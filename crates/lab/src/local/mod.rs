@@ -88,7 +88,7 @@ impl LocalNetwork {
     pub fn create(site: Site, shape: &Shape, genesis: &Genesis) -> Result<Self> {
         let lock = site.lock()?;
         let operator = OperatorFolder::create(&site.operator(), shape.name)?;
-        let file = NetworkFile { network: shape.describe(&operator)?, nodes: BTreeMap::new() };
+        let file = NetworkFile::new(shape.describe(&operator)?, genesis);
         let host = site.host();
         host.write_genesis(genesis)?;
         for id in file.members() {

@@ -1,6 +1,7 @@
 //! The admin port: mutual TLS for the operator alone, then one line of JSON each way for each request.
 
 mod client;
+mod server;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,6 +10,7 @@ pub use client::{Admin, AdminError, Trap};
 use sb_host::Point;
 use sb_protocol::NodeId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{NetworkFile, Strike, Switches};

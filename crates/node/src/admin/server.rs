@@ -1,0 +1,102 @@
+//! A node's end of the admin port.
+
+use std::io;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sb_host::Point;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, oneshot};
+use tokio_rustls::server::TlsStream;
+
+use super::{Request, read_line, write_line};
+use crate::host::Snare;
+use crate::listener::{self, within};
+use crate::tls::{Purpose, refusal};
+use crate::{Credentials, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike};
+
+const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
+
+type Stream = BufReader<TlsStream<TcpStream>>;
+
+pub(crate) struct AdminServer<P> {
+    credentials: Credentials,
+    remote: Remote<P>,
+    /// Locked for the whole of a reload, so that the file and the process end on the same revision.
+    config_file: Mutex<PathBuf>,
+}
+
+impl<P: Hosted> AdminServer<P> {
+    pub(crate) async fn serve(
+        listener: TcpListener,
+        credentials: Credentials,
+        config_file: PathBuf,
+        remote: Remote<P>,
+    ) {
+        let server = Arc::new(Self { credentials, remote, config_file: Mutex::new(config_file) });
+        listener::serve(listener, "admin", |socket| server.clone().serve_one(socket)).await;
+    }
+
+    async fn serve_one(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let (mut stream, request) = within(REQUEST_PATIENCE, self.hear(socket)).await?;
+        let outcome = match request {
+            Request::Status => {
+                let status = self.remote.with_core(|core| core.status()).await;
+                return write_line(&mut stream, &Ok::<_, String>(status)).await;
+            }
+            Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
+            Request::Reload => self.reload(None).await,
+            Request::Publish(file) => self.reload(Some(file)).await,
+            Request::Switch(switches) => self.remote.with_core(|core| core.host.switch(switches)).await,
+        };
+        write_line(&mut stream, &outcome).await
+    }
+
+    async fn hear(&self, socket: TcpStream) -> io::Result<(Stream, Request)> {
+        let (stream, caller, purpose) = self.credentials.accept(socket).await?;
+        if (caller, purpose) != (Identity::Operator, Purpose::Admin) {
+            return Err(refusal(format!("{caller} may not administer this node")));
+        }
+        let mut stream = BufReader::new(stream);
+        let request = read_line(&mut stream).await?;
+        Ok((stream, request))
+    }
+
+    /// A published file is saved before it is used, so that a restart never takes the node back.
+    async fn reload(&self, published: Option<NetworkFile>) -> Result<(), String> {
+        let config_file = self.config_file.lock().await;
+        if let Some(file) = &published {
+            self.remote.with_core(|core| core.file.clone()).await.allows(file)?;
+        }
+        let path = config_file.clone();
+        let read = tokio::task::spawn_blocking(move || {
+            let config = NodeConfig::load(&path)?;
+            if let Some(file) = published {
+                file.supersede(&config.network)?;
+            }
+            Ok::<_, SetupError>((NetworkFile::load(&config.network)?, config.policy))
+        });
+        let (file, policy) =
+            read.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
+        self.remote.with_core(|core| core.reload(file, policy)).await
+    }
+
+    async fn watch_trap(&self, mut stream: Stream, point: &str, strike: Strike) -> io::Result<()> {
+        let (watcher, sprung) = oneshot::channel();
+        let set = match Point::ALL.iter().find(|known| known.name() == point) {
+            Some(&point) => {
+                self.remote.with_core(move |core| core.host.set_trap(Snare { point, strike, watcher })).await
+            }
+            None => Err(format!("there is no point named {point}")),
+        };
+        write_line(&mut stream, &set).await?;
+        set.map_err(refusal)?;
+        tokio::select! {
+            Ok(_holding_the_strike) = sprung => write_line(&mut stream, &()).await,
+            _hung_up = stream.fill_buf() => Ok(()),
+        }
+    }
+}

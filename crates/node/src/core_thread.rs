@@ -1,0 +1,142 @@
+//! The one thread that runs a node's process, and how other threads reach it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use sb_host::{Fatal, Host, Process};
+use sb_protocol::{Network, NodeId};
+use tokio::sync::oneshot;
+
+use crate::NetworkFile;
+use crate::admin::{Health, NodeStatus, RoleStatus};
+use crate::host::RealHost;
+use crate::mailbox::Mailbox;
+use crate::transport::Envelope;
+
+/// With less room than this on its disk, a node calls itself degraded.
+const LOW_DISK_BYTES: u64 = 1 << 30;
+
+/// What an operator can ask of a [`Process`].
+pub trait Hosted: Process + 'static {
+    /// How it is doing.
+    fn status(&self, host: &dyn Host) -> RoleStatus;
+
+    /// Takes a newer revision of the network.
+    fn set_network(&mut self, network: Arc<Network>);
+
+    /// Takes the config's `[policy]` table, and a lab's veto switch. Only a ledger has a use for them.
+    fn set_policy(&mut self, _policy: &toml::Table, _veto_percent: Option<u8>) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+type Call<P> = Box<dyn FnOnce(&mut Core<P>) + Send>;
+
+/// Runs closures on the core thread, between two calls of [`Process::advance`].
+pub struct Remote<P>(pub(crate) Mailbox<Call<P>>);
+
+impl<P: 'static> Remote<P> {
+    /// Has `call` run soon. The caller bounds how many it has outstanding.
+    pub fn send(&self, call: impl FnOnce(&mut P, &mut dyn Host) + Send + 'static) {
+        self.0.post(Box::new(|core| call(&mut core.process, &mut core.host)));
+    }
+
+    /// Has `call` run soon, and waits for its result.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut P, &mut dyn Host) -> T + Send + 'static,
+    ) -> T {
+        self.with_core(|core| call(&mut core.process, &mut core.host)).await
+    }
+
+    pub(crate) async fn with_core<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Core<P>) -> T + Send + 'static,
+    ) -> T {
+        let (reply, result) = oneshot::channel();
+        self.0.post(Box::new(|core| drop(reply.send(call(core)))));
+        match result.await {
+            Ok(result) => result,
+            // The core thread has stopped, and the process is on its way out.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl<P> Clone for Remote<P> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+pub(crate) struct Core<P> {
+    pub(crate) process: P,
+    pub(crate) host: RealHost,
+    pub(crate) file: Arc<NetworkFile>,
+    id: NodeId,
+    run: u64,
+    policy: toml::Table,
+    /// The veto switch, as the process last heard it.
+    veto_percent: Option<u8>,
+}
+
+impl<P: Hosted> Core<P> {
+    pub(crate) fn new(
+        id: NodeId,
+        process: P,
+        host: RealHost,
+        file: Arc<NetworkFile>,
+        policy: toml::Table,
+    ) -> Self {
+        Self { process, host, file, id, run: rand::random(), policy, veto_percent: None }
+    }
+
+    pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
+        loop {
+            self.follow_veto_switch();
+            let wake_at_ms = self.process.advance(&mut self.host)?;
+            self.host.wait_until(wake_at_ms);
+            for done in self.host.finished_jobs() {
+                self.process.complete(&mut self.host, done)?;
+            }
+            while let Some(Envelope { peer, channel, message }) = self.host.next_message() {
+                self.process.receive(&mut self.host, peer, channel, message);
+            }
+            remote.0.take().into_iter().for_each(|call| call(self));
+        }
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        let mut role = self.process.status(&self.host);
+        if let Some(free_bytes) = self.host.disk_free_bytes() {
+            role.gauges.insert("disk_free_bytes".into(), free_bytes as f64);
+            if free_bytes < LOW_DISK_BYTES && role.health == Health::Good {
+                role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
+            }
+        }
+        let points = self.host.metrics.points();
+        NodeStatus { id: self.id, run: self.run, revision: self.file.network.revision, role, points }
+    }
+
+    /// Changes both, or neither.
+    pub(crate) fn reload(&mut self, file: NetworkFile, policy: toml::Table) -> Result<(), String> {
+        self.file.allows(&file)?;
+        self.process.set_policy(&policy, self.veto_percent)?;
+        self.policy = policy;
+        if file.network != self.file.network {
+            tracing::info!(revision = file.network.revision, "the network has changed");
+            self.process.set_network(Arc::new(file.network.clone()));
+        }
+        self.file = Arc::new(file);
+        self.host.transport.set_network(self.file.clone());
+        Ok(())
+    }
+
+    fn follow_veto_switch(&mut self) {
+        let veto_percent = self.host.switches().and_then(|switches| switches.veto_percent);
+        if veto_percent != self.veto_percent {
+            self.veto_percent = veto_percent;
+            self.process.set_policy(&self.policy, veto_percent).expect("this policy was accepted before");
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! A data directory on a real file system.
+
+use std::collections::HashMap;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use sb_host::Disk;
+
+use crate::files::InFile;
+use crate::{SetupError, Switches};
+
+const MAX_OPEN_FILES: usize = 256;
+
+/// A [`Disk`] that is a directory, which it keeps locked against other processes.
+pub struct FileDisk {
+    path: PathBuf,
+    directory: File,
+    /// Each with when it was last used. Never held during a system call: the log must not wait for it.
+    handles: Mutex<HashMap<String, (Arc<File>, Instant)>>,
+    /// Held while a name is looked up or changed, so that no handle is kept under a name it has lost.
+    naming: Mutex<()>,
+    slow_disk_ms: AtomicU64,
+    is_full: AtomicBool,
+}
+
+impl FileDisk {
+    /// Creates the directory if need be, and locks it.
+    pub fn open(path: &Path) -> Result<Self, SetupError> {
+        fs::create_dir_all(path).in_file(path)?;
+        File::open(path.join("..")).and_then(|parent| parent.sync_all()).in_file(path)?;
+        let directory = File::open(path).in_file(path)?;
+        directory
+            .try_lock()
+            .map_err(|_| SetupError::new(path, "another process is using this data directory"))?;
+        Ok(Self {
+            path: path.to_owned(),
+            directory,
+            handles: Mutex::default(),
+            naming: Mutex::default(),
+            slow_disk_ms: AtomicU64::new(0),
+            is_full: AtomicBool::new(false),
+        })
+    }
+
+    pub(super) fn switch(&self, switches: &Switches) {
+        self.slow_disk_ms.store(switches.slow_disk_ms, Relaxed);
+        self.is_full.store(switches.full_disk, Relaxed);
+    }
+
+    /// How much more the file system would take.
+    pub(super) fn free_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(usage.f_bavail * usage.f_frsize)
+    }
+
+    fn handle(&self, file: &str, create: bool) -> io::Result<Arc<File>> {
+        if let Some((handle, used)) = lock(&self.handles).get_mut(file) {
+            *used = Instant::now();
+            return Ok(handle.clone());
+        }
+        let _naming = lock(&self.naming);
+        let mut options = OpenOptions::new();
+        let handle = Arc::new(options.read(true).write(true).create(create).open(self.path.join(file))?);
+        let _evicted = self.keep(file, handle.clone());
+        Ok(handle)
+    }
+
+    fn keep(&self, file: &str, handle: Arc<File>) -> Option<Arc<File>> {
+        let mut handles = lock(&self.handles);
+        handles.insert(file.to_owned(), (handle, Instant::now()));
+        if handles.len() <= MAX_OPEN_FILES {
+            return None;
+        }
+        let stalest = handles.iter().min_by_key(|(_, (_, used))| *used)?.0.clone();
+        handles.remove(&stalest).map(|(handle, _)| handle)
+    }
+
+    /// Runs `change`, which takes `names` away from their files.
+    fn unname(&self, names: &[&str], change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        // Freeing a large file is slow, and happens when its last handle closes: after the lock is released.
+        let _last_handles: Vec<_> = names.iter().map(|name| self.handle(name, false)).collect();
+        let _naming = lock(&self.naming);
+        lock(&self.handles).retain(|name, _| !names.contains(&name.as_str()));
+        change()
+    }
+
+    fn check_room(&self) -> io::Result<()> {
+        if self.is_full.load(Relaxed) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+    }
+
+    fn before_sync(&self) -> io::Result<()> {
+        std::thread::sleep(Duration::from_millis(self.slow_disk_ms.load(Relaxed)));
+        self.check_room()
+    }
+
+    /// Names the file in the error, whose kind stays.
+    fn on<T>(&self, file: &str, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        work().map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", self.path.join(file).display()))
+        })
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.on("", || {
+            let _naming = lock(&self.naming);
+            let mut files = Vec::new();
+            for entry in fs::read_dir(&self.path)? {
+                let entry = entry?;
+                let metadata = entry.metadata()?;
+                // A volume of its own has a `lost+found`.
+                if metadata.is_file() {
+                    files.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
+                }
+            }
+            files.sort();
+            Ok(files)
+        })
+    }
+
+    fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.on(file, || self.handle(file, false)?.read_exact_at(buffer, offset))
+    }
+
+    fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.on(file, || {
+            self.check_room().and_then(|()| self.handle(file, true)?.write_all_at(bytes, offset))
+        })
+    }
+
+    fn truncate(&self, file: &str, length: u64) -> io::Result<()> {
+        self.on(file, || self.handle(file, false)?.set_len(length))
+    }
+
+    fn sync(&self, file: &str) -> io::Result<()> {
+        self.on(file, || self.before_sync().and_then(|()| self.handle(file, false)?.sync_data()))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.on(from, || self.unname(&[from, to], || fs::rename(self.path.join(from), self.path.join(to))))
+    }
+
+    fn remove(&self, file: &str) -> io::Result<()> {
+        self.on(file, || match self.unname(&[file], || fs::remove_file(self.path.join(file))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.on("", || self.before_sync().and_then(|()| self.directory.sync_all()))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the process")
+}

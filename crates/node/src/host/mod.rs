@@ -1,0 +1,101 @@
+//! The real world, as a [`Host`].
+
+mod disk;
+mod faults;
+mod lanes;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use disk::FileDisk;
+use faults::Faults;
+pub(crate) use faults::Snare;
+use lanes::Lanes;
+use rustix::time::{ClockId, clock_gettime};
+use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};
+use sb_protocol::NodeId;
+
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::transport::{Envelope, Transport};
+
+pub(crate) struct RealHost {
+    pub(crate) transport: Transport,
+    pub(crate) metrics: Metrics,
+    disk: Option<Arc<FileDisk>>,
+    lanes: Lanes,
+    done: Mailbox<Done>,
+    /// Only a lab node has any.
+    faults: Option<Faults>,
+}
+
+impl RealHost {
+    pub(crate) fn new(transport: Transport, disk: Option<Arc<FileDisk>>, is_lab: bool) -> Self {
+        let done = transport.mailbox();
+        let faults = is_lab.then(Faults::default);
+        Self { transport, metrics: Metrics::new(), disk, lanes: Lanes::new(&done), done, faults }
+    }
+
+    /// Sleeps until something arrives, or until `uptime_ms`.
+    pub(crate) fn wait_until(&mut self, uptime_ms: u64) {
+        let next_release = self.faults.as_ref().and_then(Faults::next_release).unwrap_or(Duration::MAX);
+        self.transport.wait(next_release.min(Duration::from_millis(uptime_ms)).saturating_sub(uptime()));
+        if let Some(faults) = &mut self.faults {
+            faults.release(&mut self.transport);
+        }
+    }
+
+    pub(crate) fn next_message(&mut self) -> Option<Envelope> {
+        let mut arrived = std::iter::from_fn(|| self.transport.receive());
+        arrived.find(|envelope| self.faults.as_ref().is_none_or(|faults| faults.hears(envelope.peer)))
+    }
+
+    pub(crate) fn finished_jobs(&self) -> Vec<Done> {
+        self.done.take()
+    }
+
+    pub(crate) fn disk_free_bytes(&self) -> Option<u64> {
+        self.disk.as_ref()?.free_bytes().ok()
+    }
+}
+
+impl Host for RealHost {
+    fn uptime_ms(&self) -> u64 {
+        uptime().as_millis() as u64
+    }
+
+    fn wall_ms(&self) -> u64 {
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        wall_ms.saturating_add_signed(self.switches().map_or(0, |switches| switches.skew_ms))
+    }
+
+    fn random(&mut self) -> u64 {
+        rand::random()
+    }
+
+    fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
+        let envelope = Envelope { peer: to, channel, message };
+        match &mut self.faults {
+            None => self.transport.send(envelope),
+            Some(faults) => faults.send(envelope, &mut self.transport),
+        }
+    }
+
+    fn spawn(&mut self, lane: Lane, job: Job) {
+        self.lanes.spawn(lane, job);
+    }
+
+    fn reach(&mut self, point: Point) {
+        self.metrics.count(point);
+        self.spring_trap(point);
+    }
+
+    fn observe(&mut self, measure: &'static str, value: u64) {
+        self.metrics.observe(measure, value);
+    }
+}
+
+/// Unlike the monotonic clock, this one also runs while the machine is suspended.
+fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is not negative")
+}

@@ -1,0 +1,68 @@
+//! The accept loop that a node's own ports share.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, net};
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+/// Callers that one port serves at a time. Further ones wait in the kernel's backlog.
+const MAX_CALLERS: usize = 512;
+/// After a failed accept, which means that the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// Strangers must not be able to fill the log.
+const WARNING_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) fn bind(interface: IpAddr, port: u16) -> io::Result<net::TcpListener> {
+    let address = SocketAddr::new(interface, port);
+    let listener = net::TcpListener::bind(address)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Serves each caller in a task of its own, and logs those that are turned away.
+pub(crate) async fn serve<F>(
+    listener: net::TcpListener,
+    port: &'static str,
+    serve_one: impl Fn(TcpStream) -> F,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
+    let places = Arc::new(Semaphore::new(MAX_CALLERS));
+    let quiet_until = Arc::new(Mutex::new(Instant::now()));
+    loop {
+        let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let Ok((socket, caller)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let (serving, quiet_until) = (serve_one(socket), quiet_until.clone());
+        tokio::spawn(async move {
+            let outcome = serving.await;
+            drop(place);
+            let mut quiet_until = quiet_until.lock().expect("a panic stops the process");
+            match outcome {
+                Err(error)
+                    if error.kind() == io::ErrorKind::InvalidData && *quiet_until <= Instant::now() =>
+                {
+                    *quiet_until = Instant::now() + WARNING_GAP;
+                    tracing::warn!(port, %caller, "turned a caller away: {error}");
+                }
+                Err(error) => tracing::debug!(port, %caller, "lost a caller: {error}"),
+                Ok(()) => {}
+            }
+        });
+    }
+}
+
+/// `work`, or an error if it takes longer than `patience`.
+pub(crate) async fn within<T>(
+    patience: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::time::timeout(patience, work).await?
+}

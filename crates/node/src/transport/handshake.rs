@@ -1,0 +1,147 @@
+//! Making connections, on the side thread, so that name lookups, key exchanges and strangers never
+//! hold the core thread up.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::net::sockopt;
+use rustls::{ClientConnection, ServerConnection};
+use sb_host::Channel;
+use sb_protocol::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::listener::{self, within};
+use crate::mailbox::Mailbox;
+use crate::tls::{Purpose, refusal};
+use crate::{Credentials, Identity, NetworkFile};
+
+/// Shorter than the second after which the kernel would try again.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(400);
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+/// A connection whose bytes go unacknowledged for this long is dead. Left to itself, TCP would back
+/// off for minutes, and stay silent long after a partition had healed.
+const SILENCE: Duration = Duration::from_millis(1200);
+const KEEPALIVE_GAP: Duration = Duration::from_secs(2);
+/// Each of the patiences above leaves room for this many of the network's one-way delays.
+const DELAYS_ALLOWED: u64 = 6;
+
+/// The end of one handshake.
+pub(super) struct Shaken {
+    pub(super) peer: NodeId,
+    pub(super) channel: Channel,
+    pub(super) outcome: Outcome,
+}
+
+pub(super) enum Outcome {
+    Dialed(io::Result<(mio::net::TcpStream, Box<ClientConnection>)>),
+    Accepted(mio::net::TcpStream, Box<ServerConnection>),
+}
+
+#[derive(Clone)]
+pub(super) struct Handshakes {
+    credentials: Credentials,
+    file: watch::Sender<Arc<NetworkFile>>,
+    shaken: Mailbox<Shaken>,
+    side: Handle,
+}
+
+impl Handshakes {
+    pub(super) fn start(
+        credentials: Credentials,
+        file: Arc<NetworkFile>,
+        listener: TcpListener,
+        shaken: Mailbox<Shaken>,
+        side: &Handle,
+    ) -> Self {
+        let handshakes = Self { credentials, file: watch::Sender::new(file), shaken, side: side.clone() };
+        let door = handshakes.clone();
+        side.spawn(listener::serve(listener, "peer", move |socket| {
+            within(door.allowing_delay(HANDSHAKE_PATIENCE), door.clone().accept(socket))
+        }));
+        handshakes
+    }
+
+    pub(super) fn set_network(&self, file: Arc<NetworkFile>) {
+        self.file.send_replace(file);
+    }
+
+    pub(super) fn knows(&self, node: NodeId) -> bool {
+        self.file.borrow().nodes.contains_key(&node)
+    }
+
+    /// Makes one attempt, and posts its outcome.
+    pub(super) fn dial(&self, peer: NodeId, channel: Channel, not_before: Instant) {
+        let this = self.clone();
+        self.side.spawn(async move {
+            if not_before > Instant::now() {
+                tokio::time::sleep_until(not_before.into()).await;
+            }
+            let dialed = within(this.allowing_delay(HANDSHAKE_PATIENCE), this.connect(peer, channel)).await;
+            this.shaken.post(Shaken { peer, channel, outcome: Outcome::Dialed(dialed) });
+        });
+    }
+
+    async fn connect(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+    ) -> io::Result<(mio::net::TcpStream, Box<ClientConnection>)> {
+        let endpoint = self.file.borrow().nodes.get(&peer).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let connecting = TcpStream::connect((endpoint.address.as_str(), endpoint.peer_port));
+        let socket = within(self.allowing_delay(CONNECT_PATIENCE), connecting).await?;
+        let (socket, session) =
+            self.credentials.connect(socket, peer, Purpose::Peer(channel)).await?.into_inner();
+        Ok((self.for_core_thread(socket)?, Box::new(session)))
+    }
+
+    async fn accept(self, socket: TcpStream) -> io::Result<()> {
+        let (mut stream, caller, purpose) = self.credentials.accept(socket).await?;
+        match self.admit(caller, purpose) {
+            Ok((peer, channel)) => {
+                let (socket, session) = stream.into_inner();
+                let outcome = Outcome::Accepted(self.for_core_thread(socket)?, Box::new(session));
+                self.shaken.post(Shaken { peer, channel, outcome });
+                Ok(())
+            }
+            Err(reason) => {
+                stream.write_all(reason.as_bytes()).await?;
+                stream.flush().await?;
+                // Hanging up first, with its messages unread, would reset the connection and lose the reason.
+                while stream.read(&mut [0; 1024]).await.is_ok_and(|length| length > 0) {}
+                Err(refusal(reason))
+            }
+        }
+    }
+
+    fn admit(&self, caller: Identity, purpose: Purpose) -> Result<(NodeId, Channel), String> {
+        let (Identity::Node(peer), Purpose::Peer(channel)) = (caller, purpose) else {
+            return Err(format!("this port is for messages between nodes, not for {caller}"));
+        };
+        let is_colleague =
+            matches!(self.credentials.identity(), Identity::Node(own) if own.group == peer.group);
+        if !self.knows(peer) {
+            Err(format!("{peer} is not in the network file"))
+        } else if channel == Channel::Replication && !is_colleague {
+            Err(format!("{peer} is of another group, and has no part in the log"))
+        } else {
+            Ok((peer, channel))
+        }
+    }
+
+    fn for_core_thread(&self, socket: TcpStream) -> io::Result<mio::net::TcpStream> {
+        sockopt::set_tcp_user_timeout(&socket, self.allowing_delay(SILENCE).as_millis() as u32)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
+        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_GAP)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        Ok(mio::net::TcpStream::from_std(socket.into_std()?))
+    }
+
+    fn allowing_delay(&self, patience: Duration) -> Duration {
+        patience + Duration::from_millis(DELAYS_ALLOWED * self.file.borrow().network.delay_ms)
+    }
+}

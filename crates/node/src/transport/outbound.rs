@@ -1,0 +1,130 @@
+//! The sending end of a connection, and the queue that waits for it.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Read, Write};
+use std::time::{Duration, Instant};
+
+use bytes::Buf;
+use mio::net::TcpStream;
+use rustls::ClientConnection;
+use sb_host::{Bytes, MAX_MESSAGE_BYTES};
+use sb_protocol::NodeId;
+
+use super::HEADER_BYTES;
+use crate::tls::refusal;
+
+const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (16 << 20);
+/// How much is encrypted for one system call: little enough to stay in the cache.
+const WRITE_BYTES: usize = 128 << 10;
+/// Between attempts to reach a peer that is down.
+const REDIAL_GAP: Duration = Duration::from_millis(20);
+/// Between attempts to reach a peer that turns this node away.
+const REFUSED_GAP: Duration = Duration::from_secs(1);
+
+enum State {
+    Closed { redial_at: Instant },
+    Dialing,
+    Open(TcpStream, Box<ClientConnection>),
+}
+
+pub(super) struct Outbound {
+    state: State,
+    queue: VecDeque<Bytes>,
+    queued_bytes: usize,
+    /// The first message's header, and some of the rest, has been written.
+    is_mid_message: bool,
+}
+
+impl Outbound {
+    pub(super) fn new() -> Self {
+        let state = State::Closed { redial_at: Instant::now() };
+        Self { state, queue: VecDeque::new(), queued_bytes: 0, is_mid_message: false }
+    }
+
+    /// Queues the message, unless the queue is full.
+    pub(super) fn push(&mut self, message: Bytes) -> bool {
+        let fits = self.queued_bytes + message.len() <= MAX_QUEUED_BYTES;
+        if fits {
+            self.queued_bytes += message.len();
+            self.queue.push_back(message);
+        }
+        fits
+    }
+
+    /// When to dial, if there is neither a connection nor an attempt at one.
+    pub(super) fn start_dialing(&mut self) -> Option<Instant> {
+        let State::Closed { redial_at } = self.state else { return None };
+        self.state = State::Dialing;
+        Some(redial_at)
+    }
+
+    pub(super) fn open(&mut self, socket: TcpStream, mut session: Box<ClientConnection>) -> io::Result<()> {
+        if matches!(self.state, State::Dialing) {
+            session.set_buffer_limit(None);
+            self.state = State::Open(socket, session);
+        }
+        self.flush()
+    }
+
+    /// Gives the connection up, with all that is queued. Returns how many messages that is.
+    pub(super) fn close(&mut self, peer: NodeId, why: &io::Error) -> u64 {
+        let is_refusal = why.kind() == io::ErrorKind::InvalidData;
+        if is_refusal {
+            tracing::warn!(%peer, "cannot talk to a peer: {why}");
+        } else if matches!(self.state, State::Open(..)) {
+            tracing::debug!(%peer, "lost the connection to a peer: {why}");
+        }
+        let redial_at = Instant::now() + if is_refusal { REFUSED_GAP } else { REDIAL_GAP };
+        let dropped = self.queue.len() as u64;
+        *self = Self { state: State::Closed { redial_at }, ..Self::new() };
+        dropped
+    }
+
+    /// Whether something is still to be written.
+    pub(super) fn is_behind(&self) -> bool {
+        !self.queue.is_empty() || matches!(&self.state, State::Open(_, session) if session.wants_write())
+    }
+
+    /// Writes until the queue is empty or the socket is full.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        let State::Open(socket, session) = &mut self.state else { return Ok(()) };
+        loop {
+            while session.wants_write() {
+                match session.write_tls(socket) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+                    written => written?,
+                };
+            }
+            let Some(message) = self.queue.front_mut() else { return Ok(()) };
+            let header: [u8; HEADER_BYTES] = (message.len() as u32).to_le_bytes();
+            let header = if self.is_mid_message { &[][..] } else { &header };
+            let piece = &message[..message.len().min(WRITE_BYTES)];
+            let taken = session.writer().write_vectored(&[IoSlice::new(header), IoSlice::new(piece)])?;
+            assert_eq!(taken, header.len() + piece.len(), "a session with no buffer limit takes everything");
+            self.queued_bytes -= piece.len();
+            message.advance(piece.len());
+            self.is_mid_message = !message.is_empty();
+            if !self.is_mid_message {
+                self.queue.pop_front();
+            }
+        }
+    }
+
+    /// Reads what the peer has said. It only ever hangs up, renews its key, or says why it refuses.
+    pub(super) fn hear(&mut self) -> io::Result<()> {
+        let State::Open(socket, session) = &mut self.state else { return Ok(()) };
+        loop {
+            match session.read_tls(socket) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return self.flush(),
+                read => read?,
+            };
+            let news = session.process_new_packets().map_err(|error| refusal(error.to_string()))?;
+            let mut reason = vec![0; news.plaintext_bytes_to_read()];
+            if !reason.is_empty() {
+                session.reader().read_exact(&mut reason)?;
+                return Err(refusal(format!("it says: {}", reason.escape_ascii())));
+            }
+        }
+    }
+}
