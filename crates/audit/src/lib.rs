@@ -1,12 +1,40 @@
 //! The check of what clients sent and got back, and of the chains, against the promises.
+//!
+//! It trusts no node and shares no execution code with one. [`check`] takes a [`Record`], the
+//! [`Chains`] and their [`Setting`], and goes through them in this order:
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `index` | sums the record up for each transaction, and notes the keys that were read or blamed |
+//! | `replay` | checks each chain's seals, and runs its transactions on the small `model` of the rules |
+//! | `progress` | works out, from all that anyone saw, by when each ledger had reached each point |
+//! | `judge` | holds each call, each outcome and each chain's pace against all that |
+//!
+//! No node's clock is compared with the clients', except to judge expiry. A moment in a chain is
+//! bounded by cause and effect alone: it is after its transactions were sent, and before anyone saw it.
+//!
+//! A saved directory holds `setting.json` (with the version of all the files), `genesis.bin`, the
+//! record in `sent/` and `calls/`, and perhaps `chains/`.
 
 mod chains;
+mod check;
 mod files;
+mod findings;
+mod index;
+mod judge;
+mod model;
+mod parallel;
+mod progress;
 mod record;
+mod replay;
 mod setting;
 mod verdict;
 
 pub use chains::{Blocks, Chains, SavedChains};
+pub use check::{Options, check};
 pub use record::{Answer, Call, Fact, Flaw, Record, Seen, Sent, Sighting};
 pub use setting::{Allowances, Setting};
 pub use verdict::{EventFigures, LedgerFigures, Promise, Verdict, Violation};
+
+/// Seeded alike in every process, so that a check on one thread always gives the same verdict.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,93 @@
+//! The check, from end to end.
+
+use std::{io, num::NonZero, ops::Range, thread};
+
+use sb_protocol::Network;
+
+use crate::{
+    Call, Chains, Record, Setting, Verdict,
+    findings::Findings,
+    index::{self, Index},
+    judge::Judge,
+    model::Opening,
+    parallel, progress, replay,
+};
+
+/// How to run a check.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// How many threads to use. With 1 it spawns none, and its verdict is deterministic.
+    pub threads: usize,
+    /// Limits [`Verdict::ledgers`] to the blocks sealed in this time. Everything is still checked.
+    pub window_ms: Option<Range<u64>>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { threads: thread::available_parallelism().map_or(1, NonZero::get), window_ms: None }
+    }
+}
+
+/// What all the stages of one check share.
+pub(crate) struct Audit<'a> {
+    pub(crate) setting: &'a Setting,
+    pub(crate) network: &'a Network,
+    pub(crate) record: &'a Record,
+    pub(crate) options: &'a Options,
+    pub(crate) opening: Opening<'a>,
+    pub(crate) index: Index,
+    pub(crate) findings: Findings,
+}
+
+/// Checks the record and the chains against the promises. An error means that they could not be read.
+pub fn check(
+    setting: &Setting,
+    record: &Record,
+    chains: &dyn Chains,
+    options: &Options,
+) -> io::Result<Verdict> {
+    let audit = Audit {
+        setting,
+        network: &setting.network,
+        record,
+        options,
+        opening: Opening::new(&setting.genesis),
+        index: Index::new(options.threads),
+        findings: Findings::default(),
+    };
+    let watches = index::build(&audit)?;
+    let traces = replay::all(&audit, chains, &watches)?;
+    let progress = progress::of_ledgers(&audit, &watches, &traces)?;
+    Judge { audit: &audit, traces: &traces, progress: &progress }.judge_all()?;
+    Ok(audit.findings.verdict())
+}
+
+impl Audit<'_> {
+    /// Calls `visit` for every call in the record, and counts them.
+    pub(crate) fn each_call(&self, visit: impl Fn(&Call) -> io::Result<()> + Sync) -> io::Result<u64> {
+        let counts = parallel::run(self.options.threads, self.record.calls.segment_count(), |segment| {
+            let mut count = 0;
+            self.record.calls.read_segment(segment, |_, call| {
+                count += 1;
+                visit(&call)
+            })?;
+            Ok(count)
+        })?;
+        Ok(counts.iter().sum())
+    }
+
+    /// Whatever a client saw before this time surely happened before any client's `time_ms`.
+    pub(crate) fn surely_before(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_sub(self.setting.allowances.client_clocks_ms)
+    }
+
+    /// Whatever a client began after this time surely happened after any client's `time_ms`.
+    pub(crate) fn surely_after(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_add(self.setting.allowances.client_clocks_ms)
+    }
+
+    /// How far a group's time may be from any client's.
+    pub(crate) fn clock_error_ms(&self) -> u64 {
+        self.setting.allowances.group_clocks_ms.saturating_add(self.setting.allowances.client_clocks_ms)
+    }
+}

@@ -1,0 +1,156 @@
+//! The first pass over the record: sums it up for each transaction and for each ledger.
+
+mod transactions;
+
+use std::{io, sync::Mutex};
+
+use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status};
+pub(crate) use transactions::{Index, NEVER, Transaction, fingerprint};
+
+use crate::{
+    Answer, Call, Flaw, Map, Promise, Seen, Sent,
+    check::Audit,
+    files::damaged,
+    model::{self, Key, Use},
+    parallel::{self, lock},
+    progress::Progress,
+    record::Location,
+};
+
+/// What the record asks of one ledger's replay.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// The keys whose past is needed, each with how far reads of it had seen the chain, and when.
+    pub(crate) keys: Map<Key, Progress>,
+    /// Whether a single failed as `held`, so that it matters what was open when.
+    pub(crate) holds: bool,
+    /// When the block at each height was first seen whole.
+    pub(crate) whole_blocks_ms: Map<u64, u64>,
+    /// What reads and sightings show of the ledger's progress.
+    pub(crate) progress: Progress,
+}
+
+/// Fills the audit's index, and says what to watch on each ledger.
+pub(crate) fn build(audit: &Audit) -> io::Result<Vec<Watch>> {
+    let watches = audit.network.ledgers.iter().map(|_| Mutex::default()).collect();
+    let indexer = Indexer { audit, watches };
+    parallel::run(audit.options.threads, audit.record.sent.segment_count(), |segment| {
+        audit.record.sent.read_segment(segment, |location, sent| indexer.note_sent(location, &sent))
+    })?;
+    let calls = audit.each_call(|call| indexer.note_call(call))?;
+    audit.findings.update(|verdict| verdict.calls = calls);
+    audit.index.each_shard(|shard| shard.values().try_for_each(|known| indexer.watch_failure(known)))?;
+    Ok(indexer.watches.iter().map(|watch| std::mem::take(&mut *lock(watch))).collect())
+}
+
+struct Indexer<'a> {
+    audit: &'a Audit<'a>,
+    watches: Vec<Mutex<Watch>>,
+}
+
+impl Indexer<'_> {
+    fn note_sent(&self, location: Location, sent: &Sent) -> io::Result<()> {
+        let bundle = &sent.signed.bundle;
+        let is_invalid = matches!(sent.flaw, Some(Flaw::BadSignature | Flaw::Unpaid | Flaw::Malformed))
+            || model::defect(bundle, self.audit.network).is_some();
+        if !is_invalid && sent.id != Sent::id_of(bundle, self.audit.network) {
+            return Err(damaged(format!("the record has a transaction under the wrong id {}", sent.id)));
+        }
+        let fingerprint = fingerprint(bundle, &sent.signed.signatures);
+        self.audit.index.with(sent.id, |known| {
+            let is_new = known.body.is_none();
+            known.sent_ms = if is_new { sent.sent_ms } else { known.sent_ms.min(sent.sent_ms) };
+            known.is_refusable |= is_invalid || sent.flaw.is_some();
+            // A forgery shares its id with the real thing, which is the one that counts.
+            if is_new || known.is_invalid {
+                (known.body, known.fingerprint) = (Some(location), fingerprint);
+                (known.flaw, known.is_invalid) = (sent.flaw, is_invalid);
+            }
+        });
+        Ok(())
+    }
+
+    fn note_call(&self, call: &Call) -> io::Result<()> {
+        let (index, time_ms) = (&self.audit.index, call.answered_ms);
+        match &call.seen {
+            Seen::Attempt(id, answer) => index.with(*id, |known| match answer {
+                Answer::Refused(_) => known.was_refused = true,
+                Answer::Unknown => known.may_be_saved = true,
+                Answer::Acknowledged | Answer::Misnamed(_) => {
+                    known.may_be_saved = true;
+                    known.saved_ms = known.saved_ms.min(time_ms);
+                }
+            }),
+            Seen::Status(id, status) => self.note_status(*id, *status, time_ms),
+            Seen::Part(id, _, PartStatus::Included { .. }) => {
+                index.with(*id, |known| known.seen_landed_ms = known.seen_landed_ms.min(time_ms));
+            }
+            Seen::Part(..) => {}
+            Seen::Cancellation(id) => index.note_cancellation(*id, call.asked_ms),
+            Seen::State(ledger, as_of, fact) => {
+                let mut watch = lock(self.watch(*ledger)?);
+                watch.progress.note(*as_of, time_ms);
+                watch.keys.entry(fact.entry().0).or_default().note(*as_of, time_ms);
+            }
+            Seen::Block(sighting) => {
+                let mut watch = lock(self.watch(sighting.ledger)?);
+                watch.progress.note(AsOf { height: sighting.height, sealed: true }, time_ms);
+                if sighting.contents.is_some() {
+                    let first_ms = watch.whole_blocks_ms.entry(sighting.height).or_insert(NEVER);
+                    *first_ms = time_ms.min(*first_ms);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note_status(&self, id: BundleId, status: Status, time_ms: u64) {
+        if status == Status::Pruned && self.audit.network.retention_s.is_none() {
+            self.audit.findings.broken(Promise::Saved, id, "pruned, on a network that keeps everything");
+        }
+        self.audit.index.with(id, |known| {
+            known.was_pruned |= status == Status::Pruned;
+            if status.is_final() || matches!(status, Status::Pending(_)) {
+                known.saved_ms = known.saved_ms.min(time_ms);
+            }
+            if status.is_final() && time_ms < known.outcome_ms {
+                (known.outcome, known.outcome_ms) = (Some(status), time_ms);
+            }
+            if matches!(status, Status::Applied { .. }) {
+                known.seen_landed_ms = known.seen_landed_ms.min(time_ms);
+            }
+        });
+    }
+
+    /// Watches the keys on which the truth of a failure depends.
+    fn watch_failure(&self, known: &Transaction) -> io::Result<()> {
+        let (Some(Status::Failed(Failure { reason, ledger, .. })), Some(body)) = (known.outcome, known.body)
+        else {
+            return Ok(());
+        };
+        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed) {
+            return Ok(());
+        }
+        let bundle = self.audit.record.sent.get(body)?.signed.bundle;
+        let blamed = bundle.only_ledger().or(ledger);
+        let Some((ledger, Ok(watch))) = blamed.map(|ledger| (ledger, self.watch(ledger))) else {
+            return Ok(());
+        };
+        let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(&bundle, step));
+        let mut watch = lock(watch);
+        watch.holds |= reason == Reason::Held;
+        for (key, usage) in keys {
+            if usage == Use::Needs || matches!(reason, Reason::Overflow | Reason::Held) {
+                watch.keys.entry(key).or_default();
+            }
+        }
+        Ok(())
+    }
+
+    fn watch(&self, ledger: Name) -> io::Result<&Mutex<Watch>> {
+        let place = self.audit.network.ledger_place(ledger);
+        place
+            .map(|place| &self.watches[place])
+            .ok_or_else(|| damaged(format!("the record reads the unknown ledger {ledger}")))
+    }
+}

@@ -1,0 +1,118 @@
+//! Whether each answer about a transaction was true when it was given.
+
+use std::{fmt::Display, io};
+
+use sb_protocol::{BundleId, Name, PartStatus, Refusal, Status};
+
+use super::Judge;
+use crate::{Answer, Call, Promise, Seen, index::Transaction};
+
+impl Judge<'_> {
+    pub(super) fn call(&self, call: &Call) -> io::Result<()> {
+        let index = &self.audit.index;
+        match &call.seen {
+            Seen::Attempt(id, Answer::Refused(refusal)) => {
+                index.with(*id, |known| self.refusal(call, *id, known, refusal))?;
+            }
+            Seen::Attempt(id, Answer::Misnamed(given)) => {
+                self.wrong(Promise::Once, *id, call, format_args!("acknowledged it as {given}"));
+            }
+            Seen::Attempt(..) | Seen::Cancellation(_) => {}
+            Seen::Status(id, status) => index.with(*id, |known| self.status(call, *id, known, *status)),
+            Seen::Part(id, ledger, part) => {
+                index.with(*id, |known| self.part(call, *id, known, *ledger, *part))
+            }
+            Seen::State(ledger, as_of, fact) => self.read(call, *ledger, *as_of, fact),
+            Seen::Block(sighting) => self.sighting(call, sighting),
+        }
+        Ok(())
+    }
+
+    fn refusal(&self, call: &Call, id: BundleId, known: &Transaction, refusal: &Refusal) -> io::Result<()> {
+        let (audit, expiry_ms) = (self.audit, u64::from(id.expiry_s()) * 1000);
+        let lifetime_ms = u64::from(audit.network.max_lifetime_s) * 1000;
+        let Some(body) = known.body.filter(|_| !known.is_refusable) else { return Ok(()) };
+        let is_true = match refusal {
+            Refusal::Overloaded { .. } => true,
+            Refusal::Denied => audit.setting.allowances.never_policy,
+            Refusal::Expired => id.is_expired_at(call.answered_ms.saturating_add(audit.clock_error_ms())),
+            Refusal::LivesTooLong => {
+                expiry_ms.saturating_add(audit.clock_error_ms()) > call.asked_ms.saturating_add(lifetime_ms)
+            }
+            Refusal::BadSignature => audit.record.sent.get(body)?.signed.check(audit.network).is_err(),
+            Refusal::InvalidStep { .. } => {
+                let ledgers = audit.record.sent.get(body)?.signed.bundle.ledgers();
+                let mut known_rules = ledgers.iter().filter_map(|&name| audit.network.ledger(name));
+                known_rules.any(|ledger| !crate::model::is_built_in(ledger.kind))
+            }
+            _ => false,
+        };
+        if !is_true {
+            self.wrong(Promise::HonestFailure, id, call, format_args!("wrongly refused it: {refusal}"));
+        }
+        let was_saved = known.saved_ms < audit.surely_before(call.asked_ms);
+        if was_saved && *refusal == Refusal::Expired && audit.network.retention_s.is_none() {
+            self.wrong(Promise::ForwardOnly, id, call, "refused it as expired, after it was saved");
+        }
+        Ok(())
+    }
+
+    fn status(&self, call: &Call, id: BundleId, known: &Transaction, status: Status) {
+        let before_ms = self.audit.surely_before(call.asked_ms);
+        let was_final = known.outcome_ms.min(known.seen_landed_ms) < before_ms;
+        match (status, known.outcome) {
+            (Status::Unknown, _) if was_final || known.saved_ms < before_ms => {
+                self.wrong(Promise::Saved, id, call, "did not know it, after it was saved");
+            }
+            (Status::Pending(_), _) if was_final => {
+                self.wrong(Promise::ForwardOnly, id, call, "said pending, after its outcome had been seen");
+            }
+            (Status::Applied { .. } | Status::Failed(_), Some(first)) if first != status => {
+                self.wrong(Promise::ForwardOnly, id, call, format_args!("said {status:?}, after {first:?}"));
+            }
+            _ => {}
+        }
+    }
+
+    fn part(&self, call: &Call, id: BundleId, known: &Transaction, ledger: Name, part: PartStatus) {
+        let Some(place) = self.place(ledger) else { return };
+        let (trace, is_there) = (&self.traces[place], known.landed_on.contains(&(place as u16)));
+        match part {
+            PartStatus::Included { slot } if trace.is_pruned_at(slot) => {
+                self.audit.findings.unchecked("parts seen in blocks that are pruned");
+            }
+            PartStatus::Included { slot } if !is_there || slot != known.slot => {
+                let said = format_args!("said that {ledger} has it in slot {slot}, which is not so");
+                self.wrong(Promise::NeverHalf, id, call, said);
+            }
+            PartStatus::Absent if is_there => {
+                let sealed_ms = trace.landing(known).map(|point| self.progress[place].reached_ms(point));
+                if sealed_ms.is_some_and(|sealed_ms| sealed_ms < self.audit.surely_before(call.asked_ms)) {
+                    let said =
+                        format_args!("said that {ledger} lacks it, after it was seen to have its place");
+                    self.wrong(Promise::NeverHalf, id, call, said);
+                }
+            }
+            PartStatus::Pruned if self.audit.network.retention_s.is_none() => {
+                self.wrong(Promise::Saved, id, call, "said pruned, on a network that keeps everything");
+            }
+            _ => {}
+        }
+    }
+
+    /// Reports a call's answer.
+    pub(super) fn wrong(
+        &self,
+        promise: Promise,
+        id: impl Into<Option<BundleId>>,
+        call: &Call,
+        said: impl Display,
+    ) {
+        let Call { gateway, asked_ms, answered_ms, .. } = call;
+        self.broken(
+            promise,
+            id,
+            format_args!("between {asked_ms} and {answered_ms}, gateway {gateway} {said}"),
+        );
+    }
+}

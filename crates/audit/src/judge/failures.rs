@@ -1,0 +1,115 @@
+//! Whether a failure's reason was true at some moment between submission and outcome.
+//!
+//! That *window* is bounded without any node's clock. It opens at the furthest point that anyone had
+//! seen before the transaction was sent, and closes before the first transaction in the chain that was
+//! sent after the failure was known.
+
+use std::{io, ops::RangeInclusive};
+
+use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
+
+use super::Judge;
+use crate::{
+    Promise,
+    index::Transaction,
+    model::{self, Key, Run, Use},
+};
+
+struct Window {
+    /// The ledger's place.
+    place: usize,
+    opens: AsOf,
+    positions: RangeInclusive<u64>,
+}
+
+impl Judge<'_> {
+    pub(super) fn failure(&self, id: BundleId, known: &Transaction, failure: Failure) -> io::Result<()> {
+        let (audit, allowances) = (self.audit, self.audit.setting.allowances);
+        let is_true = match (failure.reason, known.body) {
+            (Reason::Expired, _) => {
+                Some(id.is_expired_at(known.outcome_ms.saturating_add(audit.clock_error_ms())))
+            }
+            (Reason::Vetoed, _) => Some(allowances.never_policy),
+            (_, None) => None,
+            (Reason::Cancelled, _) => {
+                Some(audit.index.cancelled_ms(&id) <= audit.surely_after(known.outcome_ms))
+            }
+            // Its admission is reported, and the model runs only what is well formed.
+            _ if known.is_invalid => return Ok(()),
+            (Reason::Held, Some(body)) => self.was_held(known, &audit.record.sent.get(body)?.signed.bundle),
+            (_, Some(body)) => self.did_fail(known, &audit.record.sent.get(body)?.signed.bundle, failure),
+        };
+        match is_true {
+            Some(true) => {}
+            Some(false) => {
+                let (sent_ms, outcome_ms) = (known.sent_ms, known.outcome_ms);
+                let detail = format_args!("{failure:?} was never true between {sent_ms} and {outcome_ms}");
+                self.broken(Promise::HonestFailure, id, detail);
+            }
+            None => {
+                audit.findings.unchecked("failures that depend on transactions or states that are not known")
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the states of that time are not known.
+    fn window(&self, known: &Transaction, ledger: Name) -> Option<Window> {
+        let place = self.place(ledger)?;
+        let trace = Some(&self.traces[place]).filter(|trace| trace.is_replayed)?;
+        let seen = self.progress[place].reached_before(self.audit.surely_before(known.sent_ms));
+        let opens = seen.unwrap_or(AsOf { height: 0, sealed: true });
+        let last = trace.furthest_by(self.audit.surely_after(known.outcome_ms));
+        Some(Window { place, opens, positions: trace.position(opens)?..=last })
+    }
+
+    /// Whether the blamed step fails for that reason on some state in the window.
+    fn did_fail(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
+        let Failure { reason, step: Some(number), ledger: Some(ledger) } = failure else {
+            return Some(false);
+        };
+        if !bundle.part(ledger).any(|(other, _)| other == number) {
+            return Some(false);
+        }
+        let window = self.window(known, ledger)?;
+        let steps = || bundle.part(ledger).take_while(|&(other, _)| other <= number).map(|(_, step)| step);
+        let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || reason == Reason::Overflow;
+        let keys: Vec<_> = steps().flat_map(|step| model::keys(bundle, step)).filter(matters).collect();
+        let fails_at = |position: u64| {
+            let mut run =
+                Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
+            let mut reasons = Default::default();
+            for step in steps() {
+                let before = run.writes.clone();
+                reasons = run.step(bundle, step);
+                if !reasons.is_empty() {
+                    run.writes = before;
+                }
+            }
+            reasons.contains(&reason)
+        };
+        // Newest first, since what has run out mostly stays so, and only where one of the keys changes.
+        let earlier = |&position: &u64| {
+            let versions =
+                keys.iter().filter_map(|(key, _)| self.traces[window.place].version(key, position));
+            versions.map(|&(since, _)| since - 1).max().filter(|earlier| window.positions.contains(earlier))
+        };
+        Some(std::iter::successors(Some(*window.positions.end()), earlier).any(fails_at))
+    }
+
+    /// Whether it is a single, and a part that touches one of its keys may have been open in the window.
+    fn was_held(&self, known: &Transaction, bundle: &Bundle) -> Option<bool> {
+        let Some(ledger) = bundle.only_ledger() else { return Some(false) };
+        let Window { place, opens, positions } = self.window(known, ledger)?;
+        let trace = &self.traces[place];
+        // The ledger's own time, at the last seal that is known to have come before the single was sent.
+        let last_sealed = trace.block(opens.height.saturating_sub((!opens.sealed).into()));
+        let opens_at_ms = last_sealed.map_or(0, |block| block.sealed_at_ms);
+        let keys = bundle.steps.iter().flat_map(|step| model::keys(bundle, step));
+        let mut holders =
+            keys.filter_map(|(key, _)| trace.holds.get(&key)).flatten().map(|&at| &trace.blocks[at]);
+        let found =
+            holders.any(|block| block.own_end <= *positions.end() && block.settled_at_ms >= opens_at_ms);
+        (found || !self.audit.setting.allowances.other_clients).then_some(found)
+    }
+}

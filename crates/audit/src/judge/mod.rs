@@ -1,0 +1,80 @@
+//! Holds the record against the replayed chains.
+
+mod calls;
+mod failures;
+mod outcomes;
+mod reads;
+
+use std::io;
+
+use sb_protocol::{AsOf, BundleId, Name};
+
+use crate::{
+    Promise,
+    check::Audit,
+    model::{Key, Value},
+    progress::Progress,
+    replay::Trace,
+};
+
+/// A group's time may run 5% fast while it catches up with its replicas' clocks.
+const FASTEST_CLOCK_PERCENT: u64 = 105;
+/// Any stretch of time may also hold a block that was late, one for a slot that was missed, and one
+/// whose slot only begins in it.
+const SPARE_BLOCKS: u64 = 3;
+
+/// Each list has an entry for each ledger, in the network's order.
+pub(crate) struct Judge<'a> {
+    pub(crate) audit: &'a Audit<'a>,
+    pub(crate) traces: &'a [Trace],
+    pub(crate) progress: &'a [Progress],
+}
+
+impl Judge<'_> {
+    pub(crate) fn judge_all(&self) -> io::Result<()> {
+        self.audit.each_call(|call| self.call(call))?;
+        let counts = self.audit.index.each_shard(|shard| {
+            shard.iter().try_for_each(|(id, known)| self.transaction(*id, known))?;
+            Ok(shard.values().filter(|known| known.body.is_some() || !known.landed_on.is_empty()).count()
+                as u64)
+        })?;
+        self.audit.findings.update(|verdict| verdict.transactions = counts.iter().sum());
+        self.traces.iter().zip(self.progress).for_each(|(trace, progress)| self.pace(trace, progress));
+        Ok(())
+    }
+
+    /// Slot numbers are the ledger's own claim, so blocks are also counted against the clients' clock:
+    /// from the sending of a transaction in one block until a later block was known to exist.
+    fn pace(&self, trace: &Trace, progress: &Progress) {
+        let block_ms = i128::from(self.audit.network.slot_ms * 100 / FASTEST_CLOCK_PERCENT);
+        // When height 0 would have been, at the fastest pace allowed, judging by the blocks so far.
+        let mut origin_ms = i128::MIN;
+        for block in &trace.blocks {
+            let seen_ms =
+                self.audit.surely_after(progress.reached_ms(AsOf { height: block.height, sealed: false }));
+            let height = i128::from(block.height);
+            if i128::from(seen_ms) - (height - i128::from(SPARE_BLOCKS)) * block_ms < origin_ms {
+                let detail =
+                    format_args!("{} reached block {height} faster than one block a slot", trace.ledger);
+                return self.broken(Promise::Sovereignty, None, detail);
+            }
+            origin_ms = origin_ms.max(i128::from(block.last_sent_ms) - height * block_ms);
+        }
+    }
+
+    /// The value of a watched key on the ledger at `place`.
+    fn value(&self, place: usize, key: &Key, position: u64) -> Value {
+        match self.traces[place].version(key, position) {
+            Some((_, value)) => value.clone(),
+            None => self.audit.opening.value(&self.audit.network.ledgers[place], key),
+        }
+    }
+
+    fn place(&self, ledger: Name) -> Option<usize> {
+        self.audit.network.ledger_place(ledger)
+    }
+
+    fn broken(&self, promise: Promise, id: impl Into<Option<BundleId>>, detail: impl std::fmt::Display) {
+        self.audit.findings.broken(promise, id, detail);
+    }
+}

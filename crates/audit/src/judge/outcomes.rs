@@ -1,0 +1,124 @@
+//! Whether each transaction ended as its client was told, on all its ledgers or on none.
+
+use std::io;
+
+use sb_protocol::{BundleId, Name, Status};
+
+use super::Judge;
+use crate::{
+    Flaw, Promise,
+    index::{NEVER, Transaction},
+};
+
+impl Judge<'_> {
+    pub(super) fn transaction(&self, id: BundleId, known: &Transaction) -> io::Result<()> {
+        if known.saved_ms != NEVER || !known.landed_on.is_empty() {
+            self.admission(id, known);
+        }
+        if !known.landed_on.is_empty() {
+            self.wholeness(id, known)?;
+        }
+        self.outcome(id, known)
+    }
+
+    /// Whether something that was saved should have been.
+    fn admission(&self, id: BundleId, known: &Transaction) {
+        let has_landed = !known.landed_on.is_empty();
+        let (promise, fault) = if known.body.is_none() {
+            if self.audit.setting.allowances.other_clients {
+                return;
+            }
+            (Promise::Validity, "nobody sent it")
+        } else if known.is_invalid {
+            (Promise::Validity, "it is invalid whatever the state")
+        } else if known.flaw == Some(Flaw::Underpaid) && has_landed {
+            (Promise::Validity, "it is underpaid")
+        } else if id.is_expired_at(known.sent_ms.saturating_sub(self.audit.clock_error_ms())) {
+            (Promise::Validity, "it had expired before it was sent")
+        } else if known.was_refused && !known.may_be_saved {
+            (Promise::HonestFailure, "every attempt to send it was refused")
+        } else {
+            return;
+        };
+        let what = if has_landed { "is in a block" } else { "was saved" };
+        self.broken(promise, id, format_args!("it {what}, though {fault}"));
+    }
+
+    fn wholeness(&self, id: BundleId, known: &Transaction) -> io::Result<()> {
+        let has: Vec<Name> = match known.landed_on.len() {
+            landed
+                if landed >= known.parts.into()
+                    && (known.reverted == 0 || landed <= known.reverted.into()) =>
+            {
+                return Ok(());
+            }
+            _ => known.landed_on.iter().map(|&place| self.traces[usize::from(place)].ledger).collect(),
+        };
+        let (slot, parts) = (known.slot, known.parts);
+        if has.len() >= parts.into() {
+            self.broken(
+                Promise::NeverHalf,
+                id,
+                format_args!("{} of its {parts} parts fail on replay", known.reverted),
+            );
+        } else if self.may_be_out_of_sight(known, slot)? {
+            self.audit
+                .findings
+                .unchecked("bundles with a part before the start or past the end of its chain");
+            return Ok(());
+        } else {
+            self.broken(
+                Promise::NeverHalf,
+                id,
+                format_args!("of its {parts} ledgers only {has:?} have it, in slot {slot}"),
+            );
+        }
+        self.audit.findings.update(|verdict| verdict.half_applied += 1);
+        Ok(())
+    }
+
+    /// Whether each part that is missing may be in a block of `slot` that the chains leave out. They
+    /// are fetched after the record ends, so only what nobody saw may land beyond them.
+    fn may_be_out_of_sight(&self, known: &Transaction, slot: u64) -> io::Result<bool> {
+        let hides = |place: usize| {
+            let trace = &self.traces[place];
+            trace.is_pruned_at(slot) || known.seen_landed_ms == NEVER && trace.ends_before(slot)
+        };
+        let Some(body) = known.body else { return Ok((0..self.traces.len()).any(hides)) };
+        let ledgers = self.audit.record.sent.get(body)?.signed.bundle.ledgers();
+        let places = ledgers.into_iter().filter_map(|ledger| self.place(ledger));
+        Ok(places.filter(|&place| !known.landed_on.contains(&(place as u16))).all(hides))
+    }
+
+    fn outcome(&self, id: BundleId, known: &Transaction) -> io::Result<()> {
+        let landed_in = (!known.landed_on.is_empty()).then_some(known.slot);
+        match (known.outcome, landed_in) {
+            (Some(Status::Applied { slot }), None) if self.may_be_out_of_sight(known, slot)? => {
+                self.audit.findings.unchecked("transactions applied in blocks that are pruned");
+            }
+            (Some(Status::Applied { slot }), None) => {
+                self.broken(Promise::Saved, id, format_args!("applied in slot {slot}, but in no block"));
+            }
+            (Some(Status::Applied { slot }), Some(actual)) if slot != actual => {
+                self.broken(
+                    Promise::Saved,
+                    id,
+                    format_args!("applied in slot {slot}, but in a block of slot {actual}"),
+                );
+            }
+            (Some(Status::Failed(failure)), Some(slot)) => {
+                let detail =
+                    format_args!("failed as {}, but in a block of slot {slot}", failure.reason.name());
+                self.broken(Promise::HonestFailure, id, detail);
+            }
+            (Some(Status::Failed(failure)), None) => self.failure(id, known, failure)?,
+            (None, _) if known.saved_ms == NEVER => {}
+            (None, _) if known.was_pruned => {
+                self.audit.findings.unchecked("outcomes that were pruned unseen")
+            }
+            (None, _) => self.broken(Promise::Saved, id, "lost: it was saved, and never seen to be final"),
+            (Some(_), _) => {}
+        }
+        Ok(())
+    }
+}

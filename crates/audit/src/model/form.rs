@@ -1,0 +1,71 @@
+//! What is wrong with a bundle whatever the state and the time.
+
+use sb_protocol::{
+    Address, Bundle, Name, Network, Step,
+    action::{
+        BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET,
+        ISSUE, LIST, MAX_ADJACENT_SEATS, RUN_PROGRAMME, TRANSFER,
+        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    },
+};
+
+use crate::Promise;
+
+const TO: u8 = 1;
+const ASSET: u8 = 2;
+const SEAT: u8 = 4;
+const PAYMENT: u8 = 8;
+/// `price` and `accepts`.
+const TERMS: u8 = 16;
+
+/// Whether the model knows the rules of this kind of ledger.
+pub(crate) fn is_built_in(kind: Name) -> bool {
+    [PAYMENTS, LOYALTY, TICKETING, MARKETPLACE].contains(&kind)
+}
+
+/// The promise that would be broken if `bundle` were taken, and why. Signatures are not looked at.
+pub(crate) fn defect(bundle: &Bundle, network: &Network) -> Option<(Promise, &'static str)> {
+    // The nodes run `check_form` too, so the rule that matters most is stated again here.
+    if uses_a_payment_twice(bundle) {
+        return Some((Promise::Once, "uses one payment twice"));
+    }
+    if bundle.check_form(network).is_err() {
+        return Some((Promise::Validity, "is malformed"));
+    }
+    let breaks_rules = |step: &Step| {
+        network.ledger(step.ledger).is_some_and(|ledger| is_built_in(ledger.kind) && !fits(step, ledger.kind))
+    };
+    bundle
+        .steps
+        .iter()
+        .any(breaks_rules)
+        .then_some((Promise::Validity, "has a step that its ledger does not know"))
+}
+
+fn uses_a_payment_twice(bundle: &Bundle) -> bool {
+    let usage = |step: &Step| (step.payment, step.action == EARN);
+    let mut paid = bundle.steps.iter().enumerate().filter(|(_, step)| step.payment != 0);
+    paid.any(|(at, step)| bundle.steps[..at].iter().any(|earlier| usage(earlier) == usage(step)))
+}
+
+fn fits(step: &Step, kind: Name) -> bool {
+    let fields = match (kind, step.action) {
+        (PAYMENTS | LOYALTY, TRANSFER | ISSUE) => TO,
+        (PAYMENTS | LOYALTY, RUN_PROGRAMME) => TERMS,
+        (PAYMENTS | LOYALTY, EARN) => PAYMENT,
+        (TICKETING, CREATE_EVENT | CREATE_NUMBERED_EVENT) | (MARKETPLACE, LIST) => ASSET | TERMS,
+        (TICKETING, BUY_TICKET) => ASSET | SEAT | PAYMENT,
+        (TICKETING, GIVE_TICKET) => TO | ASSET | SEAT,
+        (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
+        (MARKETPLACE, BUY_ITEM) => TO | ASSET | PAYMENT,
+        _ => return false,
+    };
+    let uses = |field: u8| fields & field != 0;
+    (uses(TO) || step.to == Address::default())
+        && (uses(ASSET) || step.asset.is_empty())
+        && (step.seat == 0 || uses(SEAT) && step.amount <= MAX_ADJACENT_SEATS)
+        && uses(PAYMENT) == (step.payment != 0)
+        && uses(TERMS) == (step.price != 0)
+        && uses(TERMS) != step.accepts.is_empty()
+        && (step.amount != 0 || step.action == EARN)
+}

@@ -1,0 +1,80 @@
+//! A small model of the four built-in kinds of ledger, written from their description alone.
+//!
+//! It knows nothing of holds: a chain is replayed one transaction after another.
+
+mod form;
+mod opening;
+mod rules;
+
+use std::sync::Arc;
+
+pub(crate) use form::{defect, is_built_in};
+pub(crate) use opening::Opening;
+pub(crate) use rules::{Run, Use, keys};
+use sb_protocol::{Address, Name};
+
+use crate::Fact;
+
+/// One entry of a ledger's state. Events and items come first, then whose they are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Key {
+    Balance(Address),
+    Programme(Address),
+    Event(Name),
+    SeatsLeft(Name),
+    Seat(Name, u64),
+    Tickets(Name, Address),
+    Item(Name),
+    Owned(Name, Address),
+    Listing(Name, Address),
+    Listed(Name, Address),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Value {
+    Nothing,
+    /// Negative only in the writes of a step that fails.
+    Count(i64),
+    /// Boxed so that the millions of counts stay small.
+    Owner(Box<Address>),
+    Terms(Arc<Terms>),
+}
+
+/// Those of an event, a listing or a programme.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Terms {
+    pub(crate) seller: Address,
+    pub(crate) price: u64,
+    /// An event's seats, or the points that a programme gives for each `price`.
+    pub(crate) amount: u64,
+    pub(crate) numbered: bool,
+    pub(crate) accepts: Vec<Name>,
+}
+
+impl Value {
+    pub(crate) fn of(count: u64) -> Self {
+        Self::Count(i64::try_from(count).unwrap_or(i64::MAX))
+    }
+
+    pub(crate) fn count(&self) -> i64 {
+        if let Self::Count(count) = self { *count } else { 0 }
+    }
+}
+
+impl Fact {
+    /// The entry that was read, and what it was said to hold.
+    pub(crate) fn entry(&self) -> (Key, Value) {
+        match *self {
+            Self::Balance { account, amount } => (Key::Balance(account), Value::of(amount)),
+            Self::Tickets { event, owner, count } => (Key::Tickets(event, owner), Value::of(count)),
+            Self::SeatOwner { event, seat, owner } => {
+                (Key::Seat(event, seat.into()), owner.map_or(Value::Nothing, |who| Value::Owner(who.into())))
+            }
+            Self::Event { event, seats_left } => {
+                (Key::SeatsLeft(event), seats_left.map_or(Value::Nothing, Value::of))
+            }
+            Self::Owned { item, owner, count } => (Key::Owned(item, owner), Value::of(count)),
+            Self::Listing { item, seller, count } => (Key::Listed(item, seller), Value::of(count)),
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! What each action needs, and what it does.
+
+use std::{ops::Range, sync::Arc};
+
+use sb_protocol::{
+    Address, Bundle, MAX_AMOUNT, Name, Payment, Reason, Step,
+    action::{
+        BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET,
+        ISSUE, LIST, MAX_ADJACENT_SEATS, RUN_PROGRAMME, TRANSFER,
+    },
+};
+use smallvec::SmallVec;
+
+use super::{Key, Terms, Value};
+
+/// What a step does with a key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// Its value can make the step fail.
+    Needs,
+    /// It is only added to or overwritten: its value can cause no failure but `overflow`.
+    Fills,
+}
+
+/// The keys that `step` may touch.
+pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
+    use {Key::*, Use::*};
+    let Step { from, to, asset, .. } = *step;
+    let payee = bundle.payment_of(step).map(|payment| payment.payee).unwrap_or_default();
+    let mut keys = match step.action {
+        TRANSFER => vec![(Balance(from), Needs), (Balance(to), Fills)],
+        ISSUE => vec![(Balance(to), Fills)],
+        RUN_PROGRAMME => vec![(Programme(from), Fills)],
+        EARN => vec![(Programme(payee), Needs), (Balance(payee), Needs), (Balance(from), Fills)],
+        CREATE_EVENT | CREATE_NUMBERED_EVENT => vec![(Event(asset), Needs), (SeatsLeft(asset), Fills)],
+        BUY_TICKET => vec![(Event(asset), Needs), (SeatsLeft(asset), Needs), (Tickets(asset, from), Fills)],
+        GIVE_TICKET => {
+            vec![(Event(asset), Needs), (Tickets(asset, from), Needs), (Tickets(asset, to), Fills)]
+        }
+        CREATE_ITEM => vec![(Item(asset), Needs), (Owned(asset, from), Fills)],
+        LIST => {
+            vec![(Owned(asset, from), Needs), (Listed(asset, from), Fills), (Listing(asset, from), Fills)]
+        }
+        DELIST => vec![(Listed(asset, from), Needs), (Owned(asset, from), Fills)],
+        BUY_ITEM => {
+            vec![(Listing(asset, to), Needs), (Listed(asset, to), Needs), (Owned(asset, from), Fills)]
+        }
+        _ => Vec::new(),
+    };
+    keys.extend(seats(step).map(|seat| (Seat(asset, seat), Needs)));
+    keys
+}
+
+fn seats(step: &Step) -> Range<u64> {
+    let first = u64::from(step.seat);
+    first..first + if first == 0 { 0 } else { step.amount.min(MAX_ADJACENT_SEATS) }
+}
+
+/// Runs the well-formed steps of one part, on top of a state that it only reads.
+///
+/// A step that fails goes on as far as it can. So it yields *every* reason that is true of it,
+/// whatever the order in which a ledger checks them, and its writes show what it would hand out.
+pub(crate) struct Run<S> {
+    state: S,
+    issuer: Address,
+    pub(crate) writes: SmallVec<[(Key, Value); 4]>,
+    reasons: SmallVec<[Reason; 4]>,
+}
+
+impl<S: Fn(&Key) -> Value> Run<S> {
+    pub(crate) fn new(issuer: Address, state: S) -> Self {
+        Self { state, issuer, writes: SmallVec::new(), reasons: SmallVec::new() }
+    }
+
+    /// Runs one step, and says why it fails: for no reason, if it succeeds.
+    pub(crate) fn step(&mut self, bundle: &Bundle, step: &Step) -> SmallVec<[Reason; 4]> {
+        let Step { from, to, asset, amount, .. } = *step;
+        match (step.action, bundle.payment_of(step)) {
+            (TRANSFER, _) => {
+                self.shift(Key::Balance(from), Key::Balance(to), amount, Reason::InsufficientFunds)
+            }
+            (ISSUE, _) => {
+                self.require(from == self.issuer, Reason::NotIssuer);
+                self.credit(Key::Balance(to), amount);
+            }
+            (RUN_PROGRAMME, _) => self.set(Key::Programme(from), terms_of(step)),
+            (EARN, Some(payment)) => self.earn(from, payment),
+            (CREATE_EVENT | CREATE_NUMBERED_EVENT, _) => {
+                self.create(Key::Event(asset), terms_of(step));
+                self.set(Key::SeatsLeft(asset), Value::of(amount));
+            }
+            (BUY_TICKET, Some(payment)) => self.buy_ticket(step, payment),
+            (GIVE_TICKET, _) => self.give_ticket(step),
+            (CREATE_ITEM, _) => {
+                self.create(Key::Item(asset), Value::Owner(from.into()));
+                self.credit(Key::Owned(asset, from), amount);
+            }
+            (LIST, _) => {
+                self.shift(Key::Owned(asset, from), Key::Listed(asset, from), amount, Reason::NotOwned);
+                self.set(Key::Listing(asset, from), terms_of(step));
+            }
+            (DELIST, _) => {
+                self.shift(Key::Listed(asset, from), Key::Owned(asset, from), amount, Reason::NotOwned)
+            }
+            (BUY_ITEM, Some(payment)) => self.buy_item(step, payment),
+            _ => self.reasons.push(Reason::RuleBroken),
+        }
+        std::mem::take(&mut self.reasons)
+    }
+
+    fn earn(&mut self, earner: Address, payment: Payment) {
+        let Some(programme) = self.terms(Key::Programme(payment.payee)) else { return };
+        self.require(programme.accepts(payment.ledger), Reason::MoneyNotAccepted);
+        let points = (payment.amount / programme.price).saturating_mul(programme.amount).min(MAX_AMOUNT + 1);
+        self.require(points <= MAX_AMOUNT, Reason::Overflow);
+        self.shift(Key::Balance(payment.payee), Key::Balance(earner), points, Reason::InsufficientFunds);
+    }
+
+    fn buy_ticket(&mut self, step: &Step, payment: Payment) {
+        let Step { from, asset, amount, .. } = *step;
+        let Some(event) = self.terms(Key::Event(asset)) else { return };
+        self.pay(&event, amount, payment);
+        self.move_seats(&event, step, (Value::Nothing, Reason::SeatTaken), from);
+        self.shift(Key::SeatsLeft(asset), Key::Tickets(asset, from), amount, Reason::SoldOut);
+    }
+
+    fn give_ticket(&mut self, step: &Step) {
+        let Step { from, to, asset, amount, .. } = *step;
+        let Some(event) = self.terms(Key::Event(asset)) else { return };
+        self.move_seats(&event, step, (Value::Owner(from.into()), Reason::NotOwned), to);
+        self.shift(Key::Tickets(asset, from), Key::Tickets(asset, to), amount, Reason::NotOwned);
+    }
+
+    fn buy_item(&mut self, step: &Step, payment: Payment) {
+        let Step { from, to, asset, amount, .. } = *step;
+        let Some(listing) = self.terms(Key::Listing(asset, to)) else { return };
+        self.pay(&listing, amount, payment);
+        self.shift(Key::Listed(asset, to), Key::Owned(asset, from), amount, Reason::SoldOut);
+    }
+
+    fn pay(&mut self, terms: &Terms, quantity: u64, payment: Payment) {
+        self.require(payment.payee == terms.seller, Reason::WrongPayee);
+        self.require(terms.accepts(payment.ledger), Reason::MoneyNotAccepted);
+        self.require(terms.price.checked_mul(quantity) == Some(payment.amount), Reason::WrongAmount);
+    }
+
+    fn move_seats(&mut self, event: &Terms, step: &Step, (holder, otherwise): (Value, Reason), to: Address) {
+        let exist = event.numbered == (step.seat != 0) && seats(step).all(|seat| seat <= event.amount);
+        self.require(exist, Reason::NoSuchSeat);
+        for key in seats(step).map(|seat| Key::Seat(step.asset, seat)) {
+            self.require(self.get(&key) == holder, otherwise);
+            self.set(key, Value::Owner(to.into()));
+        }
+    }
+
+    fn terms(&mut self, key: Key) -> Option<Arc<Terms>> {
+        let terms = if let Value::Terms(terms) = self.get(&key) { Some(terms) } else { None };
+        self.require(terms.is_some(), Reason::NotFound);
+        terms
+    }
+
+    fn create(&mut self, key: Key, value: Value) {
+        self.require(self.get(&key) == Value::Nothing, Reason::AlreadyExists);
+        self.set(key, value);
+    }
+
+    fn shift(&mut self, from: Key, to: Key, amount: u64, if_short: Reason) {
+        let left = self.get(&from).count().saturating_sub_unsigned(amount);
+        self.require(left >= 0, if_short);
+        self.set(from, Value::Count(left));
+        self.credit(to, amount);
+    }
+
+    fn credit(&mut self, key: Key, amount: u64) {
+        let total = self.get(&key).count().saturating_add_unsigned(amount);
+        self.require(total <= MAX_AMOUNT as i64, Reason::Overflow);
+        self.set(key, Value::Count(total));
+    }
+
+    fn require(&mut self, holds: bool, otherwise: Reason) {
+        if !holds && !self.reasons.contains(&otherwise) {
+            self.reasons.push(otherwise);
+        }
+    }
+
+    fn get(&self, key: &Key) -> Value {
+        let written = self.writes.iter().find(|(written, _)| written == key);
+        written.map_or_else(|| (self.state)(key), |(_, value)| value.clone())
+    }
+
+    fn set(&mut self, key: Key, value: Value) {
+        match self.writes.iter_mut().find(|(written, _)| *written == key) {
+            Some(write) => write.1 = value,
+            None => self.writes.push((key, value)),
+        }
+    }
+}
+
+fn terms_of(step: &Step) -> Value {
+    let Step { from: seller, price, amount, .. } = *step;
+    let numbered = step.action == CREATE_NUMBERED_EVENT;
+    Value::Terms(Arc::new(Terms { seller, price, amount, numbered, accepts: step.accepts.clone() }))
+}
+
+impl Terms {
+    fn accepts(&self, ledger: Name) -> bool {
+        let rest = |accepted: &Name| ledger.as_bytes().strip_prefix(accepted.as_bytes());
+        self.accepts.iter().any(|accepted| matches!(rest(accepted), Some([] | [b'-', ..])))
+    }
+}

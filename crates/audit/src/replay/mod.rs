@@ -1,0 +1,265 @@
+//! Goes through each chain once, block by block, and runs it on the model.
+
+mod sales;
+mod seal;
+mod trace;
+
+use std::io;
+
+use sales::Sales;
+use sb_protocol::{AsOf, Block, Bundle, BundleId, CheckedBundle, LedgerInfo, LinkedSection, Name, Reason};
+pub(crate) use trace::{Mark, Trace};
+
+use crate::{
+    Chains, Map, Promise, Sighting,
+    check::Audit,
+    index::{NEVER, Watch, fingerprint},
+    model::{self, Key, Run, Value},
+    parallel,
+};
+
+/// Replays every ledger's chain, and notes in the index where each transaction landed.
+pub(crate) fn all(audit: &Audit, chains: &dyn Chains, watches: &[Watch]) -> io::Result<Vec<Trace>> {
+    let replayed = parallel::run(audit.options.threads, watches.len(), |place| {
+        let mut replay = Replay::new(audit, place, &watches[place]);
+        for block in chains.blocks(replay.ledger.name)? {
+            replay.block(&block?)?;
+        }
+        Ok(replay.finish())
+    })?;
+    let (traces, sales): (Vec<_>, Vec<_>) = replayed.into_iter().unzip();
+    sales::report(audit, &sales, !traces.iter().any(Trace::is_pruned));
+    Ok(traces)
+}
+
+struct Replay<'a> {
+    audit: &'a Audit<'a>,
+    ledger: &'a LedgerInfo,
+    place: u16,
+    watch: &'a Watch,
+    /// The keys that have been written.
+    state: Map<Key, Value>,
+    /// What the parts that fail would have added to each count. They are left out of `state`, so
+    /// that one of them does not make all that follow look wrong.
+    unbacked: Map<Key, i128>,
+    position: u64,
+    sales: Sales,
+    trace: Trace,
+}
+
+impl<'a> Replay<'a> {
+    fn new(audit: &'a Audit<'a>, place: usize, watch: &'a Watch) -> Self {
+        let ledger = &audit.network.ledgers[place];
+        Self {
+            audit,
+            ledger,
+            place: place as u16,
+            watch,
+            state: Map::default(),
+            unbacked: Map::default(),
+            position: 0,
+            sales: Sales::default(),
+            trace: Trace {
+                ledger: ledger.name,
+                is_replayed: model::is_built_in(ledger.kind),
+                ..Trace::default()
+            },
+        }
+    }
+
+    fn block(&mut self, block: &Block) -> io::Result<()> {
+        let header = &block.seal.header;
+        for fault in seal::faults(block, self.trace.blocks.last(), self.ledger, self.audit.network) {
+            let detail = format_args!("block {} of {} {fault}", header.height, self.ledger.name);
+            self.audit.findings.broken(Promise::Sovereignty, None, detail);
+        }
+        self.trace.is_replayed &= header.height == self.trace.blocks.len() as u64 + 1;
+        block.own.iter().for_each(|single| self.part(single, block, None));
+        let own_end = self.position;
+        for section in &block.linked {
+            section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
+            if self.watch.holds {
+                self.note_holds(section)?;
+            }
+        }
+        let was_seen_whole = self.watch.whole_blocks_ms.contains_key(&header.height);
+        self.trace.blocks.push(Mark {
+            height: header.height,
+            slot: header.slot,
+            hash: block.seal.hash,
+            contents: was_seen_whole.then(|| Sighting::of_block(block).contents).flatten(),
+            sealed_at_ms: header.sealed_at_ms,
+            settled_at_ms: block.linked.iter().map(|section| section.settled_at_ms).max().unwrap_or(0),
+            own_end,
+            end: self.position,
+            last_sent_ms: self.last_sent_ms(),
+        });
+        Ok(())
+    }
+
+    /// Takes in one transaction of `block`, from the own section or from the link of `group`.
+    fn part(&mut self, part: &CheckedBundle, block: &Block, group: Option<Name>) {
+        let header = &block.seal.header;
+        let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
+        let is_as_sent = self.note_landing(part, header.slot, whole_block_ms);
+        self.check_place(part, header.slot, group);
+        let is_sound = is_as_sent || self.check_stranger(part);
+        self.position += 1;
+        let point = AsOf { height: header.height, sealed: group.is_some() };
+        let succeeded = !self.trace.is_replayed || is_sound && self.execute(part, point);
+        if !succeeded {
+            self.audit.index.with(part.id, |known| known.reverted = known.reverted.saturating_add(1));
+        }
+        self.sales.count(&part.bundle, self.ledger.name, succeeded, &self.audit.opening);
+    }
+
+    /// Notes that the part landed, and says whether it is exactly a valid one that was sent.
+    fn note_landing(&mut self, part: &CheckedBundle, slot: u64, seen_ms: u64) -> bool {
+        let (audit, name) = (self.audit, self.ledger.name);
+        let fingerprint = fingerprint(&part.bundle, &part.signatures);
+        let (is_as_sent, sent_ms) = audit.index.with(part.id, |known| {
+            let first_slot = known.slot;
+            if known.landed_on.contains(&self.place) {
+                let detail = format_args!("it is in the chain of {name} again, in slot {slot}");
+                audit.findings.broken(Promise::Once, part.id, detail);
+            } else if known.landed_on.is_empty() {
+                (known.slot, known.parts) = (slot, part.bundle.ledgers().len() as u8);
+                known.landed_on.push(self.place);
+            } else {
+                if first_slot != slot {
+                    let detail =
+                        format_args!("it is in slot {slot} on {name}, and in slot {first_slot} elsewhere");
+                    audit.findings.broken(Promise::NeverHalf, part.id, detail);
+                }
+                known.landed_on.push(self.place);
+            }
+            known.seen_landed_ms = known.seen_landed_ms.min(seen_ms);
+            (known.body.is_some() && !known.is_invalid && known.fingerprint == fingerprint, known.sent_ms)
+        });
+        if sent_ms > self.last_sent_ms() {
+            self.trace.arrivals.push((self.position, sent_ms));
+        }
+        is_as_sent
+    }
+
+    fn check_place(&self, part: &CheckedBundle, slot: u64, group: Option<Name>) {
+        let (network, name) = (self.audit.network, self.ledger.name);
+        if part.id.is_expired_at(slot.saturating_mul(network.slot_ms)) {
+            self.broken(Promise::Validity, part.id, "though it had expired before the slot began");
+        }
+        if network.home(&part.id) != Some(group.unwrap_or(name)) || part.bundle.part(name).next().is_none() {
+            self.broken(Promise::Validity, part.id, "in a section where it does not belong");
+        }
+    }
+
+    /// Checks in full a part that no client is known to have sent, and says whether it can be run.
+    fn check_stranger(&self, part: &CheckedBundle) -> bool {
+        if let Some((promise, defect)) = model::defect(&part.bundle, self.audit.network) {
+            self.broken(promise, part.id, &format!("though it {defect}"));
+            return false;
+        }
+        match part.to_signed().check(self.audit.network) {
+            Ok(checked) if checked.id == part.id => {}
+            Ok(_) => self.broken(Promise::Validity, part.id, "with the body of another bundle"),
+            Err(_) => self.broken(Promise::Validity, part.id, "with a body that its signers did not sign"),
+        }
+        true
+    }
+
+    /// Runs the part, and says whether it succeeds.
+    fn execute(&mut self, part: &CheckedBundle, point: AsOf) -> bool {
+        let mut run = Run::new(self.audit.setting.genesis.issuer, |key| self.value(key));
+        let mut succeeded = true;
+        for (number, step) in part.bundle.part(self.ledger.name) {
+            for reason in run.step(&part.bundle, step) {
+                let how = format!("in block {}, where step {number} fails: {}", point.height, reason.name());
+                self.broken(Promise::NoReverts, part.id, &how);
+                if reason == Reason::SeatTaken {
+                    self.broken(Promise::Conservation, part.id, "with a seat that is sold already");
+                }
+                succeeded = false;
+            }
+        }
+        for (key, value) in run.writes {
+            if succeeded {
+                self.write(part.id, point, key, value);
+            } else {
+                let change = i128::from(value.count()) - i128::from(self.value(&key).count());
+                *self.unbacked.entry(key).or_default() += change;
+            }
+        }
+        succeeded
+    }
+
+    fn write(&mut self, writer: BundleId, point: AsOf, key: Key, value: Value) {
+        if let Some(reads) = self.watch.keys.get(&key).filter(|_| value != self.value(&key)) {
+            self.trace.versions.entry(key).or_default().push((self.position, value.clone()));
+            // Whoever read the key from this point on has seen that the writer landed.
+            let read_ms = reads.reached_ms(point);
+            if read_ms != NEVER {
+                self.audit
+                    .index
+                    .with(writer, |known| known.seen_landed_ms = known.seen_landed_ms.min(read_ms));
+            }
+        }
+        self.state.insert(key, value);
+    }
+
+    /// Notes the watched keys that the section's parts touched while they were open.
+    fn note_holds(&mut self, section: &LinkedSection) -> io::Result<()> {
+        section.committed.iter().for_each(|part| self.note_hold(&part.bundle));
+        for &(_, id) in &section.void {
+            if let Some(body) = self.audit.index.with(id, |known| known.body) {
+                self.note_hold(&self.audit.record.sent.get(body)?.signed.bundle);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_hold(&mut self, bundle: &Bundle) {
+        let keys = bundle.part(self.ledger.name).flat_map(|(_, step)| model::keys(bundle, step));
+        for (key, _) in keys.filter(|(key, _)| self.watch.keys.contains_key(key)) {
+            let blocks = self.trace.holds.entry(key).or_default();
+            if blocks.last() != Some(&self.trace.blocks.len()) {
+                blocks.push(self.trace.blocks.len());
+            }
+        }
+    }
+
+    fn finish(self) -> (Trace, Sales) {
+        let (findings, name) = (&self.audit.findings, self.ledger.name);
+        for (key, change) in &self.unbacked {
+            let left = i128::from(self.value(key).count()) + change;
+            if left < 0 {
+                let detail = format_args!("{name} hands out {} more of {key:?} than there was", -left);
+                findings.broken(Promise::Conservation, None, detail);
+            }
+        }
+        if !model::is_built_in(self.ledger.kind) {
+            findings.unchecked(format_args!("the replay of {name}: its rules are not built in"));
+        } else if !self.trace.is_replayed {
+            findings.unchecked(format_args!("the replay of {name}: blocks are pruned or missing"));
+        }
+        let figures = self.trace.figures(self.audit.options.window_ms.as_ref());
+        findings.update(|verdict| {
+            verdict.ledgers.insert(name, figures);
+        });
+        (self.trace, self.sales)
+    }
+
+    fn value(&self, key: &Key) -> Value {
+        self.state.get(key).cloned().unwrap_or_else(|| self.audit.opening.value(self.ledger, key))
+    }
+
+    fn last_sent_ms(&self) -> u64 {
+        self.trace.arrivals.last().map_or(0, |&(_, sent_ms)| sent_ms)
+    }
+
+    fn broken(&self, promise: Promise, id: BundleId, how: &str) {
+        self.audit.findings.broken(
+            promise,
+            id,
+            format_args!("it is in the chain of {} {how}", self.ledger.name),
+        );
+    }
+}

@@ -1,0 +1,104 @@
+//! What is kept of a chain once it has been replayed.
+//!
+//! A *position* counts transactions: the state at position `n` is that after the chain's first `n`.
+
+use std::ops::Range;
+
+use sb_protocol::{AsOf, Hash, Name};
+
+use crate::{
+    LedgerFigures, Map,
+    index::Transaction,
+    model::{Key, Value},
+};
+
+/// What is kept of one block.
+#[derive(Debug, Clone)]
+pub(crate) struct Mark {
+    pub(crate) height: u64,
+    pub(crate) slot: u64,
+    pub(crate) hash: Hash,
+    /// As [`crate::Sighting::contents`], if someone saw the block whole.
+    pub(crate) contents: Option<Hash>,
+    /// By the ledger's time.
+    pub(crate) sealed_at_ms: u64,
+    /// When its last link was settled, by the ledger's time.
+    pub(crate) settled_at_ms: u64,
+    /// The positions after its own section, and after all of it.
+    pub(crate) own_end: u64,
+    pub(crate) end: u64,
+    /// When the last of the transactions up to its end was sent: it was sealed no earlier.
+    pub(crate) last_sent_ms: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Trace {
+    pub(crate) ledger: Name,
+    pub(crate) blocks: Vec<Mark>,
+    /// Whether it is whole, and its rules are known, so that there are states to speak of.
+    pub(crate) is_replayed: bool,
+    /// Each watched key's values, with the positions from which they hold.
+    pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
+    /// For each watched key, the places in `blocks` of those that sealed a part touching it.
+    pub(crate) holds: Map<Key, Vec<usize>>,
+    /// The position before each transaction that was sent later than all before it, and that time.
+    pub(crate) arrivals: Vec<(u64, u64)>,
+}
+
+impl Trace {
+    pub(crate) fn is_pruned(&self) -> bool {
+        self.blocks.first().is_some_and(|first| first.height > 1)
+    }
+
+    /// Whether the block of `slot`, if there was one, may have been pruned.
+    pub(crate) fn is_pruned_at(&self, slot: u64) -> bool {
+        self.is_pruned() && slot < self.blocks[0].slot
+    }
+
+    pub(crate) fn ends_before(&self, slot: u64) -> bool {
+        self.blocks.last().is_none_or(|last| last.slot < slot)
+    }
+
+    pub(crate) fn block(&self, height: u64) -> Option<&Mark> {
+        self.blocks.get(usize::try_from(height.checked_sub(self.blocks.first()?.height)?).ok()?)
+    }
+
+    /// The point at which a transaction that is in this chain took its place.
+    pub(crate) fn landing(&self, known: &Transaction) -> Option<AsOf> {
+        let at = self.blocks.binary_search_by_key(&known.slot, |block| block.slot).ok()?;
+        Some(AsOf { height: self.blocks[at].height, sealed: known.parts > 1 })
+    }
+
+    pub(crate) fn position(&self, point: AsOf) -> Option<u64> {
+        match point.height {
+            0 => Some(0),
+            height => self.block(height).map(|block| if point.sealed { block.end } else { block.own_end }),
+        }
+    }
+
+    /// The furthest position that the ledger can have reached by `time_ms`: the next transaction
+    /// had not been sent yet.
+    pub(crate) fn furthest_by(&self, time_ms: u64) -> u64 {
+        let next = self.arrivals.partition_point(|&(_, sent_ms)| sent_ms <= time_ms);
+        self.arrivals.get(next).map_or(u64::MAX, |&(position, _)| position)
+    }
+
+    /// The value of a watched key at `position`, and since when, unless it is still the opening one.
+    pub(crate) fn version(&self, key: &Key, position: u64) -> Option<&(u64, Value)> {
+        let versions = self.versions.get(key)?;
+        versions[..versions.partition_point(|&(since, _)| since <= position)].last()
+    }
+
+    pub(crate) fn figures(&self, window_ms: Option<&Range<u64>>) -> LedgerFigures {
+        let window_ms = window_ms.cloned().unwrap_or(0..u64::MAX);
+        let within = self.blocks.iter().filter(|block| window_ms.contains(&block.sealed_at_ms));
+        let open_ms = |block: &Mark| block.settled_at_ms.saturating_sub(block.sealed_at_ms);
+        let gaps = self.blocks.windows(2).map(|pair| (pair[0].sealed_at_ms, pair[1].sealed_at_ms));
+        let gaps = gaps.filter(|&(from_ms, to_ms)| to_ms >= window_ms.start && from_ms < window_ms.end);
+        LedgerFigures {
+            blocks: within.clone().count() as u64,
+            longest_gap_ms: gaps.map(|(from_ms, to_ms)| to_ms.saturating_sub(from_ms)).max().unwrap_or(0),
+            longest_open_ms: within.map(open_ms).max().unwrap_or(0),
+        }
+    }
+}
