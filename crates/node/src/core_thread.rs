@@ -8,7 +8,7 @@ use sb_protocol::{Network, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
-use crate::admin::{Health, NodeStatus, RoleStatus};
+use crate::admin::{Health, NodeStatus, Operation, RoleStatus};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
 use crate::transport::Envelope;
@@ -23,6 +23,11 @@ pub trait Hosted: Process + 'static {
 
     /// Takes a newer revision of the network.
     fn set_network(&mut self, network: Arc<Network>);
+
+    /// Begins an operation on its group.
+    fn operate(&mut self, _host: &mut dyn Host, _operation: Operation) -> Result<(), String> {
+        Err("this node is not a replica".into())
+    }
 
     /// Takes the config's `[policy]` table, and a lab's veto switch. Only a ledger has a use for them.
     fn set_policy(&mut self, _policy: &toml::Table, _veto_percent: Option<u8>) -> Result<(), String> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sb_host::{Fatal, Host};
 use sb_protocol::Network;
+use sb_replica::ReplicaConfig;
 
 use crate::admin::AdminServer;
 use crate::core_thread::Core;
@@ -67,6 +68,12 @@ impl Node {
         self.disk.clone().ok_or_else(|| self.missing("data"))
     }
 
+    /// Marks its empty data directory as that of a founder of its group. Every first member needs this
+    /// once, and no other replica ever: one that has lost its disk is filled by its peers.
+    pub fn found(&self) -> Result<(), Stop> {
+        Ok(sb_replica::found(&*self.disk()?, &self.replica_config()?)?)
+    }
+
     /// Opens the ports, and runs the process that `start` makes on this thread, for as long as it can go on.
     pub fn run<P: Hosted>(
         &self,
@@ -108,6 +115,12 @@ impl Node {
 
     pub(crate) fn network(&self) -> Arc<Network> {
         Arc::new(self.file.network.clone())
+    }
+
+    pub(crate) fn replica_config(&self) -> Result<ReplicaConfig, SetupError> {
+        let (id, network) = (self.config.id, &self.file.network);
+        let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
+        Ok(ReplicaConfig::new(id, network.members(id.group).ok_or_else(unknown)?.to_vec(), network.name))
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

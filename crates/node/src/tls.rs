@@ -170,7 +170,10 @@ fn configure(
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    #[allow(deprecated, reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler")]
+    #[allow(
+        deprecated,
+        reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler"
+    )]
     let mut provider = rustls::crypto::ring::default_provider();
     provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let provider = Arc::new(provider);

@@ -20,6 +20,8 @@ use sb_node::{Endpoint, HostFolder, NetworkFile, NodeConfig, NodeProcess, Operat
 use sb_protocol::{Genesis, Name, Network, NodeId};
 pub use shape::Shape;
 
+/// The file that marks a directory as wholly written.
+const FOUNDED: &str = "founded";
 const READY_POLL: Duration = Duration::from_millis(100);
 const LOG_TAIL_LINES: usize = 5;
 
@@ -42,7 +44,7 @@ impl Site {
 
     /// Whether a network has been created here.
     pub fn holds_network(&self) -> bool {
-        self.host().network_file().exists()
+        self.directory.join(FOUNDED).exists()
     }
 
     /// The operator's folder, which `superbuilder status` and `superbuilder admin` take.
@@ -52,6 +54,27 @@ impl Site {
 
     fn host(&self) -> HostFolder {
         HostFolder::at(&self.directory.join("host"))
+    }
+
+    /// Puts every node on fresh ports, and saves the file.
+    fn give_addresses(&self, file: &mut NetworkFile) -> Result<Ports> {
+        let mut ports = Ports::default();
+        let mut first_rpc_port = self.rpc_port.filter(|&port| ports::listen(port).is_some());
+        file.nodes.clear();
+        for id in file.members() {
+            let rpc_port = id.is_gateway().then(|| first_rpc_port.take().map_or_else(|| ports.take(), Ok));
+            let endpoint = Endpoint {
+                address: "127.0.0.1".into(),
+                peer_port: ports.take()?,
+                admin_port: ports.take()?,
+                monitor_port: ports.take()?,
+                rpc_port: rpc_port.transpose()?,
+            };
+            file.nodes.insert(id, endpoint);
+        }
+        file.save(&self.operator().join("network.toml"))?;
+        file.save(&self.host().network_file())?;
+        Ok(ports)
     }
 
     fn lock(&self) -> Result<File> {
@@ -88,40 +111,30 @@ impl LocalNetwork {
     pub fn create(site: Site, shape: &Shape, genesis: &Genesis) -> Result<Self> {
         let lock = site.lock()?;
         let operator = OperatorFolder::create(&site.operator(), shape.name)?;
-        let file = NetworkFile::new(shape.describe(&operator)?, genesis);
+        let mut file = NetworkFile::new(shape.describe(&operator)?, genesis);
         let host = site.host();
         host.write_genesis(genesis)?;
+        let ports = site.give_addresses(&mut file)?;
         for id in file.members() {
             operator.provision(&host, id, |_| {})?;
+            if !id.is_gateway() {
+                sb_node::Node::open(&host.config_file(id))?.found()?;
+            }
         }
-        Self::start(site, file, lock)
+        File::create(site.directory.join(FOUNDED))?;
+        Self::start(site, file, ports, lock)
     }
 
     /// Starts the network that an earlier [`Self::create`] left, on its data and on fresh ports.
     pub fn reopen(site: Site) -> Result<Self> {
         let lock = site.lock()?;
-        let file = NetworkFile::load(&site.host().network_file())?;
-        Self::start(site, file, lock)
+        let mut file = NetworkFile::load(&site.host().network_file())?;
+        let ports = site.give_addresses(&mut file)?;
+        Self::start(site, file, ports, lock)
     }
 
-    fn start(site: Site, mut file: NetworkFile, lock: File) -> Result<Self> {
+    fn start(site: Site, file: NetworkFile, ports: Ports, lock: File) -> Result<Self> {
         let host = site.host();
-        let mut ports = Ports::default();
-        let mut first_rpc_port = site.rpc_port.filter(|&port| ports::listen(port).is_some());
-        file.nodes.clear();
-        for id in file.members() {
-            let rpc_port = id.is_gateway().then(|| first_rpc_port.take().map_or_else(|| ports.take(), Ok));
-            let endpoint = Endpoint {
-                address: "127.0.0.1".into(),
-                peer_port: ports.take()?,
-                admin_port: ports.take()?,
-                monitor_port: ports.take()?,
-                rpc_port: rpc_port.transpose()?,
-            };
-            file.nodes.insert(id, endpoint);
-        }
-        file.save(&site.operator().join("network.toml"))?;
-        file.save(&host.network_file())?;
         let admin = OperatorFolder::open(&site.operator())?.admin()?;
         let nodes = file.nodes.keys().map(|&id| (id, Mutex::default())).collect();
         let network = Self { site, host, file, admin, nodes, _ports: ports, _lock: lock };
@@ -204,11 +217,8 @@ impl LocalNetwork {
     /// The running replica that leads `group`, if one does just now.
     pub async fn leader(&self, group: Name) -> Option<NodeId> {
         let running = self.nodes().filter(|&id| id.group == group && self.should_run(id));
-        let statuses = self.admin.statuses(running).await.into_values().flatten();
-        statuses
-            .filter(|status| status.role.leading)
-            .max_by_key(|status| status.role.term)
-            .map(|status| status.id)
+        let statuses = self.admin.statuses(running).await;
+        NodeStatus::leader(statuses.values().flatten()).map(|status| status.id)
     }
 
     /// The nodes that ended without being killed from here, each with how, and its last words.

@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
-use super::{NodeStatus, Request, read_line, write_line};
+use super::{NodeStatus, Operation, Request, read_line, write_line};
 use crate::tls::Purpose;
 use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
 
@@ -74,6 +74,11 @@ impl Admin {
     /// Has the node save `file` as its network file, and run on it.
     pub async fn publish(&self, node: NodeId, file: &NetworkFile) -> Result<(), AdminError> {
         self.call(node, &Request::Publish(file.clone())).await
+    }
+
+    /// Has a replica begin `operation`. Its status shows when that is done.
+    pub async fn operate(&self, node: NodeId, operation: Operation) -> Result<(), AdminError> {
+        self.call(node, &Request::Operate(operation)).await
     }
 
     /// Replaces a lab node's fault switches, until it restarts.

@@ -9,6 +9,7 @@ use std::io;
 pub use client::{Admin, AdminError, Trap};
 use sb_host::Point;
 use sb_protocol::NodeId;
+pub use sb_replica::{MemberStatus, Operation, ReplicaStatus, Standing};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -25,6 +26,7 @@ enum Request {
     Reload,
     /// Replaces the network file, then reloads.
     Publish(NetworkFile),
+    Operate(Operation),
     Switch(Switches),
     /// Answered twice: when the trap is set, and when it springs. Hanging up removes it.
     Trap {
@@ -58,8 +60,8 @@ pub struct RoleStatus {
     pub term: u64,
     /// Its gauges, by their names in `/metrics`.
     pub gauges: BTreeMap<String, f64>,
-    /// Everything that the role knows, for people.
-    pub detail: serde_json::Value,
+    /// Its replica's view of the group. A gateway has none.
+    pub replica: Option<ReplicaStatus>,
 }
 
 /// What a node says of itself.
@@ -78,6 +80,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Which of one group's replicas leads it.
+    pub fn leader<'a>(replicas: impl IntoIterator<Item = &'a Self>) -> Option<&'a Self> {
+        replicas.into_iter().filter(|status| status.role.leading).max_by_key(|status| status.role.term)
+    }
+
     /// How often this process has reached `point`.
     pub fn reached(&self, point: Point) -> u64 {
         self.points.get(point.name()).copied().unwrap_or(0)

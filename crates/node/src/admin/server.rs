@@ -50,6 +50,10 @@ impl<P: Hosted> AdminServer<P> {
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
             Request::Reload => self.reload(None).await,
             Request::Publish(file) => self.reload(Some(file)).await,
+            Request::Operate(operation) => {
+                tracing::info!(?operation, "the operator asks");
+                self.remote.call(move |process, host| process.operate(host, operation)).await
+            }
             Request::Switch(switches) => self.remote.with_core(|core| core.host.switch(switches)).await,
         };
         write_line(&mut stream, &outcome).await

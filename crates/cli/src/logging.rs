@@ -1,0 +1,27 @@
+//! Logs, on standard error.
+
+use std::io::{self, IsTerminal};
+
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Logging")]
+pub(crate) struct Arguments {
+    /// What to log, such as `debug` or `info,sb_replica=debug`. Nodes started from here inherit the variable.
+    #[arg(long, global = true, env = "SUPERBUILDER_LOG", default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// Log one JSON object a line.
+    #[arg(long, global = true, env = "SUPERBUILDER_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Arguments {
+    pub(crate) fn start(&self) {
+        let logs =
+            tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&self.log)).with_writer(io::stderr);
+        // A log on a full disk must not take the node down before its own writes have said why.
+        let logs = logs.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);
+        if self.log_json { logs.json().flatten_event(true).init() } else { logs.init() }
+    }
+}

@@ -1,0 +1,99 @@
+//! `superbuilder status`
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use sb_node::admin::{AdminError, Health, NodeStatus};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::{Name, NodeId};
+
+use crate::up::DEFAULT_DIRECTORY;
+
+/// Names a network, and gives the right to administer it.
+#[derive(clap::Args)]
+pub(crate) struct Operator {
+    /// The operator's folder. The default is that of `superbuilder up`.
+    #[arg(long, global = true, env = "SUPERBUILDER_OPERATOR", value_name = "FOLDER")]
+    #[arg(default_value_os_t = Path::new(DEFAULT_DIRECTORY).join("operator"))]
+    operator: PathBuf,
+}
+
+impl Operator {
+    pub(crate) fn open(&self) -> Result<OperatorFolder> {
+        Ok(OperatorFolder::open(&self.operator)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    operator: Operator,
+    /// Print all that each node says, as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+type Statuses = BTreeMap<NodeId, Result<NodeStatus, AdminError>>;
+
+/// The exit status is 1 if anything is amiss.
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    let operator = arguments.operator.open()?;
+    let file = NetworkFile::load(&operator.network_file())?;
+    let statuses = operator.admin()?.statuses(file.members()).await;
+    let troubles: Vec<String> = statuses
+        .iter()
+        .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
+        .collect();
+    if arguments.json {
+        let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
+        println!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?);
+    } else {
+        println!("network {}, revision {}\n", file.network.name, file.network.revision);
+        print_row(["group", "ready", "leader", "on", "height", "pending"].map(String::from));
+        file.network
+            .groups()
+            .chain([NodeId::GATEWAYS])
+            .for_each(|group| print_group(group, &statuses, &file));
+        println!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") });
+    }
+    Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Option<String> {
+    match status {
+        Err(AdminError::Unreachable(_, error)) => Some(format!("does not answer: {error}")),
+        Err(AdminError::Refused(_, why)) => Some(format!("does not answer: {why}")),
+        Ok(NodeStatus { role, revision, .. }) => match &role.health {
+            Health::Down(why) => Some(format!("is down: {why}")),
+            Health::Degraded(why) => Some(format!("is degraded: {why}")),
+            Health::Good => {
+                (*revision != file.network.revision).then(|| format!("runs on revision {revision}"))
+            }
+        },
+    }
+}
+
+fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) {
+    let members: Vec<_> =
+        statuses.iter().filter(|(id, _)| id.group == group).map(|(_, status)| status).collect();
+    let answers = members.iter().copied().flatten();
+    let ready = answers.clone().filter(|status| status.role.ready).count();
+    let leader = NodeStatus::leader(answers);
+    let of_leader =
+        |fact: &dyn Fn(&NodeStatus) -> Option<String>| leader.and_then(fact).unwrap_or("-".into());
+    let gauge = |name| of_leader(&|leader| leader.role.gauges.get(name).map(f64::to_string));
+    print_row([
+        group.to_string(),
+        format!("{ready} of {}", members.len()),
+        of_leader(&|leader| Some(leader.id.number.to_string())),
+        of_leader(&|leader| Some(file.nodes[&leader.id].address.clone())),
+        gauge("height"),
+        gauge("pending"),
+    ]);
+}
+
+fn print_row([group, ready, leader, address, height, pending]: [String; 6]) {
+    println!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9}");
+}

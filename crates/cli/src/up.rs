@@ -1,0 +1,122 @@
+//! `superbuilder up`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sb_lab::local::{LocalNetwork, Shape, Site};
+use sb_protocol::{Genesis, Name, ScarceEvent, Wallet};
+
+use crate::stop::until_stopped;
+
+/// Where a local network is kept unless told otherwise.
+pub(crate) const DEFAULT_DIRECTORY: &str = ".superbuilder";
+pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(120);
+
+const USERS: u64 = 1000;
+const MERCHANTS: u64 = 10;
+const BALANCE: u64 = 1_000_000;
+const KEYS_SHOWN: u64 = 5;
+const CRASH_POLL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Where its keys, logs and data are kept. Remove it to start afresh.
+    #[arg(long, default_value = DEFAULT_DIRECTORY)]
+    directory: PathBuf,
+    /// The first gateway's port, if that is free.
+    #[arg(long, default_value_t = 8545)]
+    port: u16,
+    /// How many ledgers of each kind a new network has.
+    #[arg(long, value_name = "KIND=COUNT,...", value_delimiter = ',', value_parser = kind_and_count)]
+    #[arg(default_value = "payments=4,marketplace=3,ticketing=3,loyalty=2")]
+    ledgers: Vec<(Name, u16)>,
+    /// The replicas of each of its groups.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=9))]
+    replicas: u16,
+    /// Its builder groups.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    builder_groups: u16,
+    /// Its gateways.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    gateways: u16,
+    /// Its time between blocks.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(10..))]
+    slot_ms: u64,
+}
+
+fn kind_and_count(text: &str) -> Result<(Name, u16)> {
+    let (kind, count) = text.split_once('=').context("expected KIND=COUNT")?;
+    Ok((kind.parse()?, count.parse()?))
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    until_stopped(async {
+        let Arguments { directory, port, ledgers, replicas, builder_groups, gateways, slot_ms } = arguments;
+        let site = Site { rpc_port: Some(port), ..Site::new(&directory, std::env::current_exe()?) };
+        let network = if site.holds_network() {
+            println!("Carrying on with the network in {} ...", directory.display());
+            LocalNetwork::reopen(site)?
+        } else {
+            println!("Founding a network in {} ...", directory.display());
+            let shape = Shape { ledgers, replicas, builder_groups, gateways, slot_ms, ..Shape::default() };
+            LocalNetwork::create(site, &shape, &genesis(cup_final(5000)))?
+        };
+        network.ready(READY_PATIENCE).await?;
+        describe(&network);
+        loop {
+            tokio::time::sleep(CRASH_POLL).await;
+            for (id, how) in network.crashed() {
+                eprintln!("{id} has stopped, and is started again: {how}");
+                network.restart(id)?;
+            }
+        }
+    })
+    .await
+}
+
+/// A funded user of every local network. Anyone can derive these keys.
+pub(crate) fn user(number: u64) -> Wallet {
+    Wallet::derive(0, "user", number)
+}
+
+fn merchant(number: u64) -> Wallet {
+    Wallet::derive(0, "merchant", number)
+}
+
+/// The one scarce event of a local network.
+pub(crate) fn cup_final(seats: u64) -> ScarceEvent {
+    let (name, ledger) = (Name::new("cup-final"), Name::new("ticketing-0"));
+    ScarceEvent { name, ledger, organizer: merchant(0).address(), seats, numbered: false, price: 120 }
+}
+
+pub(crate) fn genesis(event: ScarceEvent) -> Genesis {
+    Genesis {
+        issuer: Wallet::derive(0, "issuer", 0).address(),
+        users: (0..USERS).map(|number| user(number).address()).collect(),
+        merchants: (0..MERCHANTS).map(|number| merchant(number).address()).collect(),
+        balance: BALANCE,
+        accounts_per_ledger: USERS + MERCHANTS,
+        events: vec![event],
+    }
+}
+
+fn describe(local: &LocalNetwork) {
+    let network = local.network();
+    let ledgers: Vec<&str> = network.ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
+    println!("\nThe network `{}` is ready, as {} processes.\n", network.name, local.nodes().count());
+    println!("  gateways  {}", local.gateway_urls().join(" "));
+    println!("  ledgers   {}", ledgers.join(" "));
+    let ScarceEvent { name, ledger, organizer, price, .. } = cup_final(0);
+    if network.ledger(ledger).is_some() {
+        println!("  on sale   {name} on {ledger}, at {price} a seat, paid to {organizer}");
+    }
+    println!(
+        "\nThese keys began with {BALANCE} on each payments and loyalty ledger. They are public: test with them only.\n"
+    );
+    for wallet in (0..KEYS_SHOWN).map(user) {
+        println!("  address {}  key {}", wallet.address(), const_hex::encode_prefixed(wallet.secret()));
+    }
+    println!("\nCtrl-C stops it.");
+}
