@@ -1,0 +1,7 @@
+//! The check passes histories that keep the promises, and catches each way of breaking one.
+
+mod honest;
+mod mutations;
+mod rules;
+mod saved;
+mod story;
