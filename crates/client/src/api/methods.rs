@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Simulation,
-    Submission, Subscription,
+    Submission, Subscription, Value, bounded,
 };
 
 macro_rules! parameters {
@@ -94,6 +94,7 @@ methods! {
     /// Saves many bundles. Each gets its own id or error, in order.
     "sb_sendBundles": SendBundles {
         /// The bundles and their signatures.
+        #[serde(deserialize_with = "bounded::items")]
         bundles: Vec<Submission>,
         /// An outcome subscription of this connection, on which each saved bundle's outcome is to come.
         #[serde(default)]
@@ -107,7 +108,7 @@ methods! {
     } -> Simulation;
 
     /// Fails a pending bundle as `cancelled`, unless it lands first. Returns its status afterwards:
-    /// only a final one says which happened.
+    /// only a final one says which happened. While the ledgers vote on it, it stays pending: call again.
     "sb_cancel": Cancel {
         /// The bundle's id, and one of its signers' signature of the typed data `Cancel`.
         cancellation: Cancellation,
@@ -122,6 +123,7 @@ methods! {
     /// Many bundles' statuses. Each gets its own status or error, in order.
     "sb_getStatuses": GetStatuses {
         /// The bundles.
+        #[serde(deserialize_with = "bounded::items")]
         ids: Vec<BundleId>,
     } -> Vec<Item<Report>>;
 
@@ -139,6 +141,7 @@ methods! {
         /// The subscription.
         subscription: u64,
         /// The bundles.
+        #[serde(deserialize_with = "bounded::items")]
         ids: Vec<BundleId>,
     } -> ();
 
@@ -202,9 +205,10 @@ methods! {
     "sb_getValues": GetValues {
         /// The ledger.
         ledger: Name,
-        /// The keys.
+        /// The keys, of 24 bytes each.
+        #[serde(deserialize_with = "bounded::items")]
         keys: Vec<Hex>,
-    } -> Reading<Vec<Hex>>;
+    } -> Reading<Vec<Value>>;
 
     /// Whether a ledger's chain holds a bundle's part. An open part is *in doubt*, never absent.
     "sb_getPart": GetPart {
@@ -214,11 +218,28 @@ methods! {
         id: BundleId,
     } -> PartStatus;
 
-    /// Where a ledger's chain ends, and how much of it is kept.
+    /// Where a ledger's chain ends.
     "sb_getHead": GetHead {
         /// The ledger.
         ledger: Name,
     } -> Head;
+
+    /// Returns the height of a ledger's last sealed block, as this gateway has heard it, once that is at
+    /// least `height`, or else after a few seconds.
+    "sb_waitForHeight": WaitForHeight {
+        /// The ledger.
+        ledger: Name,
+        /// The height to wait for.
+        height: u64,
+    } -> u64;
+
+    /// The signed header of a sealed block, which need not be settled yet.
+    "sb_getHeader": GetHeader {
+        /// The ledger.
+        ledger: Name,
+        /// The height, counting from 1.
+        height: u64,
+    } -> SignedHeader;
 
     /// A sealed and settled block.
     "sb_getBlock": GetBlock {
@@ -276,6 +297,7 @@ subscriptions! {
     "sb_subscribeOutcomes", "sb_outcomes", "sb_unsubscribeOutcomes": SubscribeOutcomes {
         /// The bundles to watch from the start.
         #[serde(default)]
+        #[serde(deserialize_with = "bounded::items")]
         ids: Vec<BundleId>,
     } -> Vec<Report>;
 

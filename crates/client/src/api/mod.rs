@@ -1,5 +1,6 @@
 //! The methods and subscriptions of the public API, with their JSON types and errors.
 
+mod bounded;
 mod error;
 mod methods;
 mod openrpc;
@@ -7,6 +8,7 @@ mod reference;
 mod report;
 mod types;
 
+pub use bounded::complaint;
 pub use error::{ApiError, Item};
 pub use methods::*;
 pub use openrpc::openrpc;

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sb_protocol::{Address, AsOf, Block, Failure, Name, Network, Refusal, SignedBundle, wire};
+use sb_protocol::{Address, AsOf, Block, Failure, LinkId, Name, Network, Refusal, SignedBundle, wire};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
+
+use super::complaint;
 
 /// A signed bundle on its way in.
 #[derive(Debug, Clone, Serialize, JsonSchema)]
@@ -23,13 +25,10 @@ pub enum Submission {
 impl Submission {
     /// The bundle, unless it is malformed.
     pub fn parse(self) -> Result<SignedBundle, Refusal> {
-        /// The parser quotes what it found, which may be as long as the request.
-        const MAX_DETAIL_CHARACTERS: usize = 200;
         match self {
             Self::Signed(bundle) => Ok(bundle),
-            Self::Json(json) => serde_json::from_str(json.get()).map_err(|error| Refusal::Malformed {
-                detail: error.to_string().chars().take(MAX_DETAIL_CHARACTERS).collect(),
-            }),
+            Self::Json(json) => serde_json::from_str(json.get())
+                .map_err(|error| Refusal::Malformed { detail: complaint(&error) }),
         }
     }
 }
@@ -98,7 +97,7 @@ pub struct Simulation {
     pub as_of: BTreeMap<Name, AsOf>,
 }
 
-/// The ends of a ledger's chain.
+/// The end of a ledger's chain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Head {
@@ -106,8 +105,6 @@ pub struct Head {
     pub height: u64,
     /// That block's slot.
     pub slot: u64,
-    /// The height of the oldest block that is kept.
-    pub first_height: u64,
 }
 
 /// The network, and how to sign for it.
@@ -140,6 +137,38 @@ pub struct GroupHealth {
     pub name: Name,
     /// The number of the replica that leads it, unless none has been heard of late.
     pub leader: Option<u16>,
+    /// For how long no leader has been heard.
+    pub silent_ms: u64,
+    /// What its leader last said, however long ago.
+    pub pulse: Option<Pulse>,
+}
+
+/// How a group is doing, by its leader's committed state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct Pulse {
+    /// The slot of a ledger's last sealed block, or of a builder group's last link.
+    pub slot: u64,
+    /// The height of a ledger's last sealed block.
+    pub height: u64,
+    /// Bundles that are saved and not yet final.
+    pub pending: u64,
+    /// The links with open parts, oldest first.
+    pub open: Vec<LinkId>,
+    /// The group's time.
+    pub time_ms: u64,
+    /// The replicas in good standing that the leader hears from, itself included.
+    pub healthy: Vec<u16>,
+}
+
+/// The value of a raw key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+pub enum Value {
+    /// That of a counter.
+    Counter(u64),
+    /// That of a cell, as its ledger's rules encode it. It is empty if it was never written.
+    Cell(Hex),
 }
 
 /// Bytes, written `0x…`.

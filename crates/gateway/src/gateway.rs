@@ -1,0 +1,265 @@
+//! The gateway's state, and the sorting of all that reaches it.
+
+use std::{cmp::Reverse, collections::BTreeMap, collections::BinaryHeap, sync::Arc};
+
+use sb_client::{
+    ApiError,
+    api::{MAX_ITEMS, NetworkInfo, Reply, Request},
+};
+use sb_execution::Rulebook;
+use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
+use sb_protocol::{Name, Network, NodeId, eip712, wire};
+use sb_service::{CallEvent, Caller, Response};
+
+use crate::{
+    CallId, Counts, FeedId, Map, Origin, Output,
+    feeds::Feeds,
+    group::Group,
+    inquiries::{Computed, Inquiry, Place},
+    new_map,
+    outcomes::Waits,
+    plans,
+    senders::Senders,
+    sends::{Sending, Slip},
+    watches::Question,
+};
+
+/// What a gateway needs to start.
+#[derive(Clone)]
+pub struct GatewayConfig {
+    /// Its number among the network's gateways.
+    pub number: u16,
+    /// The network.
+    pub network: Arc<Network>,
+    /// The rules of the network's kinds of ledger.
+    pub rulebook: Rulebook,
+}
+
+/// What a call to a leader is for.
+pub(crate) enum Purpose {
+    Save(Vec<Slip>),
+    Watch(Question),
+    Inquiry(Place),
+}
+
+/// A gateway.
+pub struct Gateway {
+    pub(crate) config: GatewayConfig,
+    pub(crate) caller: Caller<Purpose>,
+    /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
+    deadlines: BinaryHeap<Reverse<(u64, Name, sb_service::CallId)>>,
+    pub(crate) groups: BTreeMap<Name, Group>,
+    pub(crate) sendings: Map<CallId, Sending>,
+    pub(crate) inquiries: Map<CallId, Inquiry>,
+    pub(crate) waits: Waits,
+    pub(crate) feeds: Feeds,
+    pub(crate) senders: Senders,
+    pub(crate) counts: Counts,
+    outputs: Vec<Output>,
+}
+
+impl Gateway {
+    /// A gateway that knows no leader yet.
+    pub fn new(config: GatewayConfig, host: &mut dyn Host) -> Self {
+        let network = config.network.clone();
+        let mut gateway = Self {
+            config,
+            caller: Caller::new(host, network.clone(), true),
+            deadlines: BinaryHeap::new(),
+            groups: BTreeMap::new(),
+            sendings: new_map(host),
+            inquiries: new_map(host),
+            waits: Waits::default(),
+            feeds: Feeds::default(),
+            senders: Senders::new(host),
+            counts: Counts::default(),
+            outputs: Vec::new(),
+        };
+        gateway.set_network(host, network);
+        gateway
+    }
+
+    /// Takes a newer description of the network.
+    pub fn set_network(&mut self, host: &mut dyn Host, network: Arc<Network>) {
+        for name in network.groups() {
+            self.groups.entry(name).or_insert_with(|| Group::new(host));
+        }
+        self.caller.set_network(network.clone());
+        self.config.network = network;
+    }
+
+    /// Takes a client's call.
+    pub fn call(&mut self, host: &mut dyn Host, call: CallId, origin: Origin, request: Request) {
+        self.counts.calls += 1;
+        if let Err(error) = self.start(host, call, origin, request) {
+            self.answer(call, Err(error));
+        }
+    }
+
+    /// Opens an outcome subscription, which calls on its connection may then name.
+    pub fn open_feed(&mut self, feed: FeedId) {
+        self.feeds.open(feed);
+    }
+
+    /// Closes one, if it is open.
+    pub fn close_feed(&mut self, feed: FeedId) {
+        self.feeds.close(feed);
+    }
+
+    /// Forgets a connection that has closed. Its calls are still answered.
+    pub fn hang_up(&mut self, origin: Origin) {
+        self.senders.hang_up(origin);
+    }
+
+    /// All that has come up for clients since the last time.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.feeds.flush(&mut self.outputs);
+        std::mem::take(&mut self.outputs)
+    }
+
+    fn start(
+        &mut self,
+        host: &mut dyn Host,
+        call: CallId,
+        origin: Origin,
+        request: Request,
+    ) -> Result<(), ApiError> {
+        if items_in(&request) > MAX_ITEMS {
+            return Err(ApiError::OverLimit(format!("at most {MAX_ITEMS} items in one call")));
+        }
+        match request {
+            Request::SendBundle(it) => self.send(host, Sending::one(call), origin, vec![it.bundle], None),
+            Request::SendBundles(it) => {
+                let feed =
+                    it.notify.map(|id| self.feeds.with_room(origin, id, it.bundles.len())).transpose()?;
+                self.send(host, Sending::many(call), origin, it.bundles, feed);
+            }
+            Request::WatchOutcomes(it) => {
+                let feed = self.feeds.with_room(origin, it.subscription, it.ids.len())?;
+                self.watch_outcomes(feed, &it.ids)?;
+                self.answer(call, Ok(Reply::WatchOutcomes(())));
+            }
+            Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, &it)?,
+            Request::WaitForHeight(it) => self.wait_for_height(host, call, &it)?,
+            Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
+            Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
+            Request::GetNetwork(_) => {
+                let network = Network::clone(&self.config.network);
+                let info = NetworkInfo { network, typed_data: eip712::typed_data() };
+                self.answer(call, Ok(Reply::GetNetwork(info)));
+            }
+            request => {
+                if matches!(request, Request::Cancel(_)) {
+                    self.senders.admit_cancellation(origin)?;
+                }
+                self.pursue(host, call, plans::plan(&self.config, request));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn answer(&mut self, call: CallId, answer: Result<Reply, ApiError>) {
+        self.outputs.push(Output::Answer(call, answer));
+    }
+
+    pub(crate) fn group(&mut self, name: Name) -> &mut Group {
+        self.groups.get_mut(&name).expect("a group of the network")
+    }
+
+    /// Calls a group's leader for a client, who is not kept waiting for long.
+    pub(crate) fn ask(
+        &mut self,
+        host: &mut dyn Host,
+        name: Name,
+        request: sb_service::Request,
+        why: Purpose,
+    ) {
+        let now_ms = host.uptime_ms();
+        let deadline_ms = now_ms + self.groups[&name].patience_ms(now_ms, &self.config.network);
+        let call = self.caller.call(host, name, request, why);
+        self.deadlines.push(Reverse((deadline_ms, name, call)));
+    }
+
+    fn hear(&mut self, host: &mut dyn Host, event: CallEvent<Purpose>) {
+        match event {
+            CallEvent::Answer { group, tag, response, repeated, .. } => {
+                self.conclude(host, group, tag, Some(response), repeated);
+            }
+            CallEvent::Outcomes(outcomes) => {
+                outcomes.into_iter().for_each(|(id, status)| self.tell(id, status))
+            }
+            CallEvent::WatchesLost(name) => self.group(name).watches.doubt_all(),
+            CallEvent::Pulse(name) => {
+                self.group(name).heard_ms = host.uptime_ms();
+                self.answer_height_waits(host, name);
+            }
+        }
+    }
+
+    /// Ends a call to a leader. `unsure` says that an attempt may have taken effect unanswered.
+    fn conclude(
+        &mut self,
+        host: &mut dyn Host,
+        group: Name,
+        why: Purpose,
+        response: Option<Response>,
+        unsure: bool,
+    ) {
+        match why {
+            Purpose::Save(slips) => self.saved(group, slips, response, unsure),
+            Purpose::Watch(question) => self.watched(host, group, &question, response),
+            Purpose::Inquiry(place) => self.inquired(host, group, place, response),
+        }
+    }
+
+    fn give_up_overdue_calls(&mut self, host: &mut dyn Host) {
+        while let Some(&Reverse((deadline_ms, group, call))) = self.deadlines.peek()
+            && deadline_ms <= host.uptime_ms()
+        {
+            self.deadlines.pop();
+            if let Some((why, was_sent)) = self.caller.cancel(call) {
+                self.counts.given_up += 1;
+                self.conclude(host, group, why, None, was_sent);
+            }
+        }
+    }
+}
+
+impl Process for Gateway {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        if channel == Channel::Service
+            && let Ok(message) = wire::decode(&message)
+        {
+            self.caller.receive(host, from, message);
+        }
+    }
+
+    fn complete(&mut self, _: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        let Computed(call, answer) = *done.downcast().expect("a gateway has one kind of job");
+        self.answer(call, answer);
+        Ok(())
+    }
+
+    /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        while let Some(event) = self.caller.next_event() {
+            self.hear(host, event);
+        }
+        self.give_up_overdue_calls(host);
+        self.end_overdue_waits(host);
+        self.senders.advance(host.uptime_ms());
+        self.renew_watches(host);
+        let batch_due_ms = self.send_due_batches(host);
+        Ok(batch_due_ms.min(self.caller.advance(host)))
+    }
+}
+
+fn items_in(request: &Request) -> usize {
+    match request {
+        Request::SendBundles(it) => it.bundles.len(),
+        Request::GetStatuses(it) => it.ids.len(),
+        Request::WatchOutcomes(it) => it.ids.len(),
+        Request::GetValues(it) => it.keys.len(),
+        _ => 1,
+    }
+}

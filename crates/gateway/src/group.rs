@@ -1,0 +1,45 @@
+//! What a gateway keeps for one ledger or builder group.
+
+use sb_host::Host;
+use sb_protocol::Network;
+
+use crate::{outcomes::HeightWait, sends::Batch, watches::Watches};
+
+/// For how long a client's call waits for a leader's answer. It outlasts an election.
+const PATIENCE_MS: u64 = 2_000;
+/// The same once the group has been silent for longer than that. An array is answered only when all
+/// its items are, so a group that is down must not hold it up; but no wait at all would make clients spin.
+const PATIENCE_WHILE_DOWN_MS: u64 = 250;
+
+/// All that waits on one group. Each part has its own bound.
+pub(crate) struct Group {
+    /// When a leader last answered a ping.
+    pub(crate) heard_ms: u64,
+    /// The bundles not yet handed to the caller.
+    pub(crate) batch: Batch,
+    /// The bundles in the batch, or handed on and not yet answered.
+    pub(crate) saving: usize,
+    /// The reads not yet answered.
+    pub(crate) asking: usize,
+    pub(crate) watches: Watches,
+    pub(crate) height_waits: Vec<HeightWait>,
+}
+
+impl Group {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        Self {
+            heard_ms: host.uptime_ms(),
+            batch: Batch::default(),
+            saving: 0,
+            asking: 0,
+            watches: Watches::new(host),
+            height_waits: Vec::new(),
+        }
+    }
+
+    pub(crate) fn patience_ms(&self, now_ms: u64, network: &Network) -> u64 {
+        let round_trips_ms = 4 * network.delay_ms;
+        let is_down = now_ms > self.heard_ms + PATIENCE_MS + round_trips_ms;
+        round_trips_ms + if is_down { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
+    }
+}

@@ -1,0 +1,90 @@
+//! Questions for a bundle's home.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_client::{ApiError, Item, Report, api::Reply};
+use sb_protocol::{BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status};
+use sb_service::{CancelOutcome, Request, Response};
+
+use super::{Heard, MISFIT, Plan, known_ledger, reply};
+
+pub(crate) fn status(network: &Network, id: BundleId, wrap: fn(Report) -> Reply) -> Plan {
+    reports(network, vec![id], move |mut items| items.pop().expect("one id").0.map(wrap))
+}
+
+pub(super) fn statuses(network: &Network, ids: Vec<BundleId>) -> Plan {
+    reports(network, ids, |items| Ok(Reply::GetStatuses(items)))
+}
+
+fn reports(
+    network: &Network,
+    ids: Vec<BundleId>,
+    wrap: impl FnOnce(Vec<Item<Report>>) -> Result<Reply, ApiError> + Send + 'static,
+) -> Plan {
+    let mut places_by_home = BTreeMap::<Name, Vec<usize>>::new();
+    for (place, id) in ids.iter().enumerate() {
+        network.home(id).into_iter().for_each(|home| places_by_home.entry(home).or_default().push(place));
+    }
+    let question = |(&home, places): (&Name, &Vec<usize>)| {
+        (home, Request::Status { ids: places.iter().map(|&place| ids[place]).collect(), watch: false })
+    };
+    let questions = places_by_home.iter().map(question).collect();
+    let sequel = move |heard: Vec<Heard>| {
+        // An id with no home was never saved.
+        let mut items: Vec<_> =
+            ids.iter().map(|&id| Item(Ok(Report { id, status: Status::Unknown }))).collect();
+        for (places, heard) in places_by_home.into_values().zip(heard) {
+            for (index, &place) in places.iter().enumerate() {
+                let status = match &heard {
+                    Ok(Response::Statuses(statuses)) if statuses.len() == places.len() => Ok(statuses[index]),
+                    Ok(_) => Err(MISFIT),
+                    Err(error) => Err(error.clone()),
+                };
+                items[place] = Item(status.map(|status| Report { id: ids[place], status }));
+            }
+        }
+        reply(wrap(items)?)
+    };
+    Plan::Ask(questions, Box::new(sequel))
+}
+
+pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Plan, ApiError> {
+    let id = cancellation.id;
+    let report = move |status| reply(Reply::Cancel(Report { id, status }));
+    let Some(home) = network.home(&id) else { return report(Status::Unknown) };
+    Ok(Plan::ask(home, Request::Cancel(cancellation), move |heard| match heard {
+        Ok(Response::Cancelled(CancelOutcome::Status(status))) => report(status),
+        Ok(Response::Cancelled(CancelOutcome::NotSigner)) => Err(Refusal::BadSignature.into()),
+        Ok(_) | Err(ApiError::Unavailable) => Err(ApiError::OutcomeUnknown),
+        Err(error) => Err(error),
+    }))
+}
+
+pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiError> {
+    let home = network.home(&id).ok_or(ApiError::NotFound)?;
+    if id.single_on().is_some() {
+        return Ok(part_proofs(id, &[home], None));
+    }
+    let network = network.clone();
+    Ok(Plan::ask(home, Request::CommitProof(id), move |heard| {
+        let Response::CommitProof(proof) = heard? else { return Err(MISFIT) };
+        let (ledgers, commit) = *proof;
+        ledgers
+            .iter()
+            .try_for_each(|&ledger| known_ledger(&network, ledger).map(drop).map_err(|_| MISFIT))?;
+        Ok(part_proofs(id, &ledgers, Some(commit)))
+    }))
+}
+
+fn part_proofs(id: BundleId, ledgers: &[Name], commit: Option<CommitProof>) -> Plan {
+    let sequel = |heard: Vec<Heard>| {
+        let (mut bundle, mut parts) = (None, Vec::new());
+        for heard in heard {
+            let Response::PartProof(proof) = heard? else { return Err(MISFIT) };
+            bundle = Some(proof.0);
+            parts.push(proof.1);
+        }
+        reply(Reply::GetReceipt(Receipt { bundle: bundle.ok_or(MISFIT)?, parts, commit }))
+    };
+    Plan::Ask(ledgers.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect(), Box::new(sequel))
+}

@@ -1,0 +1,82 @@
+//! Questions about blocks and certificates.
+
+use sb_client::{
+    ApiError,
+    api::{EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, Head, Reply},
+};
+use sb_protocol::{Block, Name, Network, wire};
+use sb_service::{BlockAt, Request, Response};
+
+use super::{Heard, MISFIT, Plan, known_ledger, reply};
+
+fn ask_ledger(
+    network: &Network,
+    ledger: Name,
+    request: Request,
+    sequel: impl FnOnce(Heard) -> Result<Plan, ApiError> + Send + 'static,
+) -> Result<Plan, ApiError> {
+    Ok(Plan::ask(known_ledger(network, ledger)?.name, request, sequel))
+}
+
+pub(super) fn part(network: &Network, call: &GetPart) -> Result<Plan, ApiError> {
+    ask_ledger(network, call.ledger, Request::Part(call.id), |heard| match heard? {
+        Response::Part(status) => reply(Reply::GetPart(status)),
+        _ => Err(MISFIT),
+    })
+}
+
+pub(super) fn head(network: &Network, ledger: Name) -> Result<Plan, ApiError> {
+    ask_ledger(network, ledger, Request::Header(None), |heard| match heard {
+        Ok(Response::Header(it)) => {
+            reply(Reply::GetHead(Head { height: it.header.height, slot: it.header.slot }))
+        }
+        Ok(_) => Err(MISFIT),
+        Err(ApiError::NotFound) => reply(Reply::GetHead(Head { height: 0, slot: 0 })),
+        Err(error) => Err(error),
+    })
+}
+
+pub(super) fn header(network: &Network, call: &GetHeader) -> Result<Plan, ApiError> {
+    ask_ledger(
+        network,
+        call.ledger,
+        Request::Header(Some(BlockAt::Height(call.height))),
+        |heard| match heard? {
+            Response::Header(header) => reply(Reply::GetHeader(*header)),
+            _ => Err(MISFIT),
+        },
+    )
+}
+
+pub(super) fn block(
+    network: &Network,
+    ledger: Name,
+    at: BlockAt,
+    wrap: fn(Block) -> Reply,
+) -> Result<Plan, ApiError> {
+    ask_ledger(network, ledger, Request::Block(at), move |heard| match heard? {
+        Response::Block(bytes) => {
+            Ok(Plan::Compute(Box::new(move || wire::decode(&bytes).map(wrap).or(Err(MISFIT)))))
+        }
+        _ => Err(MISFIT),
+    })
+}
+
+pub(super) fn encoded_block(network: &Network, call: &GetEncodedBlock) -> Result<Plan, ApiError> {
+    ask_ledger(network, call.ledger, Request::Block(BlockAt::Height(call.height)), |heard| match heard? {
+        Response::Block(bytes) => reply(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))),
+        _ => Err(MISFIT),
+    })
+}
+
+pub(super) fn certificate(network: &Network, call: &GetCertificate) -> Result<Plan, ApiError> {
+    let GetCertificate { group, slot, ledger } = *call;
+    known_ledger(network, ledger)?;
+    network
+        .builder(group)
+        .ok_or_else(|| ApiError::InvalidRequest(format!("there is no builder group {group:?}")))?;
+    Ok(Plan::ask(group, Request::Certificate { slot, ledger }, |heard| match heard? {
+        Response::Certificate(certificate) => reply(Reply::GetCertificate(*certificate)),
+        _ => Err(MISFIT),
+    }))
+}

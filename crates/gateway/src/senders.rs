@@ -1,0 +1,181 @@
+//! Tells senders who waste the network's work from those who do not.
+//!
+//! A bad signature or an unfunded bundle costs its sender nothing and a leader 40 µs. So each
+//! connection and each address has a record of how its recent bundles went. Where under a quarter
+//! were of use the sender is *suspect*, and all suspects together get [`SUSPECTS_PER_S`], which the
+//! network does not feel. An honest client may share an address with a flood, so a connection also
+//! has *credit* of its own, which is spent first and which grows with each bundle that lands.
+
+use std::net::IpAddr;
+
+use sb_host::Host;
+use sb_protocol::{Reason, Refusal, Status};
+
+use crate::{Map, Origin, new_map};
+
+/// The bundles a second that all suspects together may send.
+const SUSPECTS_PER_S: u64 = 4_000;
+/// A record with less waste than this is too short to judge.
+const LEAST_WASTE: u32 = 64;
+/// What a new connection may send, whatever its address has done.
+const OPENING_CREDIT: u32 = 16;
+/// Enough for a few seconds of a busy client.
+const MAX_CREDIT: u32 = 1 << 18;
+/// A connection with no more unacknowledged bundles than this is the last to be refused.
+const LIGHT_SAVING: u32 = 1_024;
+/// Records lose an eighth of their weight this often.
+const FADE_EVERY_MS: u64 = 1_000;
+const THROTTLED: Refusal = Refusal::Overloaded { retry_after_ms: 1_000 };
+
+pub(crate) struct Senders {
+    connections: Map<u64, Connection>,
+    addresses: Map<IpAddr, Record>,
+    /// What suspects may still send.
+    allowance: u64,
+    refilled_ms: u64,
+    faded_ms: u64,
+}
+
+struct Connection {
+    record: Record,
+    credit: u32,
+    saving: u32,
+}
+
+/// Signatures are judged at once and funds a slot later, so each is counted against its own total.
+#[derive(Default)]
+struct Record {
+    verdicts: Tally,
+    outcomes: Tally,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Tally {
+    useful: u32,
+    wasted: u32,
+}
+
+impl Senders {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        let now_ms = host.uptime_ms();
+        let (connections, addresses) = (new_map(host), new_map(host));
+        Self { connections, addresses, allowance: SUSPECTS_PER_S, refilled_ms: now_ms, faded_ms: now_ms }
+    }
+
+    /// Takes one bundle from `origin`, or says when to send it again.
+    pub(crate) fn admit(&mut self, origin: Origin) -> Result<(), Refusal> {
+        let fresh = || Connection { record: Record::default(), credit: OPENING_CREDIT, saving: 0 };
+        let connection = self.connections.entry(origin.connection).or_insert_with(fresh);
+        if connection.credit > 0 {
+            connection.credit -= 1;
+        } else if connection.record.is_suspect()
+            || self.addresses.get(&origin.address).is_some_and(Record::is_suspect)
+        {
+            self.allowance = self.allowance.checked_sub(1).ok_or(THROTTLED)?;
+        }
+        connection.saving += 1;
+        Ok(())
+    }
+
+    /// A cancellation costs a signature check too, and nobody needs many.
+    pub(crate) fn admit_cancellation(&mut self, origin: Origin) -> Result<(), Refusal> {
+        self.admit(origin)?;
+        self.note_answered(origin);
+        self.update(origin, |record| record.verdicts.add(false));
+        Ok(())
+    }
+
+    pub(crate) fn is_light(&self, origin: Origin) -> bool {
+        self.connections.get(&origin.connection).is_none_or(|it| it.saving < LIGHT_SAVING)
+    }
+
+    /// Notes that an admitted bundle has its answer, whatever that is.
+    pub(crate) fn note_answered(&mut self, origin: Origin) {
+        if let Some(connection) = self.connections.get_mut(&origin.connection) {
+            connection.saving -= 1;
+        }
+    }
+
+    /// Notes what a leader made of a bundle.
+    pub(crate) fn note_verdict(&mut self, origin: Origin, verdict: Result<&Status, &Refusal>) {
+        match verdict {
+            Ok(Status::Pending(_)) => self.update(origin, |record| record.verdicts.add(true)),
+            // Neither is the sender's fault: a client resends all it had on a gateway that died.
+            Ok(_) | Err(Refusal::Overloaded { .. }) => {}
+            Err(_) => self.update(origin, |record| record.verdicts.add(false)),
+        }
+    }
+
+    /// Notes how a bundle ended.
+    pub(crate) fn note_outcome(&mut self, origin: Origin, status: &Status) {
+        use Reason::{Cancelled, Expired, Held, SeatTaken, SoldOut, Vetoed};
+        // Losing a race for a seat is what honest buyers do.
+        let is_useful = match status {
+            Status::Failed(it) => {
+                matches!(it.reason, SoldOut | SeatTaken | Held | Expired | Vetoed | Cancelled)
+            }
+            _ => true,
+        };
+        self.update(origin, |record| record.outcomes.add(is_useful));
+        if is_useful && let Some(connection) = self.connections.get_mut(&origin.connection) {
+            connection.credit = (connection.credit + 3).min(MAX_CREDIT);
+        }
+    }
+
+    fn update(&mut self, origin: Origin, change: impl Fn(&mut Record)) {
+        change(self.addresses.entry(origin.address).or_default());
+        if let Some(connection) = self.connections.get_mut(&origin.connection) {
+            change(&mut connection.record);
+        }
+    }
+
+    pub(crate) fn hang_up(&mut self, origin: Origin) {
+        self.connections.remove(&origin.connection);
+    }
+
+    pub(crate) fn suspect_connections(&self) -> usize {
+        self.connections.values().filter(|connection| connection.record.is_suspect()).count()
+    }
+
+    pub(crate) fn advance(&mut self, now_ms: u64) {
+        let earned = (now_ms - self.refilled_ms) * SUSPECTS_PER_S / 1_000;
+        (self.allowance, self.refilled_ms) = ((self.allowance + earned).min(SUSPECTS_PER_S), now_ms);
+        if now_ms >= self.faded_ms + FADE_EVERY_MS {
+            self.faded_ms = now_ms;
+            self.connections.values_mut().for_each(|connection| connection.record.fade());
+            self.addresses.retain(|_, record| {
+                record.fade();
+                record.verdicts.total() + record.outcomes.total() > 0
+            });
+        }
+    }
+}
+
+impl Record {
+    fn is_suspect(&self) -> bool {
+        let Self { verdicts, outcomes } = self;
+        verdicts.wasted + outcomes.wasted >= LEAST_WASTE
+            && verdicts.useful_share() * outcomes.useful_share() < 0.25
+    }
+
+    fn fade(&mut self) {
+        for tally in [&mut self.verdicts, &mut self.outcomes] {
+            tally.useful -= tally.useful.div_ceil(8);
+            tally.wasted -= tally.wasted.div_ceil(8);
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, is_useful: bool) {
+        *(if is_useful { &mut self.useful } else { &mut self.wasted }) += 1;
+    }
+
+    fn total(self) -> u32 {
+        self.useful + self.wasted
+    }
+
+    fn useful_share(self) -> f64 {
+        if self.wasted == 0 { 1.0 } else { f64::from(self.useful) / f64::from(self.total()) }
+    }
+}

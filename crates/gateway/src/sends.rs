@@ -1,0 +1,201 @@
+//! From a client's bundles to their acknowledgements.
+
+use sb_client::{ApiError, Item, Report, Submission, api::Reply};
+use sb_host::{Host, Point};
+use sb_protocol::{Bundle, BundleId, Name, Refusal, SignedBundle, Status};
+use sb_service::{Request, Response};
+
+use crate::{CallId, FeedId, Gateway, Origin, gateway::Purpose, watches::Watcher};
+
+/// The least time between two batches for a group. A message costs far more than a bundle in it.
+const BATCH_GAP_MS: u64 = 2;
+/// The same while the group has no leader, so that its backlog goes out in few messages.
+const LEADERLESS_BATCH_GAP_MS: u64 = 50;
+/// The most unacknowledged bundles for one group.
+const MAX_SAVING: usize = 65_536;
+/// From here on, only light senders' bundles are taken.
+const CROWDED_SAVING: usize = MAX_SAVING * 3 / 4;
+const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
+
+/// A client's call whose bundles are not all answered yet.
+pub(crate) struct Sending {
+    call: CallId,
+    is_array: bool,
+    items: Vec<Item<BundleId>>,
+    missing: usize,
+}
+
+impl Sending {
+    pub(crate) fn one(call: CallId) -> Self {
+        Self { call, is_array: false, items: Vec::new(), missing: 0 }
+    }
+
+    pub(crate) fn many(call: CallId) -> Self {
+        Self { is_array: true, ..Self::one(call) }
+    }
+
+    fn into_answer(mut self) -> Result<Reply, ApiError> {
+        if self.is_array {
+            return Ok(Reply::SendBundles(self.items));
+        }
+        self.items.pop().expect("its one item").0.map(Reply::SendBundle)
+    }
+}
+
+/// Says whose bundle it is, and where the answer goes.
+pub(crate) struct Slip {
+    call: CallId,
+    index: usize,
+    origin: Origin,
+    feed: Option<FeedId>,
+}
+
+/// Bundles on their way to one group.
+#[derive(Default)]
+pub(crate) struct Batch {
+    bundles: Vec<SignedBundle>,
+    slips: Vec<Slip>,
+    /// When the batch before it left.
+    last_sent_ms: u64,
+}
+
+impl Gateway {
+    pub(crate) fn send(
+        &mut self,
+        host: &mut dyn Host,
+        mut sending: Sending,
+        origin: Origin,
+        submissions: Vec<Submission>,
+        feed: Option<FeedId>,
+    ) {
+        sending.items.reserve_exact(submissions.len());
+        for (index, submission) in submissions.into_iter().enumerate() {
+            let slip = Slip { call: sending.call, index, origin, feed };
+            let error = match self.enqueue(host, submission, slip) {
+                Ok(()) => {
+                    sending.missing += 1;
+                    ApiError::OutcomeUnknown
+                }
+                Err(refusal) => {
+                    self.counts.refuse(&refusal);
+                    refusal.into()
+                }
+            };
+            sending.items.push(Item(Err(error)));
+        }
+        if sending.missing == 0 {
+            self.answer(sending.call, sending.into_answer());
+        } else {
+            self.sendings.insert(sending.call, sending);
+        }
+    }
+
+    fn enqueue(&mut self, host: &mut dyn Host, submission: Submission, slip: Slip) -> Result<(), Refusal> {
+        let signed = submission.parse()?;
+        let home = self.check(&signed)?;
+        let group = self.groups.get_mut(&home).expect("a group of the network");
+        let has_room = group.saving < CROWDED_SAVING
+            || (group.saving < MAX_SAVING && self.senders.is_light(slip.origin));
+        let admitted = if has_room { self.senders.admit(slip.origin) } else { Err(CROWDED) };
+        admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
+        group.saving += 1;
+        group.batch.bundles.push(signed);
+        group.batch.slips.push(slip);
+        if group.batch.bundles.len() == Request::MAX_BUNDLES {
+            self.send_batch(host, home);
+        }
+        Ok(())
+    }
+
+    /// Makes the checks that are cheap, and returns the bundle's home. Expiry is not one of them:
+    /// only the home knows whether it saved the bundle in time.
+    fn check(&self, SignedBundle { bundle, signatures }: &SignedBundle) -> Result<Name, Refusal> {
+        bundle.check_form(&self.config.network)?;
+        self.config.rulebook.check(&self.config.network, bundle)?;
+        if signatures.len() != bundle.signers().len() {
+            return Err(Refusal::BadSignature);
+        }
+        self.home_of(bundle).ok_or_else(|| Refusal::Malformed { detail: "no builder group takes it".into() })
+    }
+
+    fn home_of(&self, bundle: &Bundle) -> Option<Name> {
+        let network = &self.config.network;
+        bundle.only_ledger().or_else(|| match &network.builders[..] {
+            // The id costs more than all else that a gateway does for a bundle.
+            [only] => Some(only.name),
+            _ => network.home(&bundle.id(network)?),
+        })
+    }
+
+    /// Returns when the next batch is due.
+    pub(crate) fn send_due_batches(&mut self, host: &mut dyn Host) -> u64 {
+        let (now_ms, mut next_due_ms, mut due) = (host.uptime_ms(), u64::MAX, Vec::new());
+        for (&name, group) in self.groups.iter().filter(|(_, group)| !group.batch.bundles.is_empty()) {
+            let gap_ms = self.caller.leader(host, name).map_or(LEADERLESS_BATCH_GAP_MS, |_| BATCH_GAP_MS);
+            match group.batch.last_sent_ms + gap_ms {
+                due_ms if due_ms <= now_ms => due.push(name),
+                due_ms => next_due_ms = next_due_ms.min(due_ms),
+            }
+        }
+        due.into_iter().for_each(|name| self.send_batch(host, name));
+        next_due_ms
+    }
+
+    fn send_batch(&mut self, host: &mut dyn Host, home: Name) {
+        let next = Batch { last_sent_ms: host.uptime_ms(), ..Batch::default() };
+        let Batch { bundles, slips, .. } = std::mem::replace(&mut self.group(home).batch, next);
+        host.observe("batch_bundles", bundles.len() as u64);
+        // Every bundle is watched, because its outcome tells on its sender.
+        self.ask(host, home, Request::Save { bundles, watch: true }, Purpose::Save(slips));
+    }
+
+    /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.
+    pub(crate) fn saved(&mut self, home: Name, slips: Vec<Slip>, response: Option<Response>, unsure: bool) {
+        self.group(home).saving -= slips.len();
+        match response {
+            Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
+                for (slip, verdict) in slips.into_iter().zip(verdicts) {
+                    self.senders.note_verdict(slip.origin, verdict.as_ref().map(|(_, status)| status));
+                    let item = match verdict {
+                        Ok((id, status)) => Ok(self.follow(home, &slip, Report { id, status })),
+                        Err(refusal) if unsure && !refusal.is_timeless() => Err(ApiError::OutcomeUnknown),
+                        Err(refusal) => {
+                            self.counts.refuse(&refusal);
+                            Err(refusal.into())
+                        }
+                    };
+                    self.fill(&slip, item);
+                }
+            }
+            _ => {
+                let never_sent = response.is_none() && !unsure;
+                let error = if never_sent { ApiError::Unavailable } else { ApiError::OutcomeUnknown };
+                slips.iter().for_each(|slip| self.fill(slip, Err(error.clone())));
+            }
+        }
+    }
+
+    fn follow(&mut self, home: Name, slip: &Slip, report: Report) -> BundleId {
+        self.counts.saved += 1;
+        if let Status::Pending(_) = report.status {
+            let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
+            let is_new = watches.add_saved(report.id, slip.origin, slip.feed.map(Watcher::Feed));
+            slip.feed.filter(|_| is_new).inspect(|&feed| self.feeds.expect(feed));
+        } else if let Some(feed) = slip.feed {
+            self.feeds.expect(feed);
+            self.feeds.tell(feed, report);
+        }
+        report.id
+    }
+
+    fn fill(&mut self, slip: &Slip, item: Result<BundleId, ApiError>) {
+        self.senders.note_answered(slip.origin);
+        let sending = self.sendings.get_mut(&slip.call).expect("a call waits for all its bundles");
+        sending.items[slip.index] = Item(item);
+        sending.missing -= 1;
+        if sending.missing == 0 {
+            let sending = self.sendings.remove(&slip.call).expect("just seen");
+            self.answer(slip.call, sending.into_answer());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What a gateway shows of itself and of the network.
+
+use sb_client::api::{GroupHealth, Health, Pulse};
+use sb_host::Host;
+use sb_protocol::{Name, Refusal, Status};
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+
+/// What a gateway has done since it started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Clients' calls.
+    pub calls: u64,
+    /// Bundles acknowledged.
+    pub saved: u64,
+    /// Bundles refused for overload, here or by a leader.
+    pub overloaded: u64,
+    /// Bundles refused for any other reason.
+    pub refused: u64,
+    /// Watched bundles that were applied.
+    pub applied: u64,
+    /// Watched bundles that failed.
+    pub failed: u64,
+    /// Calls to leaders that had no answer in time.
+    pub given_up: u64,
+}
+
+impl Counts {
+    pub(crate) fn refuse(&mut self, refusal: &Refusal) {
+        match refusal {
+            Refusal::Overloaded { .. } => self.overloaded += 1,
+            _ => self.refused += 1,
+        }
+    }
+
+    pub(crate) fn end(&mut self, status: &Status) {
+        self.applied += u64::from(matches!(status, Status::Applied { .. }));
+        self.failed += u64::from(matches!(status, Status::Failed(_)));
+    }
+}
+
+/// A gateway, for its operator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The groups of which it knows no leader now.
+    pub leaderless: Vec<Name>,
+    /// What it has done.
+    pub counts: Counts,
+    /// Bundles that are not yet acknowledged.
+    pub saving: usize,
+    /// Bundles whose outcomes it waits for.
+    pub watched: usize,
+    /// Open outcome subscriptions.
+    pub feeds: usize,
+    /// Connections whose bundles are mostly wrongly signed or unfunded.
+    pub suspect_connections: usize,
+}
+
+impl Gateway {
+    /// How it is doing.
+    pub fn status(&self, host: &dyn Host) -> GatewayStatus {
+        let groups = self.config.network.groups();
+        GatewayStatus {
+            leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
+            counts: self.counts,
+            saving: self.groups.values().map(|group| group.saving).sum(),
+            watched: self.groups.values().map(|group| group.watches.len()).sum(),
+            feeds: self.feeds.len(),
+            suspect_connections: self.senders.suspect_connections(),
+        }
+    }
+
+    pub(crate) fn health(&self, host: &dyn Host) -> Health {
+        let group = |name| GroupHealth {
+            name,
+            leader: self.caller.leader(host, name).map(|leader| leader.number),
+            silent_ms: host.uptime_ms() - self.groups[&name].heard_ms,
+            pulse: self.caller.pulse(name).cloned().map(|it| Pulse {
+                slot: it.slot,
+                height: it.height,
+                pending: it.pending,
+                open: it.open,
+                time_ms: it.time_ms,
+                healthy: it.healthy,
+            }),
+        };
+        let groups = self.config.network.groups().map(group).collect();
+        Health { gateway: self.config.number, time_ms: host.wall_ms(), groups }
+    }
+}
