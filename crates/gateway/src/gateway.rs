@@ -12,11 +12,10 @@ use sb_protocol::{Name, Network, NodeId, eip712, wire};
 use sb_service::{CallEvent, Caller, Response};
 
 use crate::{
-    CallId, Counts, FeedId, Map, Origin, Output,
+    CallId, Counts, FeedId, Map, Origin, Output, Seed,
     feeds::Feeds,
     group::Group,
     inquiries::{Computed, Inquiry, Place},
-    new_map,
     outcomes::Waits,
     plans,
     senders::Senders,
@@ -56,33 +55,38 @@ pub struct Gateway {
     pub(crate) senders: Senders,
     pub(crate) counts: Counts,
     outputs: Vec<Output>,
+    seed: Seed,
+    advanced_ms: u64,
 }
 
 impl Gateway {
     /// A gateway that knows no leader yet.
     pub fn new(config: GatewayConfig, host: &mut dyn Host) -> Self {
-        let network = config.network.clone();
+        let (network, now_ms) = (config.network.clone(), host.uptime_ms());
+        let seed = Seed::with_seed(host.random());
         let mut gateway = Self {
             config,
             caller: Caller::new(host, network.clone(), true),
             deadlines: BinaryHeap::new(),
             groups: BTreeMap::new(),
-            sendings: new_map(host),
-            inquiries: new_map(host),
+            sendings: Map::with_hasher(seed.clone()),
+            inquiries: Map::with_hasher(seed.clone()),
             waits: Waits::default(),
             feeds: Feeds::default(),
-            senders: Senders::new(host),
+            senders: Senders::new(&seed, now_ms),
             counts: Counts::default(),
             outputs: Vec::new(),
+            seed,
+            advanced_ms: now_ms,
         };
-        gateway.set_network(host, network);
+        gateway.set_network(network);
         gateway
     }
 
     /// Takes a newer description of the network.
-    pub fn set_network(&mut self, host: &mut dyn Host, network: Arc<Network>) {
+    pub fn set_network(&mut self, network: Arc<Network>) {
         for name in network.groups() {
-            self.groups.entry(name).or_insert_with(|| Group::new(host));
+            self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, self.advanced_ms));
         }
         self.caller.set_network(network.clone());
         self.config.network = network;
@@ -242,12 +246,13 @@ impl Process for Gateway {
 
     /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        self.advanced_ms = host.uptime_ms();
         while let Some(event) = self.caller.next_event() {
             self.hear(host, event);
         }
         self.give_up_overdue_calls(host);
         self.end_overdue_waits(host);
-        self.senders.advance(host.uptime_ms());
+        self.senders.advance(self.advanced_ms);
         self.renew_watches(host);
         let batch_due_ms = self.send_due_batches(host);
         Ok(batch_due_ms.min(self.caller.advance(host)))

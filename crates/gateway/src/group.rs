@@ -1,9 +1,8 @@
 //! What a gateway keeps for one ledger or builder group.
 
-use sb_host::Host;
 use sb_protocol::Network;
 
-use crate::{outcomes::HeightWait, sends::Batch, watches::Watches};
+use crate::{Seed, outcomes::HeightWait, sends::Batch, watches::Watches};
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
 const PATIENCE_MS: u64 = 2_000;
@@ -26,13 +25,13 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
+    pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
         Self {
-            heard_ms: host.uptime_ms(),
+            heard_ms: now_ms,
             batch: Batch::default(),
             saving: 0,
             asking: 0,
-            watches: Watches::new(host),
+            watches: Watches::new(seed),
             height_waits: Vec::new(),
         }
     }

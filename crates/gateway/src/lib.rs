@@ -33,11 +33,8 @@ use sb_client::{ApiError, Report, api::Reply};
 pub use status::{Counts, GatewayStatus};
 
 /// Clients choose the keys, so each gateway draws its own seed. The order follows from that seed.
-type Map<K, V> = hashbrown::HashMap<K, V, foldhash::quality::FixedState>;
-
-fn new_map<K, V>(host: &mut dyn sb_host::Host) -> Map<K, V> {
-    Map::with_hasher(foldhash::quality::FixedState::with_seed(host.random()))
-}
+type Map<K, V> = hashbrown::HashMap<K, V, Seed>;
+type Seed = foldhash::quality::FixedState;
 
 /// The host's name for a client's call. It must not be used twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]

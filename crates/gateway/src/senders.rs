@@ -8,10 +8,9 @@
 
 use std::net::IpAddr;
 
-use sb_host::Host;
 use sb_protocol::{Reason, Refusal, Status};
 
-use crate::{Map, Origin, new_map};
+use crate::{Map, Origin, Seed};
 
 /// The bundles a second that all suspects together may send.
 const SUSPECTS_PER_S: u64 = 4_000;
@@ -56,9 +55,8 @@ struct Tally {
 }
 
 impl Senders {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
-        let now_ms = host.uptime_ms();
-        let (connections, addresses) = (new_map(host), new_map(host));
+    pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
+        let (connections, addresses) = (Map::with_hasher(seed.clone()), Map::with_hasher(seed.clone()));
         Self { connections, addresses, allowance: SUSPECTS_PER_S, refilled_ms: now_ms, faded_ms: now_ms }
     }
 

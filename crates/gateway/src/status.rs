@@ -43,6 +43,8 @@ impl Counts {
 /// A gateway, for its operator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayStatus {
+    /// How many ledgers and builder groups there are.
+    pub groups: usize,
     /// The groups of which it knows no leader now.
     pub leaderless: Vec<Name>,
     /// What it has done.
@@ -62,6 +64,7 @@ impl Gateway {
     pub fn status(&self, host: &dyn Host) -> GatewayStatus {
         let groups = self.config.network.groups();
         GatewayStatus {
+            groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
             counts: self.counts,
             saving: self.groups.values().map(|group| group.saving).sum(),

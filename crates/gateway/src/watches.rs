@@ -1,11 +1,10 @@
 //! The bundles of one group whose outcomes a gateway waits for.
 
-use sb_host::Host;
 use sb_protocol::{BundleId, Status};
 use sb_service::Request;
 use smallvec::SmallVec;
 
-use crate::{CallId, FeedId, Map, Origin, new_map};
+use crate::{CallId, FeedId, Map, Origin, Seed};
 
 /// Beyond this many watchers of one group's bundles, clients can add none but by sending.
 const MAX_WATCHERS: usize = 1 << 20;
@@ -47,9 +46,9 @@ pub(crate) struct Watches {
 }
 
 impl Watches {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
+    pub(crate) fn new(seed: &Seed) -> Self {
         Self {
-            by_id: new_map(host),
+            by_id: Map::with_hasher(seed.clone()),
             watchers: 0,
             unasked: Vec::new(),
             all_in_doubt: false,

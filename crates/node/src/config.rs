@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Switches;
 use crate::files::{self, SetupError};
+use crate::rpc::RpcConfig;
 
 /// What one node needs to start. Relative paths count from the folder that holds the file.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,9 @@ pub struct NodeConfig {
     /// A ledger's policy.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub policy: toml::Table,
+    /// A gateway's public port.
+    #[serde(default, skip_serializing_if = "RpcConfig::is_default")]
+    pub rpc: RpcConfig,
     /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
     pub lab: Option<Switches>,
 }
@@ -73,6 +77,9 @@ impl NodeConfig {
         for path in
             [&mut config.network, &mut config.authority, &mut config.identity].into_iter().chain(optional)
         {
+            *path = folder.join(&path);
+        }
+        for path in config.rpc.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]) {
             *path = folder.join(&path);
         }
         Ok(config)

@@ -36,6 +36,7 @@ mod monitor;
 mod network_file;
 mod node;
 mod operator;
+pub mod rpc;
 mod switches;
 mod tls;
 mod transport;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::TcpListener;
 use std::time::Duration;
 
+use hyper::StatusCode;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -16,10 +17,12 @@ const CALLER_PATIENCE: Duration = Duration::from_secs(5);
 /// A core thread that is busy for longer keeps none of its promises.
 const CORE_PATIENCE: Duration = Duration::from_secs(2);
 
-const OK: &str = "200 OK";
-const DEGRADED: &str = "206 Partial Content";
-const NOT_FOUND: &str = "404 Not Found";
-const UNAVAILABLE: &str = "503 Service Unavailable";
+const OK: StatusCode = StatusCode::OK;
+const DEGRADED: StatusCode = StatusCode::PARTIAL_CONTENT;
+const NOT_FOUND: StatusCode = StatusCode::NOT_FOUND;
+const UNAVAILABLE: StatusCode = StatusCode::SERVICE_UNAVAILABLE;
+
+pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
 pub(crate) async fn serve<P: Hosted>(listener: TcpListener, remote: Remote<P>) {
     listener::serve(listener, "monitor", |socket| within(CALLER_PATIENCE, serve_one(socket, remote.clone())))
@@ -32,15 +35,20 @@ async fn serve_one<P: Hosted>(mut socket: TcpStream, remote: Remote<P>) -> io::R
     while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
     let path =
         request.strip_prefix("GET ").and_then(|rest| rest.split([' ', '?']).next()).unwrap_or_default();
-    let answer = tokio::time::timeout(CORE_PATIENCE, answer(path, &remote)).await;
-    let (code, body) = answer.unwrap_or((UNAVAILABLE, "down: the core thread does not answer\n".into()));
-    let headers = format!("Content-Type: text/plain; version=0.0.4\r\nContent-Length: {}", body.len());
+    let (code, body) = page(path, &remote).await;
+    let headers = format!("Content-Type: {CONTENT_TYPE}\r\nContent-Length: {}", body.len());
     socket
         .write_all(format!("HTTP/1.1 {code}\r\n{headers}\r\nConnection: close\r\n\r\n{body}").as_bytes())
         .await
 }
 
-async fn answer<P: Hosted>(path: &str, remote: &Remote<P>) -> (&'static str, String) {
+/// A gateway serves these on its public port too.
+pub(crate) async fn page<P: Hosted>(path: &str, remote: &Remote<P>) -> (StatusCode, String) {
+    let answer = tokio::time::timeout(CORE_PATIENCE, answer(path, remote)).await;
+    answer.unwrap_or((UNAVAILABLE, "down: the core thread does not answer\n".into()))
+}
+
+async fn answer<P: Hosted>(path: &str, remote: &Remote<P>) -> (StatusCode, String) {
     match path {
         "/healthz" => match remote.with_core(|core| core.status()).await.role.health {
             Health::Good => (OK, "good\n".into()),

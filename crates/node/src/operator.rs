@@ -18,6 +18,7 @@ use sb_protocol::{Genesis, GroupKey, Name, NodeId, PublicKey, wire};
 
 use crate::admin::Admin;
 use crate::files::{self, InFile, SetupError};
+use crate::rpc::RpcConfig;
 use crate::{Credentials, Identity, Listen, NetworkFile, NodeConfig};
 
 const NETWORK: &str = "network.toml";
@@ -106,6 +107,7 @@ impl OperatorFolder {
             data: is_replica.then(|| "data".into()),
             listen: Listen::default(),
             policy: toml::Table::new(),
+            rpc: RpcConfig::default(),
             lab: None,
         };
         adjust(&mut config);

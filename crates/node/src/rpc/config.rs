@@ -1,0 +1,83 @@
+//! The `[rpc]` table of a gateway's config.
+
+use std::{path::PathBuf, sync::Arc};
+
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::TlsAcceptor;
+
+use crate::files::{InFile, SetupError, read_secret};
+
+/// How the public port is served.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RpcConfig {
+    /// Makes it speak TLS, and nothing else.
+    pub tls: Option<PublicTls>,
+    /// What clients may hold.
+    pub limits: Limits,
+}
+
+/// The certificate that clients see. It has nothing to do with those between nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicTls {
+    /// The chain, in PEM.
+    pub certificate: PathBuf,
+    /// Its secret key, in PEM.
+    pub key: PathBuf,
+}
+
+/// Bounds on clients. Those on a request's size are part of the API.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections. Further ones are closed at once.
+    pub connections: usize,
+    /// Open connections from one address other than loopback, which may be a proxy.
+    pub connections_per_address: usize,
+    /// Subscriptions on one connection.
+    pub subscriptions: u32,
+    /// Calls in one JSON-RPC batch, which run one after another. The array methods take far more.
+    pub batch_calls: u32,
+    /// The memory that one connection's unanswered calls may hold.
+    pub unanswered_bytes: u32,
+    /// For how long a client may leave a full socket unread before it is closed.
+    pub stall_ms: u64,
+    /// For how long a client may send nothing, not even the answer to a ping, before it is closed.
+    pub silence_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 8_192,
+            connections_per_address: 256,
+            subscriptions: 256,
+            batch_calls: 100,
+            unanswered_bytes: 128 << 20,
+            stall_ms: 10_000,
+            silence_ms: 60_000,
+        }
+    }
+}
+
+impl RpcConfig {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl PublicTls {
+    pub(super) fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
+        let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
+        let chain = chain.in_file(&self.certificate)?;
+        let key = PrivateKeyDer::from_pem_slice(read_secret(&self.key)?.as_bytes()).in_file(&self.key)?;
+        let config =
+            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+                .in_file(&self.certificate)?;
+        Ok(Arc::new(config).into())
+    }
+}

@@ -1,0 +1,110 @@
+//! The two ends of the hand-over between tokio's workers and the gateway's thread.
+
+use std::collections::HashMap;
+
+use sb_client::{
+    ApiError, Report,
+    api::{Reply, Request},
+};
+use sb_gateway::{CallId, FeedId, Gateway, Origin, Output};
+use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
+use sb_protocol::NodeId;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Remote;
+
+/// An outcome subscription whose reader is this many notifications behind is ended.
+const MAX_NOTIFICATIONS_UNSENT: usize = 1_024;
+
+/// A gateway, and the way back to each of its callers.
+pub(super) struct Desk {
+    pub(super) gateway: Gateway,
+    next_call: u64,
+    callers: HashMap<CallId, oneshot::Sender<Result<Reply, ApiError>>>,
+    feeds: HashMap<FeedId, mpsc::Sender<Vec<Report>>>,
+}
+
+impl Desk {
+    pub(super) fn new(gateway: Gateway) -> Self {
+        Self { gateway, next_call: 0, callers: HashMap::new(), feeds: HashMap::new() }
+    }
+
+    fn deliver(&mut self, output: Output) {
+        match output {
+            Output::Answer(call, answer) => {
+                // The caller may have hung up.
+                let _ = self.callers.remove(&call).expect("a call is answered once").send(answer);
+            }
+            Output::Outcomes(feed, reports) => {
+                if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(reports).is_err()) {
+                    self.close_feed(feed);
+                }
+            }
+        }
+    }
+
+    fn close_feed(&mut self, feed: FeedId) {
+        self.feeds.remove(&feed);
+        self.gateway.close_feed(feed);
+    }
+}
+
+impl Process for Desk {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        self.gateway.receive(host, from, channel, message);
+    }
+
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        self.gateway.complete(host, done)
+    }
+
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        let wake_at_ms = self.gateway.advance(host)?;
+        self.gateway.take_outputs().into_iter().for_each(|output| self.deliver(output));
+        Ok(wake_at_ms)
+    }
+}
+
+/// Where tokio's workers hand things in for the [`Desk`].
+#[derive(Clone)]
+pub(super) struct Counter(pub(super) Remote<Desk>);
+
+impl Counter {
+    pub(super) async fn call(&self, origin: Origin, request: Request) -> Result<Reply, ApiError> {
+        let (caller, answer) = oneshot::channel();
+        self.0.send(move |desk, host| {
+            desk.next_call += 1;
+            desk.callers.insert(CallId(desk.next_call), caller);
+            desk.gateway.call(host, CallId(desk.next_call), origin, request);
+        });
+        // Only a node that is stopping drops a call, and it may have passed it on.
+        answer.await.unwrap_or(Err(ApiError::OutcomeUnknown))
+    }
+
+    pub(super) fn open_feed(&self, id: FeedId) -> Feed {
+        let (reader, outcomes) = mpsc::channel(MAX_NOTIFICATIONS_UNSENT);
+        self.0.send(move |desk, _| {
+            desk.feeds.insert(id, reader);
+            desk.gateway.open_feed(id);
+        });
+        Feed { id, outcomes, counter: self.clone() }
+    }
+
+    pub(super) fn hang_up(&self, origin: Origin) {
+        self.0.send(move |desk, _| desk.gateway.hang_up(origin));
+    }
+}
+
+/// The reading end of an outcome subscription, which closes when dropped.
+pub(super) struct Feed {
+    id: FeedId,
+    pub(super) outcomes: mpsc::Receiver<Vec<Report>>,
+    counter: Counter,
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        let id = self.id;
+        self.counter.0.send(move |desk, _| desk.close_feed(id));
+    }
+}

@@ -1,0 +1,195 @@
+//! Accepts connections, and sorts each request: a page, a browser's preflight, or JSON-RPC.
+
+use std::{sync::Arc, time::Duration};
+
+use hyper::{
+    Method, StatusCode,
+    body::Incoming,
+    header::{self, HeaderValue},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use jsonrpsee::{
+    Methods,
+    core::BoxError,
+    server::{
+        BatchRequestConfig, HttpBody, HttpRequest, HttpResponse, PingConfig, ServerConfig, ServerHandle,
+        StopHandle, TowerServiceBuilder, stop_channel, ws::is_upgrade_request,
+    },
+};
+use sb_client::api;
+use sb_gateway::Origin;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use tower::{Service, layer::util::Identity};
+
+use super::{
+    Limits, RpcConfig,
+    desk::{Counter, Desk},
+    methods,
+    seats::{Seat, Seats},
+    session::{LEAST_CALL_BYTES, Session},
+    socket::Socket,
+};
+use crate::{Remote, SetupError, monitor};
+
+/// For the TLS handshake, and for a request's headers.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after a failure to accept, such as for want of file descriptors.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// The answer to a plain `GET`.
+#[derive(Debug, Clone)]
+pub struct Page {
+    /// Its HTTP status.
+    pub status: StatusCode,
+    /// Its `Content-Type`.
+    pub content_type: &'static str,
+    /// Its body.
+    pub body: String,
+}
+
+/// Gives the page at a path, if there is one. It must not block.
+pub type Pages = Arc<dyn Fn(&str) -> Option<Page> + Send + Sync>;
+
+/// The public port's server.
+pub(super) struct Server {
+    limits: Limits,
+    tls: Option<TlsAcceptor>,
+    counter: Counter,
+    pages: Pages,
+    methods: Methods,
+    json_rpc: TowerServiceBuilder<Identity, Identity>,
+    /// Dropping these stops the WebSockets.
+    running: (StopHandle, ServerHandle),
+    seats: Seats,
+}
+
+impl Server {
+    /// Fails if the TLS files cannot be used.
+    pub(super) fn new(config: &RpcConfig, desk: Remote<Desk>, pages: Pages) -> Result<Self, SetupError> {
+        let limits = config.limits;
+        // Pings make a live client speak, and the socket closes a silent one.
+        let pings = PingConfig::new()
+            .ping_interval(Duration::from_millis((limits.silence_ms / 3).max(1)))
+            .max_failures(usize::MAX);
+        let json_rpc = ServerConfig::builder()
+            .max_connections(u32::try_from(limits.connections).unwrap_or(u32::MAX))
+            .max_request_body_size(api::MAX_REQUEST_BYTES)
+            .max_response_body_size(api::MAX_ANSWER_BYTES)
+            .max_subscriptions_per_connection(limits.subscriptions)
+            .set_batch_request_config(BatchRequestConfig::Limit(limits.batch_calls))
+            .set_message_buffer_capacity(limits.unanswered_bytes / LEAST_CALL_BYTES + 1)
+            .enable_ws_ping(pings);
+        Ok(Self {
+            limits,
+            tls: config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?,
+            counter: Counter(desk),
+            pages,
+            methods: methods::all().into(),
+            json_rpc: jsonrpsee::server::Server::builder().set_config(json_rpc.build()).to_service_builder(),
+            running: stop_channel(),
+            seats: Seats::default(),
+        })
+    }
+
+    /// Serves for as long as it is polled.
+    pub(super) async fn serve(self, listener: std::net::TcpListener) {
+        let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
+        let server = Arc::new(self);
+        for connection in 0.. {
+            match listener.accept().await {
+                Ok((stream, peer)) => {
+                    let origin = Origin::new(connection, peer.ip());
+                    if let Some(seat) = server.seats.take(origin.address, &server.limits) {
+                        let serving = server.clone().serve_connection(stream, origin, seat);
+                        tokio::spawn(async move {
+                            serving
+                                .await
+                                .unwrap_or_else(|error| tracing::debug!(%peer, %error, "client lost"));
+                        });
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        origin: Origin,
+        seat: Seat,
+    ) -> Result<(), BoxError> {
+        stream.set_nodelay(true)?;
+        let session = Arc::new(Session::new(origin, self.counter.clone(), &self.limits));
+        let socket = Socket::new(stream, session.clone(), &self.limits, seat);
+        match &self.tls {
+            Some(tls) => {
+                self.speak_http(timeout(GREETING_TIMEOUT, tls.accept(socket)).await??, session).await
+            }
+            None => self.speak_http(socket, session).await,
+        }
+    }
+
+    async fn speak_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        session: Arc<Session>,
+    ) -> Result<(), BoxError> {
+        let service = service_fn(|request| self.answer(request, session.clone()));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
+        Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
+    }
+
+    async fn answer(
+        &self,
+        mut request: HttpRequest<Incoming>,
+        session: Arc<Session>,
+    ) -> Result<HttpResponse, BoxError> {
+        let mut response = match *request.method() {
+            Method::OPTIONS => preflight()?,
+            Method::GET | Method::HEAD if !is_upgrade_request(&request) => {
+                self.page(request.uri().path()).await?
+            }
+            _ => {
+                request.extensions_mut().insert(session);
+                let json_rpc = self.json_rpc.clone();
+                json_rpc.build(self.methods.clone(), self.running.0.clone()).call(request).await?
+            }
+        };
+        // Any page may call: nothing here rests on a cookie or on where a call comes from.
+        response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+        Ok(response)
+    }
+
+    async fn page(&self, path: &str) -> Result<HttpResponse, hyper::http::Error> {
+        let page = match (self.pages)(path) {
+            Some(page) => page,
+            None => {
+                let (status, body) = monitor::page(path, &self.counter.0).await;
+                Page { status, content_type: monitor::CONTENT_TYPE, body }
+            }
+        };
+        let response = HttpResponse::builder().status(page.status);
+        response.header(header::CONTENT_TYPE, page.content_type).body(page.body.into())
+    }
+}
+
+fn preflight() -> Result<HttpResponse, hyper::http::Error> {
+    HttpResponse::builder()
+        .status(StatusCode::NO_CONTENT)
+        .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+        .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "content-type")
+        .header(header::ACCESS_CONTROL_MAX_AGE, "86400")
+        .body(HttpBody::empty())
+}

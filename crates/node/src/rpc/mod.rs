@@ -1,0 +1,23 @@
+//! A gateway's public port: JSON-RPC over HTTP and WebSocket, and a few plain pages.
+//!
+//! All logic is in [`sb_gateway::Gateway`], on the core thread. This layer runs on tokio's
+//! workers: it turns JSON into typed requests and back, and bounds what one client can hold.
+//!
+//! ```text
+//! socket ── http ──┬── methods ────────┬── session ── Counter ══ Desk ── Gateway
+//!                  ├── subscriptions ──┘              (tokio)    (the core thread)
+//!                  └── pages
+//! ```
+
+mod config;
+mod desk;
+mod http;
+mod methods;
+mod role;
+mod seats;
+mod session;
+mod socket;
+mod subscriptions;
+
+pub use config::{Limits, PublicTls, RpcConfig};
+pub use http::{Page, Pages};

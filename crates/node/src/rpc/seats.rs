@@ -1,0 +1,54 @@
+//! The count of open connections, in all and by address.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use super::Limits;
+
+/// Who is connected.
+#[derive(Clone, Default)]
+pub(super) struct Seats(Arc<Mutex<Taken>>);
+
+#[derive(Default)]
+struct Taken {
+    total: usize,
+    by_address: HashMap<IpAddr, usize>,
+}
+
+/// One connection's place, which is free again when this is dropped.
+pub(super) struct Seat {
+    seats: Seats,
+    address: IpAddr,
+}
+
+impl Seats {
+    pub(super) fn take(&self, address: IpAddr, limits: &Limits) -> Option<Seat> {
+        let mut taken = self.taken();
+        let its_own = taken.by_address.get(&address).copied().unwrap_or(0);
+        if taken.total >= limits.connections
+            || (its_own >= limits.connections_per_address && !address.is_loopback())
+        {
+            return None;
+        }
+        taken.total += 1;
+        taken.by_address.insert(address, its_own + 1);
+        Some(Seat { seats: self.clone(), address })
+    }
+
+    fn taken(&self) -> MutexGuard<'_, Taken> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let mut taken = self.seats.taken();
+        taken.total -= 1;
+        if let Some(count @ 2..) = taken.by_address.remove(&self.address) {
+            taken.by_address.insert(self.address, count - 1);
+        }
+    }
+}

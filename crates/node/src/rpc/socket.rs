@@ -1,0 +1,98 @@
+//! A client's socket, which closes on a client that stops reading or falls silent.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Instant, Sleep, sleep},
+};
+
+use super::{Limits, seats::Seat, session::Session};
+
+/// A TCP stream that tells its [`Session`] what it reads, and when it is full.
+pub(super) struct Socket {
+    stream: TcpStream,
+    session: Arc<Session>,
+    silence: Patience,
+    stall: Patience,
+    /// Kept here because an upgrade to WebSocket takes
+    /// the socket out of the task that accepted it.
+    _seat: Seat,
+}
+
+/// Runs out once an operation has been pending for too long.
+struct Patience {
+    limit: Duration,
+    timer: Pin<Box<Sleep>>,
+    is_running: bool,
+}
+
+impl Patience {
+    fn new(limit_ms: u64) -> Self {
+        let limit = Duration::from_millis(limit_ms);
+        Self { limit, timer: Box::pin(sleep(limit)), is_running: false }
+    }
+
+    fn bound<T>(&mut self, context: &mut Context, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        let was_running = std::mem::replace(&mut self.is_running, poll.is_pending());
+        if poll.is_ready() {
+            return poll;
+        }
+        if !was_running {
+            self.timer.as_mut().reset(Instant::now() + self.limit);
+        }
+        ready!(self.timer.as_mut().poll(context));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl Socket {
+    pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits, seat: Seat) -> Self {
+        let (silence, stall) = (Patience::new(limits.silence_ms), Patience::new(limits.stall_ms));
+        Self { stream, session, silence, stall, _seat: seat }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let filled = buffer.filled().len();
+        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.session.uncharged_bytes.fetch_add(buffer.filled().len() - filled, Relaxed);
+        self.silence.bound(context, poll)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
+        if poll.is_pending() != self.stall.is_running {
+            self.session.stalled.send_replace(poll.is_pending());
+        }
+        let poll = self.stall.bound(context, poll);
+        if let Poll::Ready(Err(_)) = poll {
+            // The reader has to end too, and the kernel to drop what the client never took.
+            let _ = self.stream.set_zero_linger();
+            let _ = rustix::net::shutdown(&self.stream, rustix::net::Shutdown::Both);
+        }
+        poll
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

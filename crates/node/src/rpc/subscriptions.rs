@@ -1,0 +1,153 @@
+//! Serves the API's subscriptions.
+//!
+//! One that cannot go on ends with a notification that has an `error` in place of its `result`.
+
+use std::{sync::Arc, time::Duration};
+
+use jsonrpsee::{
+    PendingSubscriptionSink, RpcModule, SubscriptionSink,
+    core::{SubscriptionError, to_json_raw_value},
+    types::{ErrorObjectOwned, SubscriptionId},
+};
+use sb_client::{
+    ApiError, Method,
+    api::{
+        GetBlock, GetHead, GetHeader, SubscribeBlocks, SubscribeHeaders, SubscribeOutcomes, Subscription,
+        WaitForHeight, WatchOutcomes,
+    },
+};
+use sb_gateway::FeedId;
+use sb_protocol::Name;
+use serde::Serialize;
+
+use super::session::{Session, parse};
+
+/// The pause before asking again for a block that a ledger could not give.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) fn register(module: &mut RpcModule<()>) {
+    add(module, outcomes);
+    add(module, |session, SubscribeBlocks { ledger, from_height }, subscriber| {
+        follow(session, subscriber, ledger, from_height, move |height| GetBlock { ledger, height })
+    });
+    add(module, |session, SubscribeHeaders { ledger, from_height }, subscriber| {
+        follow(session, subscriber, ledger, from_height, move |height| GetHeader { ledger, height })
+    });
+}
+
+fn add<S: Subscription, Serving>(
+    module: &mut RpcModule<()>,
+    serve: fn(Arc<Session>, S, Subscriber) -> Serving,
+) where
+    Serving: Future<Output = Result<(), ApiError>> + Send + 'static,
+{
+    let (name, notification, unsubscribe) = (S::NAME, S::NOTIFICATION, S::UNSUBSCRIBE);
+    let added =
+        module.register_subscription(name, notification, unsubscribe, move |params, pending, _, it| {
+            let (session, subscriber) = (Session::of(&it).clone(), Subscriber(pending));
+            async move {
+                let call = session.admit().and_then(|_| parse(&params));
+                let Some((call, subscriber)) = subscriber.unless_failed(call).await else { return Ok(()) };
+                serve(session, call, subscriber)
+                    .await
+                    .map_err(|error| SubscriptionError::from_json(json(&ErrorObjectOwned::from(error))))
+            }
+        });
+    added.expect("no two methods share a name");
+}
+
+/// A client whose subscription is neither accepted nor rejected yet.
+struct Subscriber(PendingSubscriptionSink);
+
+impl Subscriber {
+    /// Rejects the subscription if `step` failed.
+    async fn unless_failed<T>(self, step: Result<T, ApiError>) -> Option<(T, Self)> {
+        match step {
+            Ok(value) => Some((value, self)),
+            Err(error) => {
+                self.0.reject(error).await;
+                None
+            }
+        }
+    }
+
+    /// Accepts the subscription unless `step` failed or the client has gone.
+    async fn accept_after<T>(self, step: Result<T, ApiError>) -> Option<(T, SubscriptionSink)> {
+        let (value, subscriber) = self.unless_failed(step).await?;
+        Some((value, subscriber.0.accept().await.ok()?))
+    }
+}
+
+async fn outcomes(
+    session: Arc<Session>,
+    call: SubscribeOutcomes,
+    subscriber: Subscriber,
+) -> Result<(), ApiError> {
+    let SubscriptionId::Num(subscription) = subscriber.0.subscription_id() else {
+        unreachable!("the server numbers its subscriptions")
+    };
+    let mut feed = session.counter.open_feed(FeedId { connection: session.origin.connection, subscription });
+    let watched = session.call(WatchOutcomes { subscription, ids: call.ids }).await;
+    let Some(((), sink)) = subscriber.accept_after(watched).await else { return Ok(()) };
+    until_closed(&sink, async {
+        while let Some(reports) = feed.outcomes.recv().await {
+            send(&session, &sink, reports).await;
+        }
+        Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
+    })
+    .await
+}
+
+/// Reads one height after another, at the client's pace, so that there is no gap and no queue.
+async fn follow<M: Method>(
+    session: Arc<Session>,
+    subscriber: Subscriber,
+    ledger: Name,
+    from_height: Option<u64>,
+    read: impl Fn(u64) -> M,
+) -> Result<(), ApiError> {
+    let first = match from_height {
+        Some(0) => Err(ApiError::InvalidRequest("heights count from 1".into())),
+        Some(height) => session.call(WaitForHeight { ledger, height: 0 }).await.map(|_| height),
+        None => session.call(GetHead { ledger }).await.map(|head| head.height + 1),
+    };
+    let Some((mut height, sink)) = subscriber.accept_after(first).await else { return Ok(()) };
+    until_closed(&sink, async {
+        loop {
+            let sealed = session.call(WaitForHeight { ledger, height }).await;
+            if sealed.is_ok_and(|sealed_height| sealed_height < height) {
+                continue;
+            }
+            match session.call(read(height)).await {
+                Ok(item) => {
+                    send(&session, &sink, item).await;
+                    height += 1;
+                }
+                Err(ApiError::Pruned) => return Err(ApiError::Pruned),
+                Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+            }
+        }
+    })
+    .await
+}
+
+async fn until_closed(
+    sink: &SubscriptionSink,
+    serving: impl Future<Output = Result<(), ApiError>>,
+) -> Result<(), ApiError> {
+    tokio::select! {
+        biased;
+        () = sink.closed() => Ok(()),
+        ending = serving => ending,
+    }
+}
+
+async fn send(session: &Session, sink: &SubscriptionSink, item: impl Serialize) {
+    session.until_flowing().await;
+    // It fails only once the sink is closed, which `until_closed` sees.
+    let _ = sink.send(json(&item)).await;
+}
+
+fn json(value: &impl Serialize) -> Box<serde_json::value::RawValue> {
+    to_json_raw_value(value).expect("the API's types are JSON")
+}
