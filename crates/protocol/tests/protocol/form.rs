@@ -1,0 +1,70 @@
+//! What is refused without looking at any state.
+
+use sb_protocol::{Bundle, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, Step, action, eip712};
+
+use crate::sample::{checkout, network, wallet};
+
+const ELSEWHERE: Name = Name::new("elsewhere");
+
+type Row = (fn(&mut Bundle), Result<(), Refusal>);
+
+fn add_earn(bundle: &mut Bundle) {
+    bundle.steps.push(Step { action: action::EARN, ..bundle.steps[1].clone() });
+}
+
+#[test]
+#[rustfmt::skip]
+fn each_fault_of_form_has_its_refusal() {
+    let rows: [Row; _] = [
+        (|_| {}, Ok(())),
+        (|b| b.network = ELSEWHERE, Err(WrongNetwork)),
+        (|b| b.steps.clear(), Err(Malformed { detail: "a bundle needs a step".into() })),
+        (|b| b.steps.resize(MAX_STEPS, b.steps[0].clone()), Ok(())),
+        (|b| b.steps.resize(MAX_STEPS + 1, b.steps[0].clone()), Err(TooLarge)),
+        (|b| b.steps[1].accepts = vec![ELSEWHERE; 8], Ok(())),
+        (|b| b.steps[1].accepts = vec![ELSEWHERE; 9], Err(TooLarge)),
+        (|b| b.steps[1].ledger = ELSEWHERE, Err(UnknownLedger { step: 2, ledger: ELSEWHERE })),
+        (|b| b.steps[0].amount = MAX_AMOUNT, Ok(())),
+        (|b| b.steps[0].amount = MAX_AMOUNT + 1, Err(AmountOverflow { step: 1 })),
+        (|b| (b.steps[1].amount, b.steps[1].price) = (0, MAX_AMOUNT + 1), Err(AmountOverflow { step: 2 })),
+        (|b| (b.steps[1].amount, b.steps[1].price) = (1 << 32, 1 << 32), Err(AmountOverflow { step: 2 })),
+        (|b| b.steps[1].payment = 3, Err(NoPayment { step: 2 })),
+        (|b| b.steps[1].payment = 2, Err(NoPayment { step: 2 })),
+        (|b| b.steps[0].action = action::ISSUE, Err(NoPayment { step: 2 })),
+        (|b| b.steps[0].payment = 1, Err(NoPayment { step: 1 })),
+        (|b| { b.steps.reverse(); b.steps[0].payment = 2 }, Ok(())),
+        (|b| b.steps.push(b.steps[1].clone()), Err(PaymentReused { step: 3 })),
+        (|b| b.steps.push(Step { action: action::BUY_ITEM, ..b.steps[1].clone() }), Err(PaymentReused { step: 3 })),
+        (add_earn, Ok(())),
+        (|b| { add_earn(b); add_earn(b) }, Err(PaymentReused { step: 4 })),
+    ];
+    for (number, (change, expected)) in rows.into_iter().enumerate() {
+        let mut bundle = checkout();
+        change(&mut bundle);
+        assert_eq!(bundle.check_form(&network()), expected, "row {number}");
+    }
+}
+
+#[test]
+fn every_signer_must_sign_the_whole_bundle_in_order() {
+    let mut bundle = checkout();
+    bundle.steps[1].from = wallet(2).address();
+    let sign = |number, bundle: &Bundle| wallet(number).sign_digest(&eip712::bundle_digest(bundle));
+    let (first, second) = (sign(1, &bundle), sign(2, &bundle));
+    let check = |signatures: &[_]| {
+        sb_protocol::SignedBundle { bundle: bundle.clone(), signatures: signatures.into() }.check(&network())
+    };
+    assert!(check(&[first, second]).is_ok());
+    let wrong: [&[_]; _] = [
+        &[],
+        &[first],
+        &[second, first],
+        &[first, second, second],
+        &[first, sign(3, &bundle)],
+        &[first, sign(2, &checkout())],
+        &[first, Default::default()],
+    ];
+    for signatures in wrong {
+        assert_eq!(check(signatures), Err(BadSignature));
+    }
+}

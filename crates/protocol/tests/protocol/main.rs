@@ -1,0 +1,8 @@
+//! The hashes, signatures and proofs, against other implementations and against tampering.
+
+mod eip712;
+mod form;
+mod merkle;
+mod receipts;
+mod sample;
+mod vectors;

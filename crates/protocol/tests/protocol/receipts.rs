@@ -1,0 +1,69 @@
+//! Receipts and certificates hold as they were made, and with no change at all.
+
+use sb_protocol::{Certificate, Decision, Forgery, Receipt, wire};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::sample::*;
+
+/// Every other value that one flipped bit of its encoding makes of `value`.
+fn with_a_bit_flipped<T: Serialize + DeserializeOwned + PartialEq>(value: &T) -> Vec<T> {
+    let bytes = wire::encode(value);
+    let flip = |bit: usize| {
+        let mut bytes = bytes.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        wire::decode(&bytes).ok().filter(|altered| altered != value)
+    };
+    let altered: Vec<T> = (0..bytes.len() * 8).filter_map(flip).collect();
+    assert!(altered.len() > bytes.len() * 4, "most flips should decode");
+    altered
+}
+
+#[test]
+fn a_receipt_with_any_bit_flipped_is_rejected() {
+    let network = network();
+    for receipt in [single_receipt(), checkout_receipt()] {
+        assert_eq!(receipt.verify(&network), Ok(id(&receipt.bundle)));
+        for altered in with_a_bit_flipped(&receipt) {
+            assert!(altered.verify(&network).is_err(), "{altered:?}");
+        }
+    }
+}
+
+#[test]
+fn a_receipt_with_a_piece_missing_or_moved_is_rejected() {
+    type Row = (fn(&mut Receipt), Forgery);
+    let rows: [Row; _] = [
+        (|receipt| receipt.commit = None, Forgery::Commit),
+        (|receipt| receipt.parts.truncate(1), Forgery::Bundle),
+        (|receipt| receipt.parts.reverse(), Forgery::Part(PAYMENTS)),
+        (|receipt| receipt.parts[1] = receipt.parts[0].clone(), Forgery::Part(TICKETING)),
+        (|receipt| receipt.parts[0] = single_receipt().parts.remove(0), Forgery::Part(PAYMENTS)),
+        (|receipt| *receipt = Receipt { commit: receipt.commit.take(), ..single_receipt() }, Forgery::Commit),
+    ];
+    for (change, forgery) in rows {
+        let mut receipt = checkout_receipt();
+        change(&mut receipt);
+        assert_eq!(receipt.verify(&network()), Err(forgery));
+    }
+}
+
+#[test]
+fn a_place_in_both_blocks_is_no_proof_without_the_commit() {
+    // Both ledgers sealed it, but the builder's certificate has it among the void.
+    let mut receipt = checkout_receipt();
+    let parts = candidate().into_iter().zip([Decision::Committed, Decision::Void]).collect();
+    let digest = Certificate { parts, ..certificate() }.digest(NETWORK);
+    let commit = receipt.commit.as_mut().unwrap();
+    commit.signature = sb_protocol::GroupKey::from_secret(secret(LINK.group)).sign(&digest);
+    assert_eq!(receipt.verify(&network()), Err(Forgery::Commit));
+}
+
+#[test]
+fn a_certificate_with_any_bit_flipped_is_rejected() {
+    let (network, certificate) = (network(), certificate());
+    assert_eq!(certificate.verify(&network), Some(certificate.digest(NETWORK)));
+    assert!(certificate.has_vote(TICKETING, 1) && !certificate.has_vote(PAYMENTS, 1));
+    for altered in with_a_bit_flipped(&certificate) {
+        assert_eq!(altered.verify(&network), None, "{altered:?}");
+    }
+}
