@@ -120,7 +120,9 @@ impl<P: Hosted> Core<P> {
             }
         }
         let points = self.host.metrics.points();
-        NodeStatus { id: self.id, run: self.run, revision: self.file.network.revision, role, points }
+        let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
+        let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
+        NodeStatus { id: self.id, run: self.run, time_ms, revision: self.file.network.revision, role, points }
     }
 
     /// Changes both, or neither.

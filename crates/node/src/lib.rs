@@ -27,6 +27,7 @@ pub mod admin;
 mod child;
 mod config;
 mod core_thread;
+pub mod deploy;
 mod files;
 mod host;
 mod listener;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use sb_protocol::{Genesis, Hash, Hasher, Network, NodeId, wire};
+use sb_protocol::{Genesis, Hash, Hasher, Name, Network, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, InFile, SetupError};
@@ -14,6 +14,12 @@ use crate::files::{self, InFile, SetupError};
 pub struct NetworkFile {
     /// The hash of the ledgers' opening state, so that no replica can start from another.
     pub genesis: Hash,
+    /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub founding: BTreeSet<Name>,
+    /// Nodes that have missed a revision which they must not act without. Nobody talks to them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub suspended: BTreeSet<NodeId>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -46,7 +52,13 @@ impl Endpoint {
 impl NetworkFile {
     /// The file of a new network, with no addresses yet.
     pub fn new(network: Network, genesis: &Genesis) -> Self {
-        Self { genesis: genesis_hash(&wire::encode(genesis)), network, nodes: BTreeMap::new() }
+        Self {
+            genesis: genesis_hash(&wire::encode(genesis)),
+            founding: BTreeSet::new(),
+            suspended: BTreeSet::new(),
+            network,
+            nodes: BTreeMap::new(),
+        }
     }
 
     /// Reads the opening state at `path`, which must be this network's.
@@ -91,7 +103,12 @@ impl NetworkFile {
         self.nodes.values().filter_map(Endpoint::rpc_url).collect()
     }
 
-    fn check(&self) -> Result<(), String> {
+    /// Where `node` listens, if it may be talked to.
+    pub(crate) fn admitted(&self, node: NodeId) -> Option<&Endpoint> {
+        self.nodes.get(&node).filter(|_| !self.suspended.contains(&node))
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
         let network = &self.network;
         if network.slot_ms == 0 {
             return Err("`network.slotMs` must be at least 1".into());
@@ -133,7 +150,7 @@ impl NetworkFile {
         };
         if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
-        } else if new.revision <= old.revision && new != old {
+        } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if !ledgers(new).starts_with(&ledgers(old)) {
             Err("`network.ledgers` only ever grows at its end".into())

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sb_host::{Fatal, Host};
+use sb_host::{Disk, Fatal, Host};
 use sb_protocol::Network;
 use sb_replica::ReplicaConfig;
 
@@ -68,6 +68,11 @@ impl Node {
         self.disk.clone().ok_or_else(|| self.missing("data"))
     }
 
+    /// Whether its data directory is empty.
+    pub fn is_blank(&self) -> Result<bool, Stop> {
+        Ok(self.disk()?.list()?.is_empty())
+    }
+
     /// Marks its empty data directory as that of a founder of its group. Every first member needs this
     /// once, and no other replica ever: one that has lost its disk is filled by its peers.
     pub fn found(&self) -> Result<(), Stop> {
@@ -84,6 +89,9 @@ impl Node {
         let admin_port = bind(listen.admin, self.endpoint().admin_port)?;
         let monitor_port = bind(listen.monitor, self.endpoint().monitor_port)?;
         raise_open_files_limit()?;
+        if self.file.founding.contains(&id.group) && self.is_blank()? {
+            self.found()?;
+        }
 
         let side = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)

@@ -52,7 +52,13 @@ impl OperatorFolder {
 
     /// The folder of an existing network.
     pub fn open(path: &Path) -> Result<Self, SetupError> {
-        Ok(Self { path: path.to_owned(), network: NetworkFile::load(&path.join(NETWORK))?.network.name })
+        let network = NetworkFile::load(&path.join(NETWORK))?.network.name;
+        Ok(Self { path: path.canonicalize().in_file(path)?, network })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Where the newest network file is kept.
@@ -164,6 +170,11 @@ impl HostFolder {
         Self { path: path.to_owned() }
     }
 
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// The network file that its nodes share.
     pub fn network_file(&self) -> PathBuf {
         self.path.join(NETWORK)
@@ -172,6 +183,11 @@ impl HostFolder {
     /// The opening state that its ledgers share.
     pub fn genesis_file(&self) -> PathBuf {
         self.path.join(GENESIS)
+    }
+
+    /// On a test network, says how to make [`Self::genesis_file`], which is too large to copy around.
+    pub fn recipe_file(&self) -> PathBuf {
+        self.path.join("genesis.toml")
     }
 
     /// Writes [`Self::genesis_file`].

@@ -5,7 +5,6 @@
 
 mod faults;
 mod ports;
-mod shape;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,9 +15,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use ports::Ports;
 use sb_node::admin::{Admin, Health, NodeStatus};
+pub use sb_node::deploy::Shape;
 use sb_node::{Endpoint, HostFolder, NetworkFile, NodeConfig, NodeProcess, OperatorFolder, Switches};
 use sb_protocol::{Genesis, Name, Network, NodeId};
-pub use shape::Shape;
 
 /// The file that marks a directory as wholly written.
 const FOUNDED: &str = "founded";

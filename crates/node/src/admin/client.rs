@@ -81,6 +81,11 @@ impl Admin {
         self.call(node, &Request::Operate(operation)).await
     }
 
+    /// Ends the node's process, for its supervisor to start it again.
+    pub async fn exit(&self, node: NodeId) -> Result<(), AdminError> {
+        self.call(node, &Request::Exit).await
+    }
+
     /// Replaces a lab node's fault switches, until it restarts.
     pub async fn switch(&self, node: NodeId, switches: Switches) -> Result<(), AdminError> {
         self.call(node, &Request::Switch(switches)).await

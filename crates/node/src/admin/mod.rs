@@ -27,6 +27,8 @@ enum Request {
     /// Replaces the network file, then reloads.
     Publish(NetworkFile),
     Operate(Operation),
+    /// Ends the process, for its supervisor to start it again.
+    Exit,
     Switch(Switches),
     /// Answered twice: when the trap is set, and when it springs. Hanging up removes it.
     Trap {
@@ -73,6 +75,8 @@ pub struct NodeStatus {
     pub run: u64,
     /// The revision of the network file that it runs on.
     pub revision: u64,
+    /// Its group's time since 1970 as it knows it, or its machine's if that is later.
+    pub time_ms: u64,
     /// How its role is doing.
     pub role: RoleStatus,
     /// How often this process has reached each [`Point`], by name.

@@ -54,6 +54,12 @@ impl<P: Hosted> AdminServer<P> {
                 tracing::info!(?operation, "the operator asks");
                 self.remote.call(move |process, host| process.operate(host, operation)).await
             }
+            Request::Exit => {
+                tracing::info!("stopping, as the operator asks");
+                write_line(&mut stream, &Ok::<_, String>(())).await?;
+                // All that was acknowledged is on disk, so there is nothing to wind down.
+                std::process::exit(0)
+            }
             Request::Switch(switches) => self.remote.with_core(|core| core.host.switch(switches)).await,
         };
         write_line(&mut stream, &outcome).await

@@ -108,9 +108,9 @@ impl Transport {
         self.traffic
     }
 
-    /// Hangs up on the nodes that `file` no longer names.
+    /// Hangs up on the nodes that `file` no longer admits.
     pub(crate) fn set_network(&mut self, file: Arc<NetworkFile>) {
-        for route in self.routes.iter_mut().filter(|route| !file.nodes.contains_key(&route.peer)) {
+        for route in self.routes.iter_mut().filter(|route| file.admitted(route.peer).is_none()) {
             route.inbound = None;
             self.traffic.dropped_messages +=
                 route.outbound.close(route.peer, &io::ErrorKind::NotFound.into());

@@ -1,16 +1,22 @@
 //! What a network is made of.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
-use sb_node::OperatorFolder;
 use sb_protocol::action::kind;
 use sb_protocol::{BuilderInfo, LedgerInfo, Name, Network};
+use serde::{Deserialize, Deserializer};
+
+use crate::OperatorFolder;
 
 /// The groups and timing of a network. The default is Tidewell's.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Shape {
     /// The network's name.
     pub name: Name,
     /// How many ledgers there are of each kind. They are named `KIND-0`, `KIND-1`, and so on.
+    #[serde(deserialize_with = "from_table")]
     pub ledgers: Vec<(Name, u16)>,
     /// The replicas of each ledger and builder group, numbered from 0.
     pub replicas: u16,
@@ -80,4 +86,8 @@ impl Shape {
             gateways: (0..self.gateways).collect(),
         })
     }
+}
+
+fn from_table<'de, D: Deserializer<'de>>(table: D) -> Result<Vec<(Name, u16)>, D::Error> {
+    Ok(BTreeMap::deserialize(table)?.into_iter().collect())
 }

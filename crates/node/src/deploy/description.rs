@@ -1,0 +1,128 @@
+//! What `superbuilder init` reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use sb_protocol::{Address, Name};
+use serde::{Deserialize, Serialize};
+
+use super::Shape;
+use crate::{Listen, SetupError, files};
+
+/// The hosts and groups of a network that is yet to be founded. `deploy/example.toml` shows every key.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Description {
+    /// Who may issue money and points on the ledgers, which start empty.
+    pub issuer: Option<Address>,
+    /// Its groups and timing.
+    pub network: Shape,
+    /// What all its hosts have in common.
+    pub hosts: HostSettings,
+    /// Its machines.
+    pub host: Vec<Host>,
+    /// The hosts of some groups, or of `gateway`, by replica. The others are placed evenly.
+    pub placement: BTreeMap<Name, Vec<Name>>,
+}
+
+impl Description {
+    /// Reads the file.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        files::read_toml(path)
+    }
+}
+
+/// What all hosts have in common.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostSettings {
+    /// Each node takes the next four ports of its host from here: peer, admin, monitor and rpc.
+    pub base_port: u16,
+    /// The folder for the nodes' data directories. By default each is in its node's folder.
+    pub data: Option<PathBuf>,
+    /// Which of the ports that need no credential listen on the host's address rather than on loopback.
+    pub expose: BTreeSet<OpenPort>,
+    /// Makes every node a lab node, with fault switches. For rehearsals only.
+    pub lab: bool,
+}
+
+impl Default for HostSettings {
+    fn default() -> Self {
+        Self { base_port: 7000, data: None, expose: BTreeSet::new(), lab: false }
+    }
+}
+
+impl HostSettings {
+    pub(super) fn listen(&self, host: &Host) -> Listen {
+        let public = host.listen.or(host.address.parse().ok()).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let interface = |port| if self.expose.contains(&port) { public } else { Ipv4Addr::LOCALHOST.into() };
+        Listen {
+            peer: public,
+            admin: public,
+            monitor: interface(OpenPort::Monitor),
+            rpc: interface(OpenPort::Rpc),
+        }
+    }
+}
+
+/// A port that serves whoever can reach it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpenPort {
+    /// Health checks and metrics.
+    Monitor,
+    /// A gateway's public API.
+    Rpc,
+}
+
+/// One machine.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Host {
+    /// Names its folder.
+    pub name: Name,
+    /// The host name or IP address at which the others reach it.
+    pub address: String,
+    /// The interface to listen on. The default is `address` if that is an IP address, and else all.
+    pub listen: Option<IpAddr>,
+    /// Its data centre or zone. A group is spread over as many as there are.
+    #[serde(default)]
+    pub site: Name,
+    /// The kinds of node that may be placed on it, beyond those that `placement` puts there.
+    #[serde(default = "Role::all")]
+    pub runs: BTreeSet<Role>,
+}
+
+/// The three kinds of node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A replica of a ledger.
+    Ledger,
+    /// A replica of a builder group.
+    Builder,
+    /// A gateway.
+    Gateway,
+}
+
+impl Role {
+    /// Every one.
+    pub fn all() -> BTreeSet<Self> {
+        [Self::Ledger, Self::Builder, Self::Gateway].into()
+    }
+}
+
+pub(super) fn check_hosts(hosts: &[Host]) -> Result<()> {
+    let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for Host { name, address, .. } in hosts {
+        ensure!(
+            name.as_str().contains(char::is_alphanumeric),
+            "`host.name`: \"{name}\" cannot name a folder"
+        );
+        ensure!(names.insert(name), "`host.name`: there are two hosts named {name}");
+        ensure!(addresses.insert(address), "`host.address`: there are two hosts at {address}");
+    }
+    Ok(())
+}

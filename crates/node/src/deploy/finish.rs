@@ -1,0 +1,124 @@
+//! Making the running nodes match the operator's network file.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sb_protocol::{Name, NodeId};
+use tokio::task::JoinSet;
+
+use super::{Deployment, persist};
+use crate::admin::{Admin, NodeStatus, Operation};
+
+/// A dead machine costs this much in every round.
+const ROUND_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Deployment {
+    /// Gives every node that answers the newest revision, and every group the members that it names.
+    /// It waits for new nodes to be started. Returns the nodes that did not answer in the end.
+    pub async fn finish(&mut self, patience: Duration) -> Result<Vec<NodeId>> {
+        self.write_folders()?;
+        let admin = self.operator.admin()?.with_patience(ROUND_PATIENCE);
+        let mut silent = Vec::new();
+        let finished = persist(patience, async || {
+            let statuses = admin.statuses(self.file.members()).await;
+            silent = statuses.iter().filter(|(_, status)| status.is_err()).map(|(&id, _)| id).collect();
+            self.take_step(&admin, &statuses.into_values().flatten().collect::<Vec<_>>()).await
+        });
+        finished
+            .await
+            .context("the change is recorded, and `superbuilder admin finish` carries on with it")?;
+        Ok(silent)
+    }
+
+    /// Sends the file to `nodes`, and returns those that did not take it. Gateways come last, so that
+    /// clients are offered nothing that the groups do not know of.
+    pub(super) async fn publish(&self, admin: &Admin, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let (gateways, replicas): (Vec<_>, Vec<_>) = nodes.into_iter().partition(NodeId::is_gateway);
+        let mut uninformed = Vec::new();
+        for wave in [replicas, gateways] {
+            let mut calls = JoinSet::new();
+            for id in wave {
+                let (admin, file) = (admin.clone(), self.file.clone());
+                calls.spawn(async move { admin.publish(id, &file).await.err().map(|error| (id, error)) });
+            }
+            for (id, error) in calls.join_all().await.into_iter().flatten() {
+                tracing::warn!("{error}");
+                uninformed.push(id);
+            }
+        }
+        uninformed
+    }
+
+    /// Returns what there is still to wait for.
+    async fn take_step(&mut self, admin: &Admin, answers: &[NodeStatus]) -> Result<Option<String>> {
+        let revision = self.file.network.revision;
+        let behind: Vec<NodeId> =
+            answers.iter().filter(|status| status.revision != revision).map(|status| status.id).collect();
+        if !behind.is_empty() {
+            self.publish(admin, behind).await;
+            return Ok(Some(format!("the nodes to take revision {revision}")));
+        }
+
+        let is_ready = |id: &NodeId| answers.iter().any(|status| status.id == *id && status.role.ready);
+        let marks = self.file.founding.len() + self.file.suspended.len();
+        let unready: BTreeSet<Name> =
+            self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
+        self.file.founding.retain(|group| unready.contains(group));
+        self.file.suspended.retain(|id| answers.iter().all(|status| status.id != *id));
+        if self.file.founding.len() + self.file.suspended.len() < marks {
+            self.save_revision()?;
+            return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
+        }
+
+        let mut awaited = None;
+        for group in self.file.network.groups() {
+            awaited = awaited.or(self.change_members(admin, group, answers).await);
+        }
+        Ok(awaited)
+    }
+
+    /// Removes before it adds: a member that is gone for good would only raise the majority.
+    async fn change_members(&self, admin: &Admin, group: Name, answers: &[NodeStatus]) -> Option<String> {
+        let wanted = self.file.network.members(group)?;
+        let answers = answers.iter().filter(|status| status.id.group == group);
+        let to_start = |number| {
+            let id = NodeId { group, number };
+            let host = self.host_of(id).filter(|_| answers.clone().all(|status| status.id != id))?;
+            let folder = self.folder(host.name);
+            Some(format!(
+                "{id} to start: copy {} to {}, and run `superbuilder host` on it",
+                folder.path().display(),
+                host.address
+            ))
+        };
+        let leader = NodeStatus::leader(answers.clone()).and_then(|status| status.role.replica.as_ref());
+        let Some(leader) = leader.filter(|_| !self.file.founding.contains(&group)) else {
+            return wanted.iter().copied().find_map(to_start).or(Some(format!("{group} to have a leader")));
+        };
+        let member = |number| leader.members.iter().find(|member| member.number == number);
+        let (operation, awaited) = match leader.members.iter().find(|member| !wanted.contains(&member.number))
+        {
+            Some(unwanted) => (
+                Operation::RemoveMember(unwanted.number),
+                format!("{group}/{} to be removed", unwanted.number),
+            ),
+            None => {
+                let number = wanted
+                    .iter()
+                    .copied()
+                    .find(|&number| member(number).is_none_or(|member| !member.voter))?;
+                if let Some(awaited) = to_start(number) {
+                    return Some(awaited);
+                } else if member(number).is_some() {
+                    return Some(format!("{group}/{number} to catch up"));
+                }
+                (Operation::AddMember(number), format!("{group}/{number} to be added"))
+            }
+        };
+        Some(match admin.operate(leader.id, operation).await {
+            Ok(()) => awaited,
+            Err(error) => format!("{awaited}, but {error}"),
+        })
+    }
+}

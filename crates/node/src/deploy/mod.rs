@@ -1,0 +1,184 @@
+//! A network on real machines: laying it out, and changing it while it runs.
+//!
+//! The operator's network file says how the network should be. A change first edits that file and the
+//! hosts' folders; [`Deployment::finish`] then makes the running nodes match it. So a change that is
+//! interrupted is never begun again, only finished.
+//!
+//! ```text
+//! operator/      stays with the operator
+//! hosts/NAME/    is copied to that host
+//! ```
+
+mod changes;
+mod description;
+mod finish;
+mod leaders;
+mod placement;
+mod shape;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use description::{Description, Host, HostSettings, OpenPort, Role};
+pub use leaders::{hand_over, restart_in_turn, spread_leaders};
+use sb_protocol::{Genesis, Name, NodeId};
+use serde::{Deserialize, Serialize};
+pub use shape::Shape;
+
+use crate::files::{self, InFile};
+use crate::{HostFolder, NetworkFile, OperatorFolder, Switches};
+
+const ESTATE: &str = "deployment.toml";
+const POLL: Duration = Duration::from_millis(100);
+
+/// What the operator knows beyond the network file.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Estate {
+    hosts: HostSettings,
+    host: Vec<Host>,
+    /// How many numbers each group has given out. None is given twice.
+    numbers: BTreeMap<Name, u16>,
+}
+
+/// The operator's folder, and beside it that of each host.
+pub struct Deployment {
+    operator: OperatorFolder,
+    estate: Estate,
+    file: NetworkFile,
+}
+
+impl Deployment {
+    /// Writes every folder into `directory`. With a `recipe`, the hosts get that in place of `genesis`.
+    pub fn create(
+        directory: &Path,
+        description: Description,
+        genesis: &Genesis,
+        recipe: Option<&str>,
+    ) -> Result<Self> {
+        let Description { network: shape, hosts, host, placement, .. } = description;
+        description::check_hosts(&host)?;
+        let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;
+        let file = NetworkFile::new(shape.describe(&operator)?, genesis);
+        let mut deployment =
+            Self { operator, estate: Estate { hosts, host, numbers: BTreeMap::new() }, file };
+        deployment.place_all(&placement)?;
+        match recipe {
+            Some(recipe) => files::write_public(&deployment.template().recipe_file(), recipe.as_bytes())?,
+            None => deployment.template().write_genesis(genesis)?,
+        }
+        deployment.save()?;
+        Ok(deployment)
+    }
+
+    /// The deployment that `operator` is the folder of.
+    pub fn open(operator: OperatorFolder) -> Result<Self> {
+        let estate = files::read_toml(&operator.path().join(ESTATE));
+        let estate = estate.context("only a network laid out by `superbuilder init` can be changed")?;
+        Ok(Self { file: NetworkFile::load(&operator.network_file())?, operator, estate })
+    }
+
+    /// The network as it should be.
+    pub fn file(&self) -> &NetworkFile {
+        &self.file
+    }
+
+    /// Its machines.
+    pub fn hosts(&self) -> &[Host] {
+        &self.estate.host
+    }
+
+    /// The nodes that `host` runs.
+    pub fn nodes_on(&self, host: &Host) -> Vec<NodeId> {
+        self.file
+            .nodes
+            .iter()
+            .filter(|(_, endpoint)| endpoint.address == host.address)
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
+    /// The folder that is to be copied to `host`.
+    pub fn folder(&self, host: Name) -> HostFolder {
+        HostFolder::at(&self.operator.path().with_file_name("hosts").join(host.as_str()))
+    }
+
+    /// The operator's folder holds the opening state under the same names as a host's.
+    fn template(&self) -> HostFolder {
+        HostFolder::at(self.operator.path())
+    }
+
+    fn host(&self, name: Name) -> Result<&Host> {
+        self.hosts().iter().find(|host| host.name == name).with_context(|| format!("there is no host {name}"))
+    }
+
+    fn host_of(&self, id: NodeId) -> Option<&Host> {
+        let endpoint = self.file.nodes.get(&id)?;
+        self.hosts().iter().find(|host| host.address == endpoint.address)
+    }
+
+    fn role(&self, group: Name) -> Result<Role> {
+        match (self.file.network.ledger(group), self.file.network.builder(group)) {
+            (Some(_), _) => Ok(Role::Ledger),
+            (_, Some(_)) => Ok(Role::Builder),
+            _ if group == NodeId::GATEWAYS => Ok(Role::Gateway),
+            _ => bail!("there is no group {group}"),
+        }
+    }
+
+    /// Saves the edited file as the next revision.
+    fn save_revision(&mut self) -> Result<()> {
+        self.file.network.revision += 1;
+        self.save()
+    }
+
+    fn save(&self) -> Result<()> {
+        let path = self.operator.network_file();
+        self.file.check().in_file(&path)?;
+        files::write_toml(&self.operator.path().join(ESTATE), &self.estate)?;
+        self.file.save(&path)?;
+        self.write_folders()
+    }
+
+    /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.
+    fn write_folders(&self) -> Result<()> {
+        let settings = &self.estate.hosts;
+        for host in self.hosts() {
+            let folder = self.folder(host.name);
+            self.file.save(&folder.network_file())?;
+            for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
+                if file(&self.template()).exists() && !file(&folder).exists() {
+                    std::fs::copy(file(&self.template()), file(&folder)).in_file(&file(&folder))?;
+                }
+            }
+            for id in self.nodes_on(host).into_iter().filter(|&id| !folder.config_file(id).exists()) {
+                self.operator.provision(&folder, id, |config| {
+                    config.listen = settings.listen(host);
+                    config.lab = settings.lab.then(Switches::default);
+                    if let (Some(data), Some(root)) = (&mut config.data, &settings.data) {
+                        *data = root.join(format!("{}.{}", id.group, id.number));
+                    }
+                })?;
+                tracing::debug!("wrote {}", folder.node_folder(id).display());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tries `step` until it has no more to wait for, and logs what it waits for whenever that changes.
+async fn persist(patience: Duration, mut step: impl AsyncFnMut() -> Result<Option<String>>) -> Result<()> {
+    let deadline = Instant::now() + patience;
+    let mut last = String::new();
+    while let Some(awaited) = step().await? {
+        ensure!(Instant::now() < deadline, "gave up after {patience:?} waiting for {awaited}");
+        if awaited != last {
+            tracing::info!("waiting for {awaited}");
+            last = awaited;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! Which host each node runs on, and on which ports.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use sb_protocol::{Name, NodeId};
+
+use super::{Deployment, Host, Role};
+use crate::Endpoint;
+
+const PORTS_PER_NODE: u16 = 4;
+
+impl Deployment {
+    /// Places a new network's nodes, those of `pinned` first so that the rest make room for them.
+    pub(super) fn place_all(&mut self, pinned: &BTreeMap<Name, Vec<Name>>) -> Result<()> {
+        for &group in pinned.keys() {
+            self.role(group).context("`placement`")?;
+        }
+        let mut groups: Vec<Name> = self.file.network.groups().chain([NodeId::GATEWAYS]).collect();
+        groups.sort_by_key(|group| !pinned.contains_key(group));
+        for group in groups {
+            let count = std::mem::take(self.members_mut(group)).len();
+            self.grow(group, count, pinned.get(&group).map_or(&[], Vec::as_slice))?;
+        }
+        Ok(())
+    }
+
+    /// Gives `group` `count` more nodes: on `hosts`, or if there are none, wherever there is most room.
+    pub(super) fn grow(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<()> {
+        ensure!(hosts.is_empty() || hosts.len() == count, "{group} needs {count} hosts, not {}", hosts.len());
+        let role = self.role(group)?;
+        for place in 0..count {
+            let host = match hosts.get(place) {
+                Some(&name) => self.host(name)?,
+                None => self.roomiest(group, role)?,
+            };
+            ensure!(
+                self.has_place(host, group),
+                "two replicas of {group} cannot share the host {}",
+                host.name
+            );
+            let endpoint = self.next_endpoint(host, role)?;
+            let next_number = self.estate.numbers.entry(group).or_default();
+            let number = std::mem::replace(next_number, *next_number + 1);
+            self.members_mut(group).push(number);
+            self.file.nodes.insert(NodeId { group, number }, endpoint);
+        }
+        Ok(())
+    }
+
+    /// Takes a node out of the file, which revokes its certificate.
+    pub(super) fn retire(&mut self, id: NodeId) {
+        self.members_mut(id.group).retain(|&number| number != id.number);
+        self.file.nodes.remove(&id);
+        self.file.suspended.remove(&id);
+    }
+
+    /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
+    /// replica 0, so those are spread too.
+    fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {
+        let is_first = !self.estate.numbers.contains_key(&group) && role != Role::Gateway;
+        let colleagues: Vec<&Host> = self
+            .file
+            .nodes
+            .keys()
+            .filter(|id| id.group == group)
+            .filter_map(|&id| self.host_of(id))
+            .collect();
+        let crowding = |host: &&Host| {
+            let nodes = self.nodes_on(host);
+            let in_site = colleagues.iter().filter(|colleague| colleague.site == host.site).count();
+            let on_host = colleagues.iter().filter(|colleague| colleague.name == host.name).count();
+            let leaders = nodes.iter().filter(|id| id.number == 0 && !id.is_gateway()).count();
+            // The other replicas leave the hosts that lead least with room for a later group's first.
+            let (first_by, then_by) = if is_first { (leaders, 0) } else { (0, usize::MAX - leaders) };
+            (in_site, on_host, first_by, nodes.len(), then_by)
+        };
+        let eligible =
+            self.hosts().iter().filter(|host| host.runs.contains(&role) && self.has_place(host, group));
+        eligible
+            .min_by_key(crowding)
+            .with_context(|| format!("`host`: too few for each replica of {group} to have its own"))
+    }
+
+    fn has_place(&self, host: &Host, group: Name) -> bool {
+        group == NodeId::GATEWAYS || self.nodes_on(host).iter().all(|id| id.group != group)
+    }
+
+    fn next_endpoint(&self, host: &Host, role: Role) -> Result<Endpoint> {
+        let taken = self.nodes_on(host).into_iter().map(|id| self.file.nodes[&id].peer_port);
+        let first = taken.max().map_or(self.estate.hosts.base_port, |last| last + PORTS_PER_NODE);
+        ensure!(
+            first.checked_add(PORTS_PER_NODE).is_some(),
+            "`hosts.base_port` leaves too few ports on {}",
+            host.name
+        );
+        Ok(Endpoint {
+            address: host.address.clone(),
+            peer_port: first,
+            admin_port: first + 1,
+            monitor_port: first + 2,
+            rpc_port: (role == Role::Gateway).then_some(first + 3),
+        })
+    }
+
+    fn members_mut(&mut self, group: Name) -> &mut Vec<u16> {
+        let network = &mut self.file.network;
+        let ledgers = network.ledgers.iter_mut().map(|ledger| (ledger.name, &mut ledger.members));
+        let builders = network.builders.iter_mut().map(|builder| (builder.name, &mut builder.members));
+        let mut groups = ledgers.chain(builders).chain([(NodeId::GATEWAYS, &mut network.gateways)]);
+        groups.find(|(name, _)| *name == group).expect("the group exists").1
+    }
+}
