@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::thread::JoinHandle;
 
+use fjall::config::PinningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use foldhash::HashMap;
 use sb_store::{Id, Key, Mark};
@@ -24,8 +25,8 @@ pub(crate) struct OnFjall {
 impl State for OnFjall {
     fn open(directory: &Path) -> Self {
         let database = Database::builder(directory).cache_size(CACHE_BYTES).open().unwrap();
-        let balances = database.keyspace("balances", KeyspaceCreateOptions::default).unwrap();
-        let statuses = database.keyspace("statuses", KeyspaceCreateOptions::default).unwrap();
+        let balances = database.keyspace("balances", options).unwrap();
+        let statuses = database.keyspace("statuses", options).unwrap();
         let (new_balances, new_statuses, syncs) = Default::default();
         Self { database, balances, statuses, new_balances, new_statuses, syncs }
     }
@@ -78,4 +79,11 @@ impl State for OnFjall {
         self.checkpoint();
         self.syncs.into_iter().for_each(|sync| sync.join().unwrap());
     }
+}
+
+/// A large table's filter does not stay in the cache, so unless it is pinned every lookup reads it again.
+fn options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_pinning_policy(PinningPolicy::all(true))
 }
