@@ -1,10 +1,17 @@
 //! The `superbuilder` command: one file for each subcommand, with its `Arguments` and its `run`.
 
+mod balance;
+mod block;
 mod demo;
+mod gateways;
+mod key;
 mod logging;
+mod receipt;
+mod send;
 mod status;
 mod stop;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -30,8 +37,21 @@ enum Command {
     Demo,
     /// Start a local network, or carry on with the last one, until Ctrl-C.
     Up(up::Arguments),
-    /// Show every group's leader, and what is amiss with any node.
+    /// Show a bundle's status or, with no id, every group's leader and what is amiss with any node.
     Status(status::Arguments),
+    /// Make a wallet's key.
+    #[command(subcommand)]
+    Key(key::Arguments),
+    /// Sign a bundle, send it, and wait for its outcome.
+    Send(send::Arguments),
+    /// Show an account's money, points, tickets or items.
+    Balance(balance::Arguments),
+    /// Show a ledger's block.
+    Block(block::Arguments),
+    /// Fetch the proof that a bundle is in a block of each of its ledgers.
+    Receipt(receipt::Arguments),
+    /// Check a receipt offline, from the network's public keys alone.
+    Verify(verify::Arguments),
 }
 
 /// Runs the command line of this process.
@@ -42,6 +62,12 @@ pub fn main() -> ExitCode {
         Command::Demo => block_on(demo::run()),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Key(arguments) => key::run(arguments),
+        Command::Send(arguments) => block_on(send::run(arguments)),
+        Command::Balance(arguments) => block_on(balance::run(arguments)),
+        Command::Block(arguments) => block_on(block::run(arguments)),
+        Command::Receipt(arguments) => block_on(receipt::run(arguments)),
+        Command::Verify(arguments) => verify::run(arguments),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

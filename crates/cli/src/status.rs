@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use sb_client::api::GetStatus;
 use sb_node::admin::{AdminError, Health, NodeStatus};
 use sb_node::{NetworkFile, OperatorFolder};
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{BundleId, Name, NodeId};
 
+use crate::gateways::{Format, Gateways};
 use crate::up::DEFAULT_DIRECTORY;
 
 /// Names a network, and gives the right to administer it.
@@ -28,17 +30,23 @@ impl Operator {
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
+    /// A bundle, of which a gateway is asked. Without one, each node is asked, as the operator.
+    id: Option<BundleId>,
+    #[command(flatten)]
+    gateways: Gateways,
     #[command(flatten)]
     operator: Operator,
-    /// Print all that each node says, as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 type Statuses = BTreeMap<NodeId, Result<NodeStatus, AdminError>>;
 
 /// The exit status is 1 if anything is amiss.
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    if let Some(id) = arguments.id {
+        return arguments.format.print_report(&arguments.gateways.client().call(GetStatus { id }).await?);
+    }
     let operator = arguments.operator.open()?;
     let file = NetworkFile::load(&operator.network_file())?;
     let statuses = operator.admin()?.statuses(file.members()).await;
@@ -46,7 +54,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
         .collect();
-    if arguments.json {
+    if arguments.format.json {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
         println!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?);
     } else {

@@ -165,16 +165,17 @@ pub(crate) fn refusal(why: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.into())
 }
 
+#[allow(deprecated, reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler")]
+pub(crate) fn provider() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
 fn configure(
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    #[allow(
-        deprecated,
-        reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler"
-    )]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = provider();
     provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let provider = Arc::new(provider);
     let client = ClientConfig::builder_with_provider(provider.clone())

@@ -73,11 +73,10 @@ impl PublicTls {
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.in_file(&self.certificate)?;
         let key = PrivateKeyDer::from_pem_slice(read_secret(&self.key)?.as_bytes()).in_file(&self.key)?;
-        let config =
-            rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-                .in_file(&self.certificate)?;
+        let config = rustls::ServerConfig::builder_with_provider(crate::tls::provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .in_file(&self.certificate)?;
         Ok(Arc::new(config).into())
     }
 }

@@ -1,0 +1,69 @@
+//! What the commands of a network's clients share.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use sb_client::{Client, Report};
+use sb_protocol::{Failure, Status, WaitingFor};
+use serde::Serialize;
+
+/// Says where a network's public API is.
+#[derive(clap::Args)]
+pub(crate) struct Gateways {
+    /// A gateway. With several, the next is used when one fails.
+    #[arg(long = "gateway", env = "SUPERBUILDER_GATEWAY", value_name = "URL", value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:8545")]
+    urls: Vec<String>,
+}
+
+impl Gateways {
+    pub(crate) fn client(&self) -> Client {
+        Client::new(&self.urls).with_patience(std::time::Duration::from_secs(10))
+    }
+}
+
+/// Says how to print.
+#[derive(clap::Args, Clone, Copy)]
+pub(crate) struct Format {
+    /// Print JSON.
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+impl Format {
+    /// Prints `value` for programs, or `text` for people.
+    pub(crate) fn print(self, value: &impl Serialize, text: impl AsRef<str>) -> Result<()> {
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(value)?),
+            false => println!("{}", text.as_ref()),
+        }
+        Ok(())
+    }
+
+    /// The exit status is 0 for a bundle that is applied or pending, and 1 for any other.
+    pub(crate) fn print_report(self, report: &Report) -> Result<ExitCode> {
+        self.print(report, format!("{} {}", report.id, in_words(&report.status)))?;
+        let is_well = matches!(report.status, Status::Applied { .. } | Status::Pending(_));
+        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn in_words(status: &Status) -> String {
+    match status {
+        Status::Unknown => "was never saved".into(),
+        Status::Pruned => "is older than the history that is kept".into(),
+        Status::Pending(WaitingFor::Slot) => "is pending, and waits for the next slot".into(),
+        Status::Pending(WaitingFor::Ledger(ledger)) => format!("is pending, and waits for {ledger}"),
+        Status::Pending(WaitingFor::Votes) => "is pending, and waits for its ledgers' votes".into(),
+        Status::Pending(WaitingFor::Hold) => "is pending, and waits for another bundle's outcome".into(),
+        Status::Applied { slot } => format!("was applied in slot {slot}"),
+        Status::Failed(failure) => format!("failed: {}", failure_in_words(failure)),
+    }
+}
+
+pub(crate) fn failure_in_words(failure: &Failure) -> String {
+    match failure.step.zip(failure.ledger) {
+        Some((step, ledger)) => format!("{} at step {step}, on {ledger}", failure.reason.name()),
+        None => failure.reason.name().into(),
+    }
+}

@@ -1,0 +1,112 @@
+//! `superbuilder send`
+
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail};
+use sb_client::{Client, api};
+use sb_protocol::{Address, Bundle, Salt, SignedBundle, Step, Wallet, eip712};
+use serde_json::{Value, json};
+
+use crate::gateways::{Format, Gateways, failure_in_words};
+use crate::key;
+
+const EXAMPLE: &str = "\
+Example:
+  superbuilder send --key alice.key \\
+    'payments-0 transfer to=0x… amount=120' \\
+    'ticketing-0 buy-ticket asset=cup-final amount=1 payment=1'";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub(crate) struct Arguments {
+    /// Each is 'LEDGER ACTION FIELD=VALUE...', with a step's fields as in docs/api.md. `from` is the
+    /// first key's address unless given, and `accepts` is a list with commas.
+    #[arg(required = true, value_name = "STEP")]
+    steps: Vec<String>,
+    /// A file with a signer's key or, for a test key, the key itself. Give one for each signer.
+    #[arg(
+        long = "key",
+        env = "SUPERBUILDER_KEY",
+        hide_env_values = true,
+        required = true,
+        value_name = "KEY"
+    )]
+    keys: Vec<String>,
+    /// For how long the bundle may land.
+    #[arg(long, default_value_t = 60)]
+    expires_s: u32,
+    /// Only show what it would do now.
+    #[arg(long)]
+    simulate: bool,
+    /// Print its id once it is saved, and do not wait for its outcome.
+    #[arg(long, conflicts_with = "simulate")]
+    no_wait: bool,
+    #[command(flatten)]
+    gateways: Gateways,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// The exit status is 1 if the bundle fails, or would.
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    let Arguments { steps, keys, expires_s, format, .. } = &arguments;
+    let wallets: Vec<_> = keys.iter().map(|source| key::read(source)).collect::<Result<_>>()?;
+    let step = |text: &String| parse_step(text, wallets[0].address()).with_context(|| format!("in '{text}'"));
+    let steps = steps.iter().map(step).collect::<Result<_>>()?;
+    let client = arguments.gateways.client();
+    let network = client.call(api::GetNetwork {}).await?.network;
+    let expires_at = (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32).saturating_add(*expires_s);
+    let bundle = Bundle { network: network.name, steps, expires_at, salt: Salt(rand::random()) };
+    if arguments.simulate {
+        return simulate(&client, bundle, *format).await;
+    }
+    // Without its id, whoever hears "outcome unknown" could only guess, or pay twice.
+    let name = bundle.id(&network).map_or("the bundle".into(), |id| format!("bundle {id}"));
+    let id = client.send(sign(bundle, &wallets)?).await.context(name.clone())?;
+    if arguments.no_wait {
+        format.print(&json!({ "id": id }), id.to_string())?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    format.print_report(
+        &client.wait(id).await.context(format!("{name} is saved, but its outcome is not known"))?,
+    )
+}
+
+async fn simulate(client: &Client, bundle: Bundle, format: Format) -> Result<ExitCode> {
+    let simulation = client.call(api::Simulate { bundle }).await?;
+    let (text, code) = match &simulation.failure {
+        None => ("it would succeed".into(), ExitCode::SUCCESS),
+        Some(failure) => (format!("it would fail: {}", failure_in_words(failure)), ExitCode::FAILURE),
+    };
+    format.print(&simulation, text)?;
+    Ok(code)
+}
+
+fn parse_step(text: &str, from: Address) -> Result<Step> {
+    let [ledger, action, fields @ ..] = &text.split_whitespace().collect::<Vec<_>>()[..] else {
+        bail!("a step begins with its ledger and its action");
+    };
+    let mut step = json!({ "ledger": ledger, "action": action, "from": from });
+    for field in fields {
+        let (name, value) = field.split_once('=').context("expected FIELD=VALUE")?;
+        step[name] = match name {
+            "amount" | "price" | "seat" | "payment" => value.parse::<u64>().context(name.to_owned())?.into(),
+            "accepts" => value.split(',').collect(),
+            _ => Value::from(value),
+        };
+    }
+    Ok(serde_json::from_value(step)?)
+}
+
+fn sign(bundle: Bundle, wallets: &[Wallet]) -> Result<SignedBundle> {
+    let digest = eip712::bundle_digest(&bundle);
+    let signature = |signer| {
+        let wallet = wallets.iter().find(|wallet| wallet.address() == signer);
+        Ok(wallet
+            .with_context(|| format!("{signer} must sign, and no --key is its key"))?
+            .sign_digest(&digest))
+    };
+    let signatures = bundle.signers().into_iter().map(signature).collect::<Result<_>>()?;
+    Ok(SignedBundle { bundle, signatures })
+}

@@ -1,0 +1,59 @@
+//! `superbuilder verify`
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use sb_client::api::NetworkInfo;
+use sb_node::NetworkFile;
+use sb_protocol::{BundleId, Network, Receipt};
+use serde_json::json;
+
+use crate::gateways::Format;
+use crate::receipt::places;
+use crate::up::DEFAULT_DIRECTORY;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The output of `receipt --json`.
+    receipt: PathBuf,
+    /// The public keys to trust: the operator's network file or, named *.json, the result of
+    /// sb_getNetwork. The default is that of `superbuilder up`.
+    #[arg(long, value_name = "FILE", default_value_os_t = Path::new(DEFAULT_DIRECTORY).join("operator/network.toml"))]
+    network: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// The exit status is 1 if the receipt proves nothing.
+pub(crate) fn run(Arguments { receipt, network, format }: Arguments) -> Result<ExitCode> {
+    match verify(&read(&receipt)?, &read_network(&network)?) {
+        Ok((id, receipt)) => {
+            let text = format!("{id} is in a signed block of each of its ledgers:{}", places(&receipt));
+            format.print(&json!({ "valid": true, "id": id, "bundle": receipt.bundle }), text)?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Err(why) => {
+            format.print(&json!({ "valid": false, "why": why.to_string() }), format!("not valid: {why}"))?;
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}
+
+fn verify(json: &[u8], network: &Network) -> Result<(BundleId, Receipt)> {
+    let receipt: Receipt = serde_json::from_slice(json)?;
+    Ok((receipt.verify(network)?, receipt))
+}
+
+fn read_network(path: &Path) -> Result<Network> {
+    if path.extension().is_some_and(|extension| extension == "json") {
+        let info: NetworkInfo = serde_json::from_slice(&read(path)?).context("in the file of --network")?;
+        return Ok(info.network);
+    }
+    Ok(NetworkFile::load(path)?.network)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
