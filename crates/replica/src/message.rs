@@ -79,7 +79,7 @@ pub(crate) struct Report {
     /// Where its log ends, or ended before it was damaged.
     pub(crate) last: Position,
     /// How much of its log it knows to be committed.
-    pub(crate) commit: u64,
+    pub(crate) commit: Position,
     /// The highest index that it has heard was committed, whether or not it has the entry.
     pub(crate) heard_commit: u64,
     /// The index of its last checkpoint.

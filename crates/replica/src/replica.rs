@@ -273,6 +273,7 @@ impl<M: Machine> Replica<M> {
             applied_index: local.applied,
             checkpoint_index: local.checkpoint,
             log_bytes: consensus.log().bytes_after(0),
+            bytes_to_fetch: self.keeper.bytes_to_fetch(),
             lag_ms: consensus.lag_ms(now_ms),
             clock_ahead_of_group_ms,
             group_ahead_of_wall_ms,

@@ -49,6 +49,8 @@ pub struct ReplicaStatus {
     pub checkpoint_index: u64,
     /// The size of the log that it holds.
     pub log_bytes: u64,
+    /// How much of its state it is still to get from peers, whether to catch up or to mend damage.
+    pub bytes_to_fetch: u64,
     /// About how long a commit would take if it led.
     pub lag_ms: u64,
     /// How far its steady clock is ahead of the group's time.

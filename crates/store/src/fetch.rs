@@ -35,11 +35,24 @@ pub fn missing(
         let held = trusted.map_or(0..0, |trusted| trusted.frames(stream));
         let before = wanted.start..held.start.min(wanted.end);
         let after = held.end.max(wanted.start)..wanted.end;
-        for range in [before, after].into_iter().flat_map(|frames| manifest.layout.pieces(stream, frames)) {
-            missing.extend(range.damage_in(&range.read(disk)?));
-        }
+        let ranges = [before, after].into_iter().flat_map(|frames| manifest.layout.pieces(stream, frames));
+        missing.extend(damage(disk, ranges)?);
     }
     Ok(missing)
+}
+
+/// All the ranges of `manifest`. It alone does not block.
+pub fn ranges(manifest: &Manifest) -> impl Iterator<Item = FrameRange> {
+    manifest.stream_ids().flat_map(|stream| manifest.layout.pieces(stream, manifest.frames(stream)))
+}
+
+/// The parts of `ranges` that the disk lacks or has wrong.
+pub fn damage(disk: &dyn Disk, ranges: impl IntoIterator<Item = FrameRange>) -> io::Result<Vec<FrameRange>> {
+    let mut damage = Vec::new();
+    for range in ranges {
+        damage.extend(range.damage_in(&range.read(disk)?));
+    }
+    Ok(damage)
 }
 
 /// The frames of `range`, up to the first that this disk lacks or has wrong.

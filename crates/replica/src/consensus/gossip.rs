@@ -78,7 +78,7 @@ impl Consensus {
         Report {
             term: self.raft.term,
             last: self.claimed_last(),
-            commit: self.commit(),
+            commit: self.log().position(self.commit()).expect("the log holds its commit"),
             heard_commit: self.heard_commit(),
             checkpoint: self.local.checkpoint,
             members: self.members.clone(),
@@ -106,6 +106,11 @@ impl Consensus {
             self.step_aside(0);
         }
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
+        // There may be no leader to say so, as when one has just committed its own removal.
+        if self.lead.is_none() && self.log().passes_through(pong.report.commit) {
+            self.raft.raft_log.commit_to(pong.report.commit.index);
+            self.absorb();
+        }
         self.tend_follower(from, &pong.report);
         self.seek_floor(host, pong.admitted_at);
     }

@@ -24,7 +24,9 @@ const QUORUM_TIMEOUT_MS: u64 = 450;
 const HAND_OVER_TIMEOUT_MS: u64 = 400;
 /// The most rounds of barriers under way. Later barriers gather for the next.
 const MAX_BARRIER_ROUNDS: usize = 4;
-/// Entries are not sent again before a link of this speed could have delivered them.
+/// Entries are not sent again sooner than this...
+const REPEAT_AFTER_MS: u64 = 10;
+/// ...after a link of this speed could have delivered them.
 const REPEAT_BYTES_PER_MS: u64 = 20_000;
 
 #[derive(Debug)]
@@ -61,15 +63,19 @@ impl Lead {
         self.outdone_since_ms = None;
     }
 
-    /// While `raft` probes a follower it repeats its entries at every heartbeat, however large.
+    /// At every answer to a heartbeat, `raft` asks after the entries that are still on their way, or
+    /// sends them again however large they are. That finds a loss, but must not be done too soon.
     pub(super) fn is_hasty_repeat(&mut self, to: u16, message: &eraftpb::Message, now_ms: u64) -> bool {
-        let Some(first) = message.entries.first() else { return false };
         let follower = self.followers.entry(to).or_default();
-        if follower.sent.is_some_and(|(index, again_at_ms)| index == first.index && now_ms < again_at_ms) {
+        let on_its_way = follower.sent.filter(|&(_, overdue_at_ms)| now_ms < overdue_at_ms);
+        let Some(first) = message.entries.first() else {
+            return message.msg_type == MessageType::MsgAppend && on_its_way.is_some();
+        };
+        if on_its_way.is_some_and(|(index, _)| index == first.index) {
             return true;
         }
         let bytes: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
-        follower.sent = Some((first.index, now_ms + bytes / REPEAT_BYTES_PER_MS));
+        follower.sent = Some((first.index, now_ms + REPEAT_AFTER_MS + bytes / REPEAT_BYTES_PER_MS));
         false
     }
 }
@@ -150,10 +156,10 @@ impl Consensus {
         }
         if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(number))
             && is_stranded
-            && report.commit >= progress.next_idx
+            && report.commit.index >= progress.next_idx
         {
             progress.become_probe();
-            progress.next_idx = report.commit.min(last_index) + 1;
+            progress.next_idx = report.commit.index.min(last_index) + 1;
         }
         if !report.has_floor && self.admission(number).is_none() {
             let admission = self.append(&Payload::Blank);

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::{
+    StateRole,
+    eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2},
+};
 use sb_host::Host;
 
 use super::{Consensus, raft_id};
@@ -53,6 +56,13 @@ impl Consensus {
         }
         self.peers.retain(|number, _| !new.retired.contains(number));
         self.is_retired |= new.retired.contains(&self.me());
+        // A new leader may commit its own removal, and a campaign's tally is of the old voters.
+        if self.is_retired || self.raft.state != StateRole::Leader {
+            self.step_aside(0);
+        } else {
+            // Until followers hear of the commit, they need a majority of the old voters to elect.
+            self.raft.bcast_heartbeat();
+        }
     }
 
     pub(crate) fn operate(
@@ -110,7 +120,7 @@ impl Consensus {
         let is_ready = |&number: &u16| {
             let report = self.peers.get(&number).and_then(|peer| peer.report.as_ref());
             report.is_some_and(|report| {
-                report.standing == Standing::Good && report.commit >= self.members.index
+                report.standing == Standing::Good && report.commit.index >= self.members.index
             }) && self.is_close_behind(number)
         };
         if self.may_change_members()

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     sync::Arc,
 };
 
@@ -20,61 +21,74 @@ const WINDOW_RANGES: usize = 64;
 const TIMEOUT_MS: u64 = 200;
 const MAX_DOUBLINGS: usize = 3;
 
+/// Ranges pass through the four collections in order.
 #[derive(Debug, Default)]
 pub(super) struct Download {
     waiting: VecDeque<FrameRange>,
-    window: BTreeMap<FrameRange, Request>,
+    asked: BTreeMap<FrameRange, Request>,
+    arrived: BTreeMap<FrameRange, Bytes>,
+    writing: Vec<FrameRange>,
 }
 
 #[derive(Debug, Default)]
 struct Request {
     tries: usize,
-    /// `u64::MAX` while the answer is being written.
     ask_at_ms: u64,
     lacking: BTreeSet<u16>,
 }
 
+impl Request {
+    fn is_lacked_by_all(&self, sources: &[u16]) -> bool {
+        sources.iter().all(|source| self.lacking.contains(source))
+    }
+}
+
 impl Download {
     pub(super) fn of(ranges: Vec<FrameRange>) -> Self {
-        Self { waiting: ranges.into(), window: BTreeMap::new() }
+        Self { waiting: ranges.into(), ..Self::default() }
     }
 
-    pub(super) fn want(&mut self, range: FrameRange) {
-        if !self.window.contains_key(&range) && !self.waiting.contains(&range) {
-            self.waiting.push_front(range);
-        }
+    /// Adds a range. Returns whether it is new.
+    pub(super) fn want(&mut self, range: FrameRange) -> bool {
+        let is_new = !self.window().chain(&self.waiting).any(|known| *known == range);
+        self.waiting.extend(is_new.then_some(range));
+        is_new
+    }
+
+    /// Stops asking for ranges that are no longer needed.
+    pub(super) fn retain(&mut self, is_needed: impl Fn(FrameRange) -> bool) {
+        self.asked.retain(|range, _| is_needed(*range));
+    }
+
+    fn window(&self) -> impl Iterator<Item = &FrameRange> {
+        self.asked.keys().chain(self.arrived.keys()).chain(&self.writing)
     }
 
     pub(super) fn ranges_left(&self) -> usize {
-        self.waiting.len() + self.window.len()
+        self.waiting.len() + self.asked.len() + self.arrived.len() + self.writing.len()
     }
 
     pub(super) fn bytes_left(&self) -> u64 {
-        self.waiting.iter().chain(self.window.keys()).map(|range| range.bytes() as u64).sum()
+        self.window().chain(&self.waiting).map(|range| range.bytes() as u64).sum()
     }
 
-    /// Whether there is a range that none of `sources` has.
-    pub(super) fn is_stuck(&self, sources: &[u16]) -> bool {
-        self.window.values().any(|request| request.is_lacked_by(sources))
-    }
-
-    /// Forgets the ranges that none of `sources` has.
-    pub(super) fn abandon_stuck(&mut self, sources: &[u16]) {
-        self.window.retain(|_, request| !request.is_lacked_by(sources));
+    /// How many ranges have been refused by all of `sources`.
+    pub(super) fn unobtainable(&self, sources: &[u16]) -> usize {
+        self.asked.values().filter(|request| request.is_lacked_by_all(sources)).count()
     }
 
     /// Sends the requests that are due. `sources` are in order of preference.
     pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId, sources: &[u16]) {
-        while self.window.len() < WINDOW_RANGES
-            && self.window.keys().map(|range| range.bytes()).sum::<usize>() < WINDOW_BYTES
+        while self.ranges_left() - self.waiting.len() < WINDOW_RANGES
+            && self.window().map(|range| range.bytes()).sum::<usize>() < WINDOW_BYTES
             && let Some(range) = self.waiting.pop_front()
         {
-            self.window.entry(range).or_default();
+            self.asked.entry(range).or_default();
         }
         let now_ms = host.uptime_ms();
-        for (range, request) in self.window.iter_mut().filter(|(_, request)| now_ms >= request.ask_at_ms) {
+        for (range, request) in self.asked.iter_mut().filter(|(_, request)| now_ms >= request.ask_at_ms) {
             request.ask_at_ms = now_ms + (TIMEOUT_MS << request.tries.min(MAX_DOUBLINGS));
-            if let Some(&source) = sources.iter().cycle().nth(request.tries) {
+            if let Some(&source) = request.tries.checked_rem(sources.len()).map(|turn| &sources[turn]) {
                 request.tries += 1;
                 Message::Transfer(Transfer::WantRange(*range)).send(host, me, source);
             }
@@ -82,53 +96,44 @@ impl Download {
     }
 
     pub(super) fn wake_at_ms(&self) -> u64 {
-        self.window.values().map(|request| request.ask_at_ms).min().unwrap_or(u64::MAX)
+        self.asked.values().map(|request| request.ask_at_ms).min().unwrap_or(u64::MAX)
     }
 
-    /// Notes that a peer lacks the range, and turns to the next unless all have been tried.
-    pub(super) fn refused(&mut self, from: u16, range: FrameRange) {
-        if let Some(request) = self.window.get_mut(&range).filter(|request| request.ask_at_ms != u64::MAX)
-            && request.lacking.insert(from)
-        {
+    /// Takes a peer's answer. If it lacks the range, the next is asked unless all have been.
+    pub(super) fn hear(&mut self, from: u16, range: FrameRange, frames: Bytes) {
+        let Some(request) = self.asked.get_mut(&range) else { return };
+        if !frames.is_empty() {
+            self.asked.remove(&range);
+            self.arrived.insert(range, frames);
+        } else if request.lacking.insert(from) {
             request.ask_at_ms = 0;
         }
     }
 
-    /// Writes a peer's answer, if it is still wanted.
-    pub(super) fn accept(&mut self, host: &mut dyn Host, disk: Arc<dyn Disk>, answer: Answer) {
-        let Answer { range, frames, must_sync } = answer;
-        let Some(request) = self.window.get_mut(&range).filter(|request| request.ask_at_ms != u64::MAX)
-        else {
+    /// Writes all that has arrived, unless a write is under way. `must_sync` if no installation
+    /// will follow to make it durable.
+    pub(super) fn write(&mut self, host: &mut dyn Host, disk: &Arc<dyn Disk>, must_sync: bool) {
+        if self.arrived.is_empty() || !self.writing.is_empty() {
             return;
-        };
-        (request.ask_at_ms, request.lacking) = (u64::MAX, BTreeSet::new());
+        }
+        let (disk, arrived) = (disk.clone(), mem::take(&mut self.arrived));
+        self.writing = arrived.keys().copied().collect();
         spawn(host, Lane::Store, move || {
-            let rest = fetch::accept(&*disk, range, &frames)?;
-            if must_sync {
-                fetch::sync(&*disk, range)?;
+            let mut unserved = Vec::new();
+            for (range, frames) in arrived {
+                unserved.extend(fetch::accept(&*disk, range, &frames)?);
+                if must_sync {
+                    fetch::sync(&*disk, range)?;
+                }
             }
-            Ok(StoreNews::Accepted { range, rest })
+            Ok(StoreNews::Accepted(unserved))
         });
     }
 
-    /// Notes that `range` has been written, except for `rest`.
-    pub(super) fn accepted(&mut self, range: FrameRange, rest: Option<FrameRange>) {
-        if self.window.remove(&range).is_some() {
-            rest.into_iter().for_each(|rest| self.waiting.push_front(rest));
+    /// Notes that the write is done, and that the answers left out `unserved`.
+    pub(super) fn written(&mut self, unserved: Vec<FrameRange>) {
+        if !mem::take(&mut self.writing).is_empty() {
+            unserved.into_iter().for_each(|range| self.waiting.push_front(range));
         }
-    }
-}
-
-/// What a peer has served.
-pub(super) struct Answer {
-    pub(super) range: FrameRange,
-    pub(super) frames: Bytes,
-    /// No installation will follow to make it durable.
-    pub(super) must_sync: bool,
-}
-
-impl Request {
-    fn is_lacked_by(&self, sources: &[u16]) -> bool {
-        self.ask_at_ms != u64::MAX && sources.iter().all(|source| self.lacking.contains(source))
     }
 }

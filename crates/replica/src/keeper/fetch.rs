@@ -65,6 +65,15 @@ impl<M: Machine> Keeper<M> {
         self.state = fetching(Step::Downloading(Box::new(target)));
     }
 
+    fn install(&mut self, host: &mut dyn Host, target: Checkpoint) {
+        (self.state, self.download) = (fetching(Step::Working), Download::default());
+        let disk = self.disk.clone();
+        spawn(host, Lane::Store, move || {
+            fetch::install(&*disk, &target.manifest)?;
+            Ok(StoreNews::Installed(target))
+        });
+    }
+
     pub(super) fn installed(
         &mut self,
         host: &mut dyn Host,
@@ -96,25 +105,25 @@ impl<M: Machine> Keeper<M> {
     pub(super) fn advance_fetch(&mut self, host: &mut dyn Host, consensus: &mut Consensus, sources: &[u16]) {
         let now_ms = host.uptime_ms();
         let State::Fetching(fetch) = &mut self.state else { return };
-        let is_stuck = match &fetch.step {
-            Step::Asking => true,
-            Step::Working => false,
-            Step::Downloading(target) if self.download.ranges_left() == 0 => {
-                let (disk, target) = (self.disk.clone(), target.clone());
-                fetch.step = Step::Working;
-                spawn(host, Lane::Store, move || {
-                    fetch::install(&*disk, &target.manifest)?;
-                    Ok(StoreNews::Installed(*target))
-                });
-                false
-            }
-            Step::Downloading(_) => self.download.is_stuck(sources),
-        };
+        let (left, unobtainable) = (self.download.ranges_left(), self.download.unobtainable(sources));
+        let is_stuck = matches!(fetch.step, Step::Asking) || unobtainable > 0;
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
-        let Some(since_ms) = fetch.stuck_since_ms.filter(|_| now_ms >= fetch.ask_at_ms) else { return };
-        fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
-        if now_ms < since_ms + GIVE_UP_MS || !self.fall_back(host, consensus) {
-            self.ask_for_manifest(host, consensus);
+        let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
+        // What nobody has may be old history, without which the machine runs all the same.
+        let has_nothing_to_lose = self.checkpoint.is_none() || self.is_damaged;
+        let is_worth_a_try =
+            has_given_up && has_nothing_to_lose && unobtainable == left && !sources.is_empty();
+
+        if let Step::Downloading(target) = &fetch.step
+            && (left == 0 || is_worth_a_try)
+        {
+            let target = Checkpoint::clone(target);
+            self.install(host, target);
+        } else if is_stuck && now_ms >= fetch.ask_at_ms {
+            fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
+            if !(has_given_up && self.fall_back(host, consensus)) {
+                self.ask_for_manifest(host, consensus);
+            }
         }
     }
 

@@ -5,6 +5,7 @@
 mod checkpoint;
 mod download;
 mod fetch;
+mod scrub;
 mod transfer;
 
 use std::{any::Any, sync::Arc};
@@ -16,7 +17,7 @@ use sb_protocol::{NodeId, wire};
 use sb_store::{FrameRange, Store, StoreError, StoreJob};
 pub(crate) use transfer::Transfer;
 
-use self::{download::Download, fetch::Fetch};
+use self::{download::Download, fetch::Fetch, scrub::Scrub};
 use crate::{
     Machine, ReplicaConfig, Standing,
     consensus::{Consensus, Local},
@@ -29,7 +30,9 @@ const MAX_OVERDUE: u64 = 4;
 /// Nothing is applied while this much waits to be written to the store.
 const MAX_UNWRITTEN_BYTES: u64 = 1 << 30;
 /// The most damaged ranges being mended in place. Others will be reported when next they are read.
-const MAX_MENDING: usize = 256;
+const MAX_MENDING: usize = 1024;
+/// The scrub looks for no more damage while this many ranges are being mended.
+const SCRUB_PAUSES_AT: usize = 64;
 
 /// What one of the keeper's jobs has done.
 pub(crate) enum StoreNews {
@@ -38,11 +41,10 @@ pub(crate) enum StoreNews {
     LoadFoundDamage,
     Written(sb_store::Written),
     Dropped,
+    Scrubbed(Vec<FrameRange>),
     Surveyed(Checkpoint, Vec<FrameRange>),
-    Accepted {
-        range: FrameRange,
-        rest: Option<FrameRange>,
-    },
+    /// Answers have been written, which left out these ranges.
+    Accepted(Vec<FrameRange>),
     Installed(Checkpoint),
     Served {
         to: u16,
@@ -85,6 +87,7 @@ struct Running<M> {
     fresh_bytes: u64,
     checkpointed_at_ms: u64,
     is_checkpointing: bool,
+    scrub: Scrub,
 }
 
 impl<M: Machine> Running<M> {
@@ -95,6 +98,7 @@ impl<M: Machine> Running<M> {
         setup: &M::Setup,
         start: Result<Checkpoint, Anchor>,
     ) -> Result<(Self, Checkpoint), StoreError> {
+        let scrub = start.as_ref().map(|checkpoint| Scrub::of(&checkpoint.manifest)).unwrap_or_default();
         let (machine, store, checkpoint) = match start {
             Ok(checkpoint) => {
                 let mut store = Store::open(disk, config.store, &checkpoint.manifest)?;
@@ -110,8 +114,15 @@ impl<M: Machine> Running<M> {
             }
         };
         let applied = checkpoint.anchor.clone();
-        let running =
-            Self { machine, store, applied, fresh_bytes: 0, checkpointed_at_ms: 0, is_checkpointing: false };
+        let running = Self {
+            machine,
+            store,
+            applied,
+            fresh_bytes: 0,
+            checkpointed_at_ms: 0,
+            is_checkpointing: false,
+            scrub,
+        };
         Ok((running, checkpoint))
     }
 
@@ -198,8 +209,14 @@ impl<M: Machine> Keeper<M> {
             }
             StoreNews::Written(written) => self.written(host, &written),
             StoreNews::Dropped => {}
+            StoreNews::Scrubbed(damage) => {
+                if let State::Running(running) = &mut self.state {
+                    running.scrub.rest(host.uptime_ms());
+                }
+                damage.into_iter().for_each(|range| self.mend(host, range));
+            }
             StoreNews::Surveyed(target, missing) => self.surveyed(target, missing),
-            StoreNews::Accepted { range, rest } => self.download.accepted(range, rest),
+            StoreNews::Accepted(unserved) => self.download.written(unserved),
             StoreNews::Installed(checkpoint) => self.installed(host, consensus, checkpoint),
             StoreNews::Served { to, message, lacking } => {
                 self.serving -= 1;
@@ -224,9 +241,10 @@ impl<M: Machine> Keeper<M> {
     pub(crate) fn mend(&mut self, host: &mut dyn Host, range: FrameRange) {
         if let Some(range) = self.machine().and_then(|(_, store)| store.needs(range))
             && self.download.ranges_left() < MAX_MENDING
+            && self.download.want(range)
         {
+            tracing::warn!(node = %self.config.id, %range, "mending damage");
             host.reach(Point::DamageFound);
-            self.download.want(range);
         }
     }
 
@@ -239,6 +257,10 @@ impl<M: Machine> Keeper<M> {
             if let Some(job) = running.store.take_writes() {
                 write(host, job);
             }
+            if self.download.ranges_left() < SCRUB_PAUSES_AT {
+                running.scrub.advance(host, &self.disk);
+            }
+            self.download.retain(|range| running.store.needs(range).is_some());
             if may_drop && consensus.is_stranded() {
                 self.begin_fetch(host);
             } else if self.download.ranges_left() == 0 {
@@ -246,17 +268,20 @@ impl<M: Machine> Keeper<M> {
             }
         }
         let sources = Self::sources(consensus, host.uptime_ms());
+        self.download.write(host, &self.disk, matches!(self.state, State::Running(_)));
         self.download.ask(host, self.config.id, &sources);
-        if self.machine().is_some() {
-            self.download.abandon_stuck(&sources);
-        }
         self.advance_fetch(host, consensus, &sources);
     }
 
     pub(crate) fn wake_at_ms(&self) -> u64 {
-        let fetch_at_ms =
-            if let State::Fetching(fetch) = &self.state { fetch.wake_at_ms() } else { u64::MAX };
-        fetch_at_ms.min(self.download.wake_at_ms())
+        let state_at_ms = match &self.state {
+            State::Fetching(fetch) => fetch.wake_at_ms(),
+            State::Running(running) if self.download.ranges_left() < SCRUB_PAUSES_AT => {
+                running.scrub.wake_at_ms()
+            }
+            State::Running(_) | State::Loading => u64::MAX,
+        };
+        state_at_ms.min(self.download.wake_at_ms())
     }
 
     /// The index of the next entry to apply, unless the machine cannot take one now.

@@ -5,7 +5,7 @@ use sb_host::{Host, Lane};
 use sb_store::{FrameRange, Manifest, StoreError, fetch};
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Keeper, StoreNews, download::Answer, fatal, spawn};
+use super::{Checkpoint, Keeper, StoreNews, fatal, spawn};
 use crate::{Machine, consensus::Consensus, message::Message};
 
 /// The most ranges being read for peers. Further requests are dropped, and will be repeated.
@@ -42,11 +42,7 @@ impl<M: Machine> Keeper<M> {
                 }
             },
             Transfer::WantRange(range) => self.serve(host, from, range),
-            Transfer::Range(range, frames) if frames.is_empty() => self.download.refused(from, range),
-            Transfer::Range(range, frames) => {
-                let answer = Answer { range, frames, must_sync: self.machine().is_some() };
-                self.download.accept(host, self.disk.clone(), answer);
-            }
+            Transfer::Range(range, frames) => self.download.hear(from, range, frames),
         }
     }
 

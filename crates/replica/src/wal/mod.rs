@@ -4,7 +4,7 @@
 //! synced together, then a receipt: the same summary again, written once the fsync has returned.
 //! Bad bytes with a receipt after them are therefore damage, and those with none a torn write.
 //!
-//! Nothing is ever overwritten. The log is whatever is reached by following entries back from the
+//! No live segment is ever overwritten. The log is whatever is reached by following entries back from the
 //! position that the newest summary names.
 
 mod marker;

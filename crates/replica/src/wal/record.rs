@@ -4,6 +4,8 @@
 //! header's own checksum lets a reader find the next record after damage. It is salted for each
 //! file, so that a command which imitates a record cannot be mistaken for one.
 
+use std::mem;
+
 use sb_protocol::wire;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -12,14 +14,14 @@ const HEADER_BYTES: usize = 16;
 
 /// Appends the record of `value` to `buffer`.
 pub(super) fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
-    let body = wire::encode(value);
-    let length = u32::try_from(body.len()).expect("entries are far smaller than 4 GB");
     let start = buffer.len();
-    buffer.extend(MAGIC);
-    buffer.extend(length.to_le_bytes());
-    buffer.extend(crc32fast::hash(&body).to_le_bytes());
-    buffer.extend(salted_checksum(salt, &buffer[start..]).to_le_bytes());
-    buffer.extend(body);
+    buffer.extend([0; HEADER_BYTES]);
+    *buffer = postcard::to_extend(value, mem::take(buffer)).expect("our types always encode");
+    let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
+    let length = u32::try_from(body.len()).expect("entries are far smaller than 4 GB");
+    let words = [MAGIC, length.to_le_bytes(), crc32fast::hash(body).to_le_bytes()];
+    header[..12].copy_from_slice(words.as_flattened());
+    header[12..].copy_from_slice(&salted_checksum(salt, words.as_flattened()).to_le_bytes());
 }
 
 /// The records in `bytes`, with one `None` for each stretch that is not a record.

@@ -30,6 +30,9 @@ pub(crate) struct Writer {
     segment_bytes: u64,
     /// Oldest first. Once a batch is durable, the last is the one being filled.
     segments: VecDeque<Segment>,
+    /// A segment that is no longer needed, kept to be written over. An fsync that does not lengthen
+    /// its file takes half as long.
+    spare: Option<Segment>,
     gathered: Vec<Entry>,
     is_gathering: bool,
     writing_since_ms: Option<u64>,
@@ -44,6 +47,7 @@ impl Writer {
             owner: Owner::of(config),
             segment_bytes: config.segment_bytes,
             segments: VecDeque::new(),
+            spare: None,
             gathered: Vec::new(),
             is_gathering: false,
             writing_since_ms: None,
@@ -96,7 +100,8 @@ impl Writer {
             }
         };
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
-        let batch = Batch { segment, owner, entries: mem::take(&mut self.gathered), summary };
+        let spare = self.spare.take_if(|_| segment.bytes == 0);
+        let batch = Batch { segment, owner, spare, entries: mem::take(&mut self.gathered), summary };
         self.is_gathering = false;
         self.writing_since_ms = Some(host.uptime_ms());
         let disk = self.disk.clone();
@@ -121,6 +126,7 @@ impl Writer {
             && self.segments.len() > 1
             && let Some(segment) = self.segments.pop_front_if(|oldest| oldest.highest_index <= index)
         {
+            let Some(segment) = self.spare.replace(segment) else { continue };
             let disk = self.disk.clone();
             job::spawn(host, Lane::Store, move || {
                 disk.remove(&segment.file())?;
@@ -134,13 +140,15 @@ struct Batch {
     segment: Segment,
     /// Present if the batch begins its segment.
     owner: Option<Owner>,
+    /// The file to begin it in. The new salt makes what that holds unreadable.
+    spare: Option<Segment>,
     entries: Vec<Entry>,
     summary: Summary,
 }
 
 impl Batch {
     fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { mut segment, owner, entries, summary } = self;
+        let Self { mut segment, owner, spare, entries, summary } = self;
         let (file, is_new) = (segment.file(), owner.is_some());
         let highest_index = entries.iter().map(|entry| entry.position.index).max();
         segment.highest_index = segment.highest_index.max(highest_index.unwrap_or(0));
@@ -153,9 +161,13 @@ impl Batch {
         let receipt_at = bytes.len();
         record::append(&mut bytes, segment.salt, &Record::Receipt(summary));
 
+        if let Some(spare) = spare {
+            disk.rename(&spare.file(), &file)?;
+            disk.sync_directory()?;
+        }
         disk.write(&file, segment.bytes, &bytes[..receipt_at])?;
         disk.sync(&file)?;
-        if is_new {
+        if is_new && spare.is_none() {
             disk.sync_directory()?;
         }
         disk.write(&file, segment.bytes + receipt_at as u64, &bytes[receipt_at..])?;

@@ -1,0 +1,202 @@
+//! Who leads, and how soon after a fault.
+
+use sb_host::Point;
+use sb_replica::{Operation, OperationError};
+
+use crate::{
+    storm::for_seeds,
+    world::{Weather, World},
+};
+
+/// A busy group of three or five, led by any of them.
+fn busy_group(seed: u64) -> (World, u16) {
+    let replicas = if seed.is_multiple_of(2) { 3 } else { 5 };
+    let mut world = World::running(seed, replicas);
+    let leader = world.below(replicas.into()) as u16;
+    world.operate(0, Operation::HandOver(Some(leader))).unwrap();
+    world.run(3_500);
+    world.load_every_ms = Some(3);
+    let phase_ms = 20 + world.below(200);
+    world.run(phase_ms);
+    assert_eq!(world.leader(), Some(leader));
+    (world, leader)
+}
+
+/// The longest that a client, who sends again when a lead ends, waits for a commit in the next while.
+fn longest_wait_ms(world: &mut World, for_ms: u64) -> u64 {
+    let (start_ms, earlier) = (world.now_ms(), world.history.acknowledged_ms.len());
+    world.run(for_ms);
+    let (mut unserved_since_ms, mut longest_ms) = (start_ms, 0);
+    for &(proposed_ms, acknowledged_ms) in &world.history.acknowledged_ms[earlier..] {
+        longest_ms = longest_ms.max(acknowledged_ms - unserved_since_ms);
+        unserved_since_ms = unserved_since_ms.max(proposed_ms);
+    }
+    longest_ms.max(world.now_ms() - unserved_since_ms)
+}
+
+/// The worst of the seeds, printed for the record.
+fn worst_ms(what: &str, waits_ms: Vec<u64>) -> u64 {
+    let worst_ms = *waits_ms.iter().max().unwrap();
+    println!("{what}: mean {} ms, worst {worst_ms} ms", waits_ms.iter().sum::<u64>() / waits_ms.len() as u64);
+    worst_ms
+}
+
+#[test]
+fn the_first_founder_leads_and_all_apply_the_same() {
+    for replicas in [1, 2, 3, 5] {
+        let mut world = World::running(1, replicas);
+        world.assert_recovers();
+        assert_eq!(world.reached(Point::Elected), 1);
+        assert!(world.history.acknowledged_ms.len() > 150 && world.history.confirmed > 150);
+    }
+}
+
+#[test]
+fn a_leaders_death_freeze_or_isolation_costs_under_half_a_second() {
+    let waits_ms = for_seeds(0..60, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        match seed % 3 {
+            0 => world.kill(leader),
+            1 => world.pause(leader, 1_000),
+            _ => world.isolate(leader),
+        }
+        longest_wait_ms(&mut world, 2_000)
+    });
+    assert!(worst_ms("leader gone", waits_ms) < 500);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_gives_way() {
+    let waits_ms = for_seeds(0..20, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        world.cuts.extend(world.numbers().map(|other| (other, leader)));
+        longest_wait_ms(&mut world, 3_000)
+    });
+    assert!(worst_ms("deaf leader", waits_ms) < 900);
+}
+
+#[test]
+fn a_slow_or_lossy_leader_hands_over() {
+    let waits_ms = for_seeds(0..40, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        match seed / 2 % 5 {
+            0 => world.node(leader).slow_disk_ms = 80,
+            1 => world.node(leader).slow_disk_ms = 3_000,
+            2 => world.node(leader).delay_ms = 100,
+            3 => world.node(leader).delay_ms = 250,
+            _ => world.node(leader).loss_percent = 30,
+        }
+        let wait_ms = longest_wait_ms(&mut world, 8_000);
+        assert_ne!(world.leader(), Some(leader));
+        wait_ms
+    });
+    assert!(worst_ms("harmed leader", waits_ms) < 900);
+}
+
+#[test]
+fn a_harmed_follower_disturbs_nobody() {
+    let waits_ms = for_seeds(0..24, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        let (follower, term) = ((leader + 1) % world.numbers().end, world.status(leader).term);
+        match seed / 2 % 4 {
+            0 => world.node(follower).slow_disk_ms = 3_000,
+            1 => world.pause(follower, 2_000),
+            2 => world.cuts.extend([(leader, follower)]),
+            _ => world.isolate(follower),
+        }
+        let harmed_ms = longest_wait_ms(&mut world, 3_000);
+        world.cuts.clear();
+        let healed_ms = longest_wait_ms(&mut world, 1_000);
+        assert_eq!(world.status(leader).term, term);
+        harmed_ms.max(healed_ms)
+    });
+    assert!(worst_ms("harmed follower", waits_ms) < 30);
+}
+
+#[test]
+fn the_lead_stays_put_when_all_are_equally_slow() {
+    let mut world = World::running(1, 3);
+    world.nodes.iter_mut().for_each(|node| (node.slow_disk_ms, node.delay_ms) = (150, 40));
+    world.run(20_000);
+    assert_eq!(world.reached(Point::Elected), 1);
+}
+
+#[test]
+fn a_group_commits_and_elects_with_300_ms_each_way() {
+    let waits_ms = for_seeds(0..10, |seed| {
+        let (mut world, _) = busy_group(seed);
+        world.load_every_ms = Some(20);
+        world.nodes.iter_mut().for_each(|node| node.delay_ms = 300);
+        world.run(6_000);
+        assert!(longest_wait_ms(&mut world, 4_000) < 700);
+        world.kill(world.leader().unwrap());
+        longest_wait_ms(&mut world, 10_000)
+    });
+    assert!(worst_ms("leader gone, far apart", waits_ms) < 6_000);
+}
+
+#[test]
+fn commits_go_on_while_every_link_loses_a_fifth() {
+    let waits_ms = for_seeds(0..20, |seed| {
+        let (mut world, _) = busy_group(seed);
+        world.load_every_ms = Some(20);
+        world.weather = Weather { loss_percent: 20, repeat_percent: 5, jitter_ms: 3 };
+        longest_wait_ms(&mut world, 10_000)
+    });
+    assert!(worst_ms("loss everywhere", waits_ms) < 1_000);
+}
+
+#[test]
+fn an_operator_hands_over_in_a_few_round_trips() {
+    let mut world = World::running(1, 3);
+    assert_eq!(world.operate(1, Operation::HandOver(None)), Err(OperationError::NotLeading));
+    assert_eq!(world.operate(0, Operation::HandOver(Some(7))), Err(OperationError::NoFitSuccessor));
+    world.operate(0, Operation::HandOver(Some(2))).unwrap();
+    assert!(world.run_until(30, |world| world.leader() == Some(2)).is_some());
+}
+
+#[test]
+fn a_hand_over_to_a_dead_replica_is_called_off() {
+    let mut world = World::running(1, 3);
+    world.kill(2);
+    world.operate(0, Operation::HandOver(Some(2))).unwrap();
+    assert!(world.time_to_commit_ms(600).is_some());
+    assert_eq!((world.leader(), world.reached(Point::Elected)), (Some(0), 1));
+}
+
+#[test]
+fn an_idle_group_is_quiet() {
+    let mut world = World::running(1, 3);
+    world.load_every_ms = None;
+    world.run(5_000);
+    let (messages, turns, checkpoints) = (world.messages, world.turns, world.reached(Point::Checkpointed));
+    world.run(10_000);
+    println!(
+        "idle, a second: {} messages, {} turns",
+        (world.messages - messages) / 10,
+        (world.turns - turns) / 10
+    );
+    assert!(world.messages - messages <= 1_700 && world.turns - turns <= 2_000);
+    assert_eq!(world.reached(Point::Checkpointed), checkpoints);
+}
+
+#[test]
+fn commands_of_many_megabytes_commit_over_lossy_links() {
+    let mut world = World::running(1, 3);
+    world.weather = Weather { loss_percent: 20, repeat_percent: 0, jitter_ms: 3 };
+    let commands: Vec<Vec<u8>> = (0..4).map(|filler| vec![filler; 2 << 20]).collect();
+    let now_ms = world.now_ms();
+    commands
+        .iter()
+        .for_each(|command| world.node(0).process.as_mut().unwrap().propose(command.clone(), now_ms));
+    assert!(world.time_to_commit_ms(2_000).is_some());
+    assert!(
+        world
+            .history
+            .applied
+            .iter()
+            .map(|(command, _)| command)
+            .filter(|command| command.len() == 2 << 20)
+            .eq(&commands)
+    );
+}

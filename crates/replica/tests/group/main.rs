@@ -1,0 +1,14 @@
+//! Whole groups of replicas, on a simulated clock, network and disks.
+//!
+//! In every test, [`node`] checks each event: that all replicas apply the same commands, that a
+//! lead's commands have no gaps, that no term has two leaders, and that no read is stale.
+
+mod damage;
+mod elections;
+mod members;
+mod node;
+mod rejoining;
+mod storm;
+mod tally;
+mod time;
+mod world;

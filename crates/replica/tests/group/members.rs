@@ -1,0 +1,102 @@
+//! Growing, shrinking and overriding.
+
+use sb_replica::{Operation, OperationError, Standing};
+
+use crate::world::World;
+
+fn voters(world: &World) -> Vec<u16> {
+    let members = world.leader().map(|leader| world.status(leader).members).unwrap_or_default();
+    members.iter().filter(|member| member.voter).map(|member| member.number).collect()
+}
+
+fn grow(world: &mut World) {
+    let number = world.add_node();
+    world.operate(world.leader().unwrap(), Operation::AddMember(number)).unwrap();
+    world.run_until(2_000, |world| voters(world).contains(&number)).expect("the learner is promoted");
+}
+
+#[test]
+fn a_group_grows_from_three_to_five() {
+    let mut world = World::running(1, 3);
+    grow(&mut world);
+    grow(&mut world);
+    world.kill(0);
+    world.kill(1);
+    assert!(world.time_to_commit_ms(500).is_some());
+}
+
+#[test]
+fn a_dead_machine_is_replaced_and_no_longer_awaited() {
+    let mut world = World::running(1, 3);
+    world.kill(1);
+    grow(&mut world);
+    world.run(200);
+    world.operate(0, Operation::RemoveMember(1)).unwrap();
+    world.run(200);
+    assert_eq!(voters(&world), [0, 2, 3]);
+
+    world.numbers().for_each(|number| world.cut_power(number));
+    [0, 2, 3].into_iter().for_each(|number| world.start(number));
+    world.assert_recovers();
+
+    world.start(1);
+    world.run(200);
+    assert_eq!(world.status(1).standing, Standing::Retired);
+}
+
+#[test]
+fn an_old_disk_learns_of_newer_members_before_it_votes() {
+    let mut world = World::running(1, 3);
+    let backup = world.node(1).disk.copy();
+    grow(&mut world);
+    grow(&mut world);
+    world.run(200);
+    world.numbers().for_each(|number| world.kill(number));
+    world.node(1).disk.roll_back_to(&backup);
+    (0..4).for_each(|number| world.start(number));
+    world.run(3_000);
+    assert!(world.status(1).waiting_for.unwrap().contains("[4]"));
+    world.start(4);
+    world.assert_recovers();
+}
+
+#[test]
+fn changes_that_would_harm_the_group_are_refused() {
+    let mut world = World::running(1, 3);
+    world.kill(2);
+    world.run(1_000);
+    for (operation, outcome) in [
+        (Operation::AddMember(1), Err(OperationError::AlreadyMember(1))),
+        (Operation::RemoveMember(0), Err(OperationError::Leads(0))),
+        (Operation::RemoveMember(7), Err(OperationError::NotMember(7))),
+        (Operation::RemoveMember(1), Err(OperationError::WouldLoseMajority(1))),
+        (Operation::Override, Err(OperationError::HasLeader)),
+        (Operation::RemoveMember(2), Ok(())),
+        (Operation::AddMember(3), Err(OperationError::ChangeUnderWay)),
+    ] {
+        assert_eq!(world.operate(0, operation), outcome);
+    }
+    world.run(100);
+    assert_eq!(world.operate(0, Operation::AddMember(2)), Err(OperationError::Retired(2)));
+}
+
+#[test]
+fn an_override_lets_the_last_replica_carry_on_and_grow_again() {
+    let mut world = World::running(1, 3);
+    world.assert_recovers();
+    world.numbers().for_each(|number| world.kill(number));
+    world.start(2);
+    assert_eq!(world.time_to_commit_ms(3_000), None);
+
+    world.operate(2, Operation::Override).unwrap();
+    world.assert_recovers();
+    grow(&mut world);
+    grow(&mut world);
+    assert_eq!(voters(&world), [2, 3, 4]);
+
+    world.start(0);
+    world.start(1);
+    world.run(2_000);
+    assert_eq!([world.status(0).standing, world.status(1).standing], [Standing::Retired; 2]);
+    world.assert_recovers();
+}

@@ -1,0 +1,69 @@
+//! A small machine whose state depends on every command and on their order.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use bytes::Bytes;
+use sb_replica::Machine;
+use sb_store::{Found, Key, Shelf, Store, StoreError, StreamId, Table};
+
+const KEYS: u64 = 40;
+
+pub(crate) struct Tally {
+    /// How many commands have been applied.
+    pub(crate) count: u64,
+    /// A digest of them all, which passes through the table.
+    pub(crate) digest: u64,
+    table: Table<u64>,
+    commands: Shelf,
+}
+
+fn key(number: u64) -> Key {
+    [(number % KEYS) as u8; 24]
+}
+
+impl Tally {
+    fn open(store: &mut Store, count: u64, digest: u64) -> Result<Self, StoreError> {
+        let (table, commands) = (Table::open(store, StreamId(0))?, Shelf::open(store, StreamId(4))?);
+        Ok(Self { count, digest, table, commands })
+    }
+
+    /// Reads a command back from the history.
+    pub(crate) fn command(&self, store: &Store, sequence: u64) -> Result<Bytes, StoreError> {
+        match self.commands.reader(store).get(sequence)? {
+            Found::Present(command) => Ok(command),
+            Found::Absent | Found::Pruned => panic!("command {sequence} has left the history"),
+        }
+    }
+}
+
+impl Machine for Tally {
+    type Setup = ();
+    /// The command's place in the order, the command, and the digest after it.
+    type Applied = (u64, Vec<u8>, u64);
+
+    fn genesis((): &(), store: &mut Store) -> Result<Self, StoreError> {
+        let mut tally = Self::open(store, 0, 0)?;
+        tally.table.load(store, (0..KEYS).map(|number| (key(number), number)));
+        Ok(tally)
+    }
+
+    fn restore((): &(), store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
+        let (count, digest) = sb_protocol::wire::decode(head).unwrap();
+        Self::open(store, count, digest)
+    }
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
+        let mut hasher = DefaultHasher::new();
+        (self.digest, command, self.table.get(&key(self.digest))).hash(&mut hasher);
+        self.digest = hasher.finish();
+        self.table.set(store, key(self.count), self.digest);
+        self.table.tidy(store);
+        self.commands.put(store, self.count, Bytes::copy_from_slice(command));
+        self.count += 1;
+        (self.count - 1, command.to_vec(), self.digest)
+    }
+
+    fn head(&self) -> Vec<u8> {
+        sb_protocol::wire::encode(&(self.count, self.digest))
+    }
+}

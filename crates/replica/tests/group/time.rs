@@ -1,0 +1,78 @@
+//! Rule 8: the group's time.
+
+use crate::{node::EPOCH_MS, world::World};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// How far the group's time, as this replica tells it, is ahead of the true time.
+fn error_ms(world: &mut World, number: u16) -> i64 {
+    world.enter(number);
+    world.replica(number).unwrap().time_ms(&world.host) as i64 - (EPOCH_MS + world.now_ms()) as i64
+}
+
+#[test]
+fn one_skewed_clock_changes_nothing() {
+    for skew_ms in [HOUR_MS, -HOUR_MS] {
+        let mut world = World::running(1, 3);
+        world.node(0).skew_ms = skew_ms;
+        for _ in 0..90 {
+            world.run(1_000);
+            assert!(error_ms(&mut world, 0).abs() <= 2);
+        }
+    }
+}
+
+#[test]
+fn a_wholly_skewed_group_slews_by_a_twentieth() {
+    for skew_ms in [2_000, -2_000] {
+        let mut world = World::running(1, 3);
+        world.nodes.iter_mut().for_each(|node| node.skew_ms = skew_ms);
+        for _ in 0..45 {
+            let before_ms = error_ms(&mut world, 0);
+            world.run(1_000);
+            assert!((error_ms(&mut world, 0) - before_ms).abs() <= 55);
+        }
+        assert!((error_ms(&mut world, 0) - skew_ms).abs() <= 2);
+    }
+}
+
+#[test]
+fn a_replica_that_starts_on_a_wrong_clock_is_outvoted_and_then_put_right() {
+    for skew_ms in [HOUR_MS, -HOUR_MS] {
+        let mut world = World::running(1, 3);
+        world.kill(1);
+        world.node(1).skew_ms = skew_ms;
+        world.start(1);
+        world.run(1_000);
+        world.kill(0);
+        world.run(1_000);
+        assert_eq!(world.leader(), Some(1));
+        assert!(error_ms(&mut world, 1).abs() <= 2);
+
+        world.node(1).skew_ms = 0;
+        world.run(1_000);
+        assert!(world.status(1).clock_ahead_of_group_ms.abs() <= 2);
+    }
+}
+
+#[test]
+fn a_group_that_was_suspended_steps_forward_after_a_minute() {
+    let mut world = World::running(1, 3);
+    world.nodes.iter_mut().for_each(|node| node.skew_ms = HOUR_MS);
+    world.run(59_000);
+    assert!(error_ms(&mut world, 0) < 3_000);
+    world.run(2_000);
+    assert!((error_ms(&mut world, 0) - HOUR_MS).abs() <= 2);
+}
+
+#[test]
+fn a_pause_does_not_bend_the_time() {
+    let mut world = World::running(1, 3);
+    for paused in [1, 2, 1, 2, 0] {
+        world.pause(paused, 900);
+        for _ in 0..200 {
+            world.run(7);
+            assert!(error_ms(&mut world, 0).abs() <= 2);
+        }
+    }
+}
