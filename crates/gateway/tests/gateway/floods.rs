@@ -1,0 +1,107 @@
+use sb_gateway::Origin;
+use sb_protocol::{BundleId, Failure, Reason, Refusal, SignedBundle, Status};
+use sb_service::Response;
+
+use crate::stage::*;
+
+const TICKS_PER_S: u64 = 10;
+
+/// What the leader will make of a bundle. It is written in the first byte of the salt.
+#[derive(Clone, Copy)]
+enum Fate {
+    Lands,
+    WronglySigned,
+    Unfunded,
+    SoldOut,
+}
+
+/// Who sends, how many a second, and the fate of its bundle with each number.
+type Sender = (Origin, u64, fn(u64) -> Fate);
+
+/// Plays six seconds of traffic. Returns how many of each sender's bundles were admitted in each.
+fn play(senders: &[Sender]) -> Vec<[u64; 6]> {
+    let (mut stage, mut admitted, mut salt) = (Stage::new(), vec![[0; 6]; senders.len()], 0);
+    for second in 0..6 {
+        let mut outcomes = Vec::new();
+        for _ in 0..TICKS_PER_S {
+            for (index, &(origin, rate, fate)) in senders.iter().enumerate() {
+                stage.origin = origin;
+                let salts = salt..salt + rate / TICKS_PER_S;
+                salt = salts.end;
+                stage.send(salts.map(|salt| payment(((fate(salt) as u64) << 56) + salt)), None);
+                stage.pass(1000 / TICKS_PER_S / senders.len() as u64);
+                for asked in stage.all_asked(MONEY) {
+                    admitted[index][second] += asked.bundles().len() as u64;
+                    let verdicts = asked.bundles().iter().map(|it| judge(it, &mut outcomes)).collect();
+                    stage.respond(&asked, Response::Saved(verdicts));
+                }
+            }
+        }
+        stage.notify(MONEY, outcomes);
+    }
+    admitted
+}
+
+fn judge(
+    signed: &SignedBundle,
+    outcomes: &mut Vec<(BundleId, Status)>,
+) -> Result<(BundleId, Status), Refusal> {
+    let mut id = BundleId::default();
+    id.0[24..].copy_from_slice(&signed.bundle.salt.0);
+    let failed = |reason| Status::Failed(Failure::at(1, MONEY, reason));
+    let fates = [
+        Ok(APPLIED),
+        Err(Refusal::BadSignature),
+        Ok(failed(Reason::InsufficientFunds)),
+        Ok(failed(Reason::SoldOut)),
+    ];
+    outcomes.push((id, fates[usize::from(signed.bundle.salt.0[0])].clone()?));
+    Ok((id, PENDING))
+}
+
+#[test]
+fn a_flood_is_cut_to_a_trickle_and_an_honest_client_at_its_address_loses_nothing() {
+    let floods: [fn(u64) -> Fate; 2] = [|_| Fate::WronglySigned, |_| Fate::Unfunded];
+    for fate in floods {
+        let admitted = play(&[
+            (client(1, 1), 500, |_| Fate::Lands),
+            (client(2, 1), 20_000, fate),
+            (client(3, 1), 20_000, fate),
+        ]);
+        assert_eq!(admitted[0][2..], [500; 4]);
+        assert!((2..6).all(|second| admitted[1][second] + admitted[2][second] <= 4_100), "{admitted:?}");
+    }
+}
+
+#[test]
+fn a_flood_costs_other_addresses_nothing() {
+    let admitted =
+        play(&[(client(1, 1), 20_000, |_| Fate::WronglySigned), (client(2, 2), 10_000, |_| Fate::Lands)]);
+    assert_eq!(admitted[1], [10_000; 6]);
+}
+
+#[test]
+fn a_new_connection_does_not_clear_an_addresss_record() {
+    let (mut stage, mut admitted) = (Stage::new(), 0);
+    for connection in 0..50 {
+        stage.origin = client(connection, 1);
+        stage.send((0..1000).map(payment), None);
+        stage.pass(2);
+        let asked = stage.asked(MONEY);
+        admitted += asked.bundles().len();
+        stage.judge(&asked, &Err(Refusal::BadSignature));
+        stage.gateway.hang_up(stage.origin);
+    }
+    assert!(admitted < 6_500, "{admitted} of 50,000");
+}
+
+#[test]
+fn poor_users_and_the_losers_of_an_on_sale_are_never_throttled() {
+    let poor: fn(u64) -> Fate = |number| match number % 20 {
+        0 => Fate::WronglySigned,
+        1..=10 => Fate::Unfunded,
+        _ => Fate::Lands,
+    };
+    let admitted = play(&[(client(1, 1), 20_000, poor), (client(2, 1), 20_000, |_| Fate::SoldOut)]);
+    assert_eq!(admitted, [[20_000; 6]; 2]);
+}

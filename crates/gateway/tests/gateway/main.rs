@@ -1,0 +1,7 @@
+//! Transcripts between a gateway, its clients, and leaders whom each test plays itself.
+
+mod floods;
+mod outcomes;
+mod reads;
+mod sends;
+mod stage;
