@@ -3,15 +3,14 @@
 //! ```text
 //! cargo build --release -p sb-store --example state_bench
 //! for step in genesis transfers:100 transfers:1 statuses:120 lookups:120; do
-//!     target/release/examples/state_bench store DIRECTORY $step
+//!     target/release/examples/state_bench DIRECTORY $step
 //! done
 //! ```
 //!
 //! The number is of slots. `transfers:1` shows a restart.
 
 mod files;
-mod on_fjall;
-mod on_store;
+mod state;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -19,7 +18,9 @@ use std::time::{Duration, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
-use sb_store::{Id, Key, Mark};
+use sb_store::{Id, Key};
+
+use crate::state::State;
 
 const ACCOUNTS: u64 = 4_200_000;
 const SLOT_TRANSFERS: u32 = 20_000;
@@ -27,32 +28,16 @@ const SLOT_IDS: u32 = 50_000;
 const ID_LIFE_S: u32 = 30;
 const CHECKPOINT_SLOTS: u32 = 10;
 
-/// What a ledger asks of its state.
-trait State {
-    fn open(directory: &Path) -> Self;
-    fn load(&mut self, accounts: impl Iterator<Item = (Key, u64)>);
-    fn balance(&self, key: &Key) -> u64;
-    fn set_balance(&mut self, key: Key, balance: u64);
-    fn status(&self, id: &Id) -> Option<Mark>;
-    fn set_status(&mut self, id: Id, mark: Mark);
-    fn end_slot(&mut self, now_s: u32);
-    /// Starts to make everything durable, on another thread.
-    fn checkpoint(&mut self);
-    /// Waits until everything is durable.
-    fn close(self);
-}
-
 fn main() {
     match std::env::args().skip(1).collect::<Vec<_>>().as_slice() {
-        [engine, directory, step] if engine == "store" => run::<on_store::OnStore>(directory, step),
-        [engine, directory, step] if engine == "fjall" => run::<on_fjall::OnFjall>(directory, step),
-        _ => eprintln!("usage: state_bench store|fjall DIRECTORY STEP"),
+        [directory, step] => run(directory, step),
+        _ => eprintln!("usage: state_bench DIRECTORY STEP"),
     }
 }
 
-fn run<S: State>(directory: &str, step: &str) {
+fn run(directory: &str, step: &str) {
     let started = Instant::now();
-    let mut state = S::open(Path::new(directory));
+    let mut state = State::open(Path::new(directory));
     print!("{step}: open {:.2?}", started.elapsed());
     match step.split_once(':').map(|(name, slots)| (name, slots.parse().expect("a number of slots"))) {
         None if step == "genesis" => state.load((0..ACCOUNTS).map(|number| (key(number), 1 << 30))),
@@ -67,7 +52,7 @@ fn run<S: State>(directory: &str, step: &str) {
     println!(", in all {:.2?}, peak memory {}", started.elapsed(), peak.trim());
 }
 
-fn transfers(state: &mut impl State, slots: u32) {
+fn transfers(state: &mut State, slots: u32) {
     let random = &mut ChaCha8Rng::seed_from_u64(slots.into());
     let mut account = |exponent| {
         let rank = random.sample(Zipf::new(ACCOUNTS as f64, exponent).expect("a distribution")) as u64;
@@ -82,7 +67,7 @@ fn transfers(state: &mut impl State, slots: u32) {
     print!(", {:.0?} an update", busy / slots / SLOT_TRANSFERS / 2);
 }
 
-fn statuses(state: &mut impl State, slots: u32) {
+fn statuses(state: &mut State, slots: u32) {
     let busy = time_slots(state, slots, ids, |state, id| {
         assert_eq!(state.status(&id), None);
         state.set_status(id, [1; 8]);
@@ -90,7 +75,7 @@ fn statuses(state: &mut impl State, slots: u32) {
     print!(", {:.0?} an id", busy / slots / SLOT_IDS);
 }
 
-fn lookups(state: &impl State, slots: u32) {
+fn lookups(state: &State, slots: u32) {
     let mut expired: Vec<Id> =
         (0..slots - ID_LIFE_S - 1).flat_map(|slot| ids(slot).into_iter().take(500)).collect();
     expired.sort_unstable_by_key(|id| id[9]);
@@ -100,11 +85,11 @@ fn lookups(state: &impl State, slots: u32) {
 }
 
 /// Returns the time that the applying thread was busy.
-fn time_slots<S: State, T>(
-    state: &mut S,
+fn time_slots<T>(
+    state: &mut State,
     slots: u32,
     mut draw: impl FnMut(u32) -> Vec<T>,
-    apply: impl Fn(&mut S, T),
+    apply: impl Fn(&mut State, T),
 ) -> Duration {
     let time_slot = |slot| {
         let work = draw(slot);

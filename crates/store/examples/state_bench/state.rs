@@ -8,10 +8,9 @@ use sb_store::{
     Found, Id, Key, Manifest, Mark, Registry, Store, StoreConfig, StoreJob, StreamId, Table, Written,
 };
 
-use crate::State;
 use crate::files::Files;
 
-pub(crate) struct OnStore {
+pub(crate) struct State {
     store: Store,
     balances: Table<u64>,
     statuses: Registry,
@@ -19,8 +18,8 @@ pub(crate) struct OnStore {
     results: Receiver<Written>,
 }
 
-impl State for OnStore {
-    fn open(directory: &Path) -> Self {
+impl State {
+    pub(crate) fn open(directory: &Path) -> Self {
         std::fs::create_dir_all(directory).unwrap();
         let disk = Arc::new(Files(directory.into()));
         let mut store = match Manifest::read(&*disk).unwrap() {
@@ -34,19 +33,19 @@ impl State for OnStore {
         Self { store, balances, statuses, jobs, results }
     }
 
-    fn load(&mut self, accounts: impl Iterator<Item = (Key, u64)>) {
+    pub(crate) fn load(&mut self, accounts: impl Iterator<Item = (Key, u64)>) {
         self.balances.load(&mut self.store, accounts);
     }
 
-    fn balance(&self, key: &Key) -> u64 {
+    pub(crate) fn balance(&self, key: &Key) -> u64 {
         *self.balances.get(key).unwrap()
     }
 
-    fn set_balance(&mut self, key: Key, balance: u64) {
+    pub(crate) fn set_balance(&mut self, key: Key, balance: u64) {
         self.balances.set(&mut self.store, key, balance);
     }
 
-    fn status(&self, id: &Id) -> Option<Mark> {
+    pub(crate) fn status(&self, id: &Id) -> Option<Mark> {
         if !self.statuses.is_retired(id) {
             return self.statuses.recent(id);
         }
@@ -56,22 +55,22 @@ impl State for OnStore {
         }
     }
 
-    fn set_status(&mut self, id: Id, mark: Mark) {
+    pub(crate) fn set_status(&mut self, id: Id, mark: Mark) {
         self.statuses.insert(&mut self.store, id, mark);
     }
 
-    fn end_slot(&mut self, now_s: u32) {
+    pub(crate) fn end_slot(&mut self, now_s: u32) {
         self.balances.tidy(&mut self.store);
         self.statuses.retire_below(&mut self.store, now_s);
         self.results.try_iter().for_each(|written| self.store.finish(&written));
         self.store.take_writes().into_iter().for_each(|job| self.jobs.send(job).unwrap());
     }
 
-    fn checkpoint(&mut self) {
+    pub(crate) fn checkpoint(&mut self) {
         self.jobs.send(self.store.checkpoint("", "")).unwrap();
     }
 
-    fn close(mut self) {
+    pub(crate) fn close(mut self) {
         self.checkpoint();
         drop(self.jobs);
         self.results.iter().for_each(drop);
