@@ -49,6 +49,12 @@ impl Bug {
         Self::InclusionOnly,
     ];
 
+    /// Whether any of `bugs` is switched on in this process.
+    #[inline]
+    pub fn any_planted<const N: usize>(bugs: [Self; N]) -> bool {
+        bugs.into_iter().any(Self::is_planted)
+    }
+
     /// Whether this bug is switched on in this process.
     #[inline]
     pub fn is_planted(self) -> bool {

@@ -1,11 +1,44 @@
 //! How the roles talk to each other, and what ledgers and builder groups have in common. No I/O.
 //!
+//! # Calls
+//!
 //! Gateways call ledgers and builder groups, and builder groups call ledgers. Every [`Request`] is
 //! safe to repeat. A [`Caller`] finds each group's leader, and repeats a call until it is answered,
 //! across lost messages and changes of leader.
+//!
+//! # Groups
+//!
+//! A ledger and a builder group both save bundles, remember what became of them, and tell those who
+//! watch. A [`Server`] does that much. Each role adds two things:
+//!
+//! - a [`Core`]: its replicated state, changed only by commands from the group's log, the same on
+//!   every replica;
+//! - a [`Leader`]: what its leader does and remembers. It is dropped when the lead is lost, and the
+//!   next one starts from the core alone.
+//!
+//! # What is persisted
+//!
+//! Final statuses, in stream 0 of the store, and the group's time. A core's streams start at
+//! [`FIRST_FREE_STREAM`].
 
 mod caller;
+mod checker;
+mod context;
+mod desk;
+mod health;
+mod intake;
+mod lead;
+mod machine;
 mod message;
+mod server;
+mod statuses;
 
 pub use caller::{CallEvent, CallId, Caller};
+pub use checker::Verdicts;
+pub use context::{Context, Leader};
+pub use desk::Call;
+pub use health::{Gauge, ServerStatus};
+pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
 pub use message::{BlockAt, CancelOutcome, Message, Pulse, Request, Response, Stamp, Trouble};
+pub use server::Server;
+pub use statuses::{StatusReader, Statuses};

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, NodeId, PartProof,
-    PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
+    AsOf, Base, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, Network, NodeId,
+    PartProof, PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,28 @@ impl Request {
     pub const MAX_BUNDLES: usize = 2048;
     /// The most ids in one [`Request::Status`].
     pub const MAX_IDS: usize = 16_384;
+
+    /// Whether `caller`'s role may ask this, and the request is within its bounds.
+    pub(crate) fn is_allowed_from(&self, caller: NodeId, network: &Network) -> bool {
+        let is_builder = network.builder(caller.group).is_some();
+        match self {
+            Self::Save { bundles, .. } => caller.is_gateway() && bundles.len() <= Self::MAX_BUNDLES,
+            Self::Status { ids, .. } => caller.is_gateway() && ids.len() <= Self::MAX_IDS,
+            Self::Look { .. } => caller.is_gateway() || is_builder,
+            Self::Stage { bundles, .. } => is_builder && bundles.len() <= Self::MAX_BUNDLES,
+            Self::Read { .. } | Self::Offer { .. } | Self::Pass { .. } | Self::Settle(_) => is_builder,
+            _ => caller.is_gateway(),
+        }
+    }
+
+    /// Whether its answer is about the present, so that the leader must first make sure that it
+    /// still leads. The other answers are about what the log has committed, which stays true.
+    pub(crate) fn reads(&self) -> bool {
+        !matches!(
+            self,
+            Self::Save { .. } | Self::Stage { .. } | Self::Offer { .. } | Self::Pass { .. } | Self::Settle(_)
+        )
+    }
 }
 
 /// A leader's answer.

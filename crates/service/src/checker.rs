@@ -1,0 +1,170 @@
+//! Signature checks: once for a group, off its leader's thread, and on its followers when the
+//! leader's machine falls behind.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_host::{Host, Lane};
+use sb_protocol::{BundleId, CheckedBundle, Network, NodeId, Refusal, SignedBundle};
+
+use crate::Message;
+
+/// Bundles in one job: about 3 ms of work.
+const JOB_BUNDLES: usize = 64;
+/// The leader shares out jobs once its own have waited for this long.
+const SHARE_AFTER_MS: u64 = 15;
+/// The most jobs that one follower has at a time.
+const MAX_SHARED_JOBS: usize = 32;
+/// A job that a follower has not returned in this time is taken back.
+const TAKE_BACK_MS: u64 = 400;
+
+/// What checking came to, for each bundle of a batch in order.
+pub type Verdicts = Vec<Result<Arc<CheckedBundle>, Refusal>>;
+
+/// The result of a job on this machine.
+pub(crate) struct CheckedHere {
+    pub(crate) job: u64,
+    pub(crate) verdicts: Verdicts,
+    /// The leader for whom a follower did it.
+    pub(crate) asked_by: Option<NodeId>,
+}
+
+/// Starts a job on this machine.
+pub(crate) fn check_here(
+    host: &mut dyn Host,
+    network: &Arc<Network>,
+    (job, asked_by): (u64, Option<NodeId>),
+    bundles: Vec<SignedBundle>,
+) {
+    let network = network.clone();
+    let work = move || {
+        let verdicts = bundles.into_iter().map(|bundle| bundle.check(&network).map(Arc::new)).collect();
+        Box::new(CheckedHere { job, verdicts, asked_by }) as _
+    };
+    host.spawn(Lane::Compute, Box::new(work));
+}
+
+struct Batch<T> {
+    tag: T,
+    /// One for each of its jobs, whose numbers run on from the batch's own.
+    results: Vec<Option<Verdicts>>,
+}
+
+struct Shared {
+    follower: NodeId,
+    since_ms: u64,
+    bundles: Arc<[SignedBundle]>,
+}
+
+/// Checks batches of bundles, each with a tag of type `T`.
+pub(crate) struct Checker<T> {
+    next_job: u64,
+    batches: BTreeMap<u64, Batch<T>>,
+    /// Since when each job on this machine has been waiting.
+    local: BTreeMap<u64, u64>,
+    shared: BTreeMap<u64, Shared>,
+}
+
+impl<T> Checker<T> {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        // Numbers start at random, so that no job of an earlier lead fits.
+        let next_job = host.random() >> 2;
+        Self { next_job, batches: BTreeMap::new(), local: BTreeMap::new(), shared: BTreeMap::new() }
+    }
+
+    /// For how long the oldest job on this machine has been waiting.
+    pub(crate) fn delay_ms(&self, host: &dyn Host) -> u64 {
+        self.local.first_key_value().map_or(0, |(_, since_ms)| host.uptime_ms() - since_ms)
+    }
+
+    /// At least as many as there are bundles being checked.
+    pub(crate) fn backlog(&self) -> usize {
+        (self.local.len() + self.shared.len()) * JOB_BUNDLES
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Arc<Network>,
+        followers: impl FnOnce() -> Vec<NodeId>,
+        (tag, bundles): (T, Vec<SignedBundle>),
+    ) {
+        let followers = if self.delay_ms(host) >= SHARE_AFTER_MS { followers() } else { Vec::new() };
+        let jobs = bundles.len().div_ceil(JOB_BUNDLES).max(1);
+        self.batches.insert(self.next_job, Batch { tag, results: vec![None; jobs] });
+        let mut bundles = bundles.into_iter();
+        for job in self.next_job..self.next_job + jobs as u64 {
+            let bundles = bundles.by_ref().take(JOB_BUNDLES);
+            if let Some(follower) = self.least_busy(&followers) {
+                let bundles: Arc<[_]> = bundles.collect();
+                Message::Check { job, bundles: bundles.clone() }.send(host, follower);
+                self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
+            } else {
+                self.run_here(host, network, job, bundles.collect());
+            }
+        }
+        self.next_job += jobs as u64;
+    }
+
+    /// The follower with the fewest jobs, if it has fewer than this machine.
+    fn least_busy(&self, followers: &[NodeId]) -> Option<NodeId> {
+        let jobs_of = |follower| self.shared.values().filter(|shared| shared.follower == follower).count();
+        let (jobs, follower) = followers.iter().map(|&follower| (jobs_of(follower), follower)).min()?;
+        (jobs < MAX_SHARED_JOBS.min(self.local.len())).then_some(follower)
+    }
+
+    fn run_here(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Arc<Network>,
+        job: u64,
+        bundles: Vec<SignedBundle>,
+    ) {
+        self.local.insert(job, host.uptime_ms());
+        check_here(host, network, (job, None), bundles);
+    }
+
+    /// Takes back the jobs that followers have kept for too long, and says when to look again.
+    pub(crate) fn advance(&mut self, host: &mut dyn Host, network: &Arc<Network>) -> u64 {
+        while let Some(oldest) = self.shared.first_entry() {
+            let due_ms = oldest.get().since_ms + TAKE_BACK_MS + 2 * network.delay_ms;
+            if host.uptime_ms() < due_ms {
+                return due_ms;
+            }
+            let (job, shared) = oldest.remove_entry();
+            self.run_here(host, network, job, shared.bundles.to_vec());
+        }
+        u64::MAX
+    }
+
+    /// Takes a result from this machine. Returns its batch, if that is now complete.
+    pub(crate) fn checked_here(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
+        self.local.remove(&job)?;
+        self.finish(job, verdicts)
+    }
+
+    /// Takes a follower's result. Returns its batch, if that is now complete.
+    pub(crate) fn checked_there(
+        &mut self,
+        job: u64,
+        ids: Vec<Result<BundleId, Refusal>>,
+    ) -> Option<(T, Verdicts)> {
+        if self.shared.get(&job)?.bundles.len() != ids.len() {
+            return None;
+        }
+        let shared = self.shared.remove(&job)?;
+        let verdicts = ids.into_iter().zip(shared.bundles.iter().cloned()).map(|(id, signed)| {
+            Ok(Arc::new(CheckedBundle { id: id?, bundle: signed.bundle, signatures: signed.signatures }))
+        });
+        self.finish(job, verdicts.collect())
+    }
+
+    fn finish(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
+        let (&first, batch) = self.batches.range_mut(..=job).next_back().expect("a job has a batch");
+        batch.results[(job - first) as usize] = Some(verdicts);
+        if batch.results.iter().any(Option::is_none) {
+            return None;
+        }
+        let Batch { tag, results } = self.batches.remove(&first)?;
+        Some((tag, results.into_iter().flatten().flatten().collect()))
+    }
+}

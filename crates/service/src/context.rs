@@ -1,0 +1,201 @@
+//! What a role's leader does, and what it may use to do it.
+
+use std::sync::Arc;
+
+use sb_host::{Host, Lane};
+use sb_protocol::{
+    Bundle, BundleId, CheckedBundle, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
+};
+use sb_replica::{Replica, Ticket};
+use sb_store::{Store, StoreError};
+
+use crate::{
+    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Statuses, Trouble, Verdicts,
+    checker::Checker, desk::Desk, lead::Checking,
+};
+
+/// The most reads from disk that a leader has under way for its callers.
+const MAX_READS: usize = 256;
+
+/// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
+#[allow(unused_variables, reason = "a role overrides what it needs")]
+pub trait Leader: Sized {
+    /// The group's replicated state.
+    type Core: Core;
+    /// What an operator has set on this node. It outlasts a lead.
+    type Settings;
+
+    /// Takes the lead. The core holds all that earlier leaders committed.
+    fn new(cx: &mut Context<Self>) -> Self;
+
+    /// Whether there is room for `bundle`, which has not been checked yet.
+    fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
+
+    /// The last word on whether to save a bundle whose form and signatures are good.
+    fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
+
+    /// The moment to write to the log whatever has gathered: these `bundles` are being saved.
+    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Arc<CheckedBundle>]);
+
+    /// Whether the role itself has gathered something for [`Leader::flush`].
+    fn has_gathered(&self) -> bool;
+
+    /// Takes a call. If the request reads, the core holds all that was committed before it was made.
+    fn request(&mut self, cx: &mut Context<Self>, call: Call, request: Request);
+
+    /// Takes the result of [`Context::check`].
+    fn checked(&mut self, cx: &mut Context<Self>, call: Call, verdicts: Verdicts) {}
+
+    /// Takes a message that is not a call.
+    fn receive(&mut self, cx: &mut Context<Self>, from: NodeId, message: Message) {}
+
+    /// Learns that `from` is alive: it has called, or pinged.
+    fn heard(&mut self, cx: &mut Context<Self>, from: NodeId) {}
+
+    /// Learns that one of its own commands was applied.
+    fn applied(&mut self, cx: &mut Context<Self>, event: <Self::Core as Core>::Event, ticket: Option<Ticket>);
+
+    /// Learns that these bundles have become final.
+    fn finished(&mut self, outcomes: &[(BundleId, Status)]) {}
+
+    /// Does what is due, and returns the uptime at which to be called again.
+    fn advance(&mut self, cx: &mut Context<Self>) -> u64;
+
+    /// What the pending bundle `id` waits for.
+    fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
+
+    /// Fills in what the core says of itself.
+    fn pulse(core: &Self::Core) -> Pulse;
+
+    /// Adds to a node's gauges.
+    fn gauges(&self, core: &Self::Core, gauges: &mut Vec<Gauge>) {}
+}
+
+/// The result of [`Context::answer_from_disk`].
+pub(crate) struct ReadDone {
+    pub(crate) call: Call,
+    pub(crate) result: Result<Response, StoreError>,
+}
+
+/// The parts of a lead that the role may reach.
+pub(crate) struct Office {
+    pub(crate) desk: Desk,
+    pub(crate) checker: Checker<Checking>,
+    pub(crate) reads: usize,
+    /// The group's time, and the uptime at which it was taken.
+    pub(crate) clock: (u64, u64),
+}
+
+/// A leader's world.
+pub struct Context<'a, L: Leader> {
+    /// The machine.
+    pub host: &'a mut dyn Host,
+    /// The network, as last described.
+    pub network: &'a Arc<Network>,
+    /// This group's name.
+    pub group: Name,
+    /// The node's settings.
+    pub settings: &'a mut L::Settings,
+    pub(crate) replica: &'a mut Replica<GroupMachine<L::Core>>,
+    pub(crate) office: &'a mut Office,
+}
+
+impl<L: Leader> Context<'_, L> {
+    pub(crate) fn machine(&self) -> (&GroupMachine<L::Core>, &Store) {
+        self.replica.machine().expect("a leader's state is loaded")
+    }
+
+    /// The group's replicated state.
+    pub fn core(&self) -> &L::Core {
+        &self.machine().0.core
+    }
+
+    /// The group's replicated state, and the node's settings.
+    pub fn core_and_settings(&mut self) -> (&L::Core, &mut L::Settings) {
+        (&self.replica.machine().expect("a leader's state is loaded").0.core, self.settings)
+    }
+
+    /// The final statuses.
+    pub fn statuses(&self) -> &Statuses {
+        &self.machine().0.statuses
+    }
+
+    /// The replica's store.
+    pub fn store(&self) -> &Store {
+        self.machine().1
+    }
+
+    /// The group's time. It never goes back: if the replicas' clocks are behind the log, it runs
+    /// a twentieth slow until they have caught up, and blocks go on being made.
+    pub fn time_ms(&self) -> u64 {
+        let (time_ms, at_ms) = self.office.clock;
+        self.replica.time_ms(self.host).max(time_ms + (self.host.uptime_ms() - at_ms) * 19 / 20)
+    }
+
+    /// Notes the time, unless it is running slow, from which point it must not go back.
+    pub(crate) fn keep_time(&mut self) {
+        let agreed_ms = self.replica.time_ms(self.host);
+        if agreed_ms >= self.time_ms() {
+            self.office.clock = (agreed_ms, self.host.uptime_ms());
+        }
+    }
+
+    /// The present slot.
+    pub fn slot(&self) -> u64 {
+        self.time_ms() / self.network.slot_ms
+    }
+
+    /// How much of the group's time has passed since `slot` began.
+    pub fn since_ms(&self, slot: u64) -> u64 {
+        self.time_ms().saturating_sub(slot.saturating_mul(self.network.slot_ms))
+    }
+
+    /// The uptime at which `slot` will be `offset_ms` old.
+    pub fn uptime_at(&self, slot: u64, offset_ms: u64) -> u64 {
+        self.host.uptime_ms() + (slot * self.network.slot_ms + offset_ms).saturating_sub(self.time_ms())
+    }
+
+    /// Writes one of the role's commands to the log. If that fails, the lead is about to end.
+    pub fn propose(&mut self, command: <L::Core as Core>::Command) -> Option<Ticket> {
+        self.propose_any(&Command::Own(command))
+    }
+
+    pub(crate) fn propose_any(&mut self, command: &Command<<L::Core as Core>::Command>) -> Option<Ticket> {
+        self.replica.propose(wire::encode(&(self.time_ms(), command)))
+    }
+
+    /// Answers a call.
+    pub fn answer(&mut self, call: Call, response: Response) {
+        self.office.desk.answer(self.host, call, response);
+    }
+
+    /// Answers a call with what `read` finds, on another thread.
+    pub fn answer_from_disk(
+        &mut self,
+        call: Call,
+        read: impl FnOnce() -> Result<Response, StoreError> + Send + 'static,
+    ) {
+        if self.office.reads >= MAX_READS {
+            return self.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        self.office.reads += 1;
+        self.host.spawn(Lane::Read, Box::new(move || Box::new(ReadDone { call, result: read() })));
+    }
+
+    /// Has the replica mend what a read found damaged.
+    pub fn report(&mut self, error: StoreError) {
+        self.replica.report(error);
+    }
+
+    /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].
+    pub fn check(&mut self, call: Call, bundles: Vec<SignedBundle>) {
+        self.check_for(Checking::ForRole(call), bundles);
+    }
+
+    pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
+        let (group, replica) = (self.group, &self.replica);
+        let followers =
+            || replica.healthy_peers().into_iter().map(|number| NodeId { group, number }).collect();
+        self.office.checker.submit(self.host, self.network, followers, (purpose, bundles));
+    }
+}

@@ -1,0 +1,120 @@
+//! A leader's callers: the calls that it owes an answer, and the outcomes that it owes a notice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::{HashMap, HashSet};
+use sb_host::Host;
+use sb_protocol::{BundleId, NodeId, Status};
+use smallvec::SmallVec;
+
+use crate::{Message, Pulse, Response, Stamp};
+
+/// How many calls are remembered, to know a message that the network has repeated.
+const MAX_REMEMBERED_CALLS: usize = 8192;
+/// The most outcomes in one notice. Small enough for a gateway to pass on the first while the
+/// leader encodes the rest.
+const MAX_NOTICE_OUTCOMES: usize = 4096;
+
+/// A call that awaits its answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Call {
+    /// Who made it.
+    pub from: NodeId,
+    pub(crate) serial: u64,
+}
+
+/// The calls that came lately. A repeat must not run: it could save what its twin was told is refused.
+#[derive(Default)]
+pub(crate) struct RecentCalls {
+    seen: HashSet<Call>,
+    order: VecDeque<Call>,
+}
+
+impl RecentCalls {
+    pub(crate) fn is_first(&mut self, call: Call) -> bool {
+        if !self.seen.insert(call) {
+            return false;
+        }
+        self.order.push_back(call);
+        if self.order.len() > MAX_REMEMBERED_CALLS {
+            self.order.pop_front().map(|oldest| self.seen.remove(&oldest));
+        }
+        true
+    }
+}
+
+pub(crate) struct Desk {
+    session: u64,
+    open: HashSet<Call>,
+    /// The numbers of the gateways that watch each pending bundle.
+    watchers: HashMap<BundleId, SmallVec<[u16; 4]>>,
+    notices: BTreeMap<NodeId, u64>,
+}
+
+impl Desk {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        Self {
+            session: host.random(),
+            open: HashSet::new(),
+            watchers: HashMap::new(),
+            notices: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn accept(&mut self, call: Call) {
+        self.open.insert(call);
+    }
+
+    /// Answers `call`, unless it was made to an earlier leader.
+    pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
+        if self.open.remove(&call) {
+            Message::Answer { serial: call.serial, stamp: self.stamp(call.from), response }
+                .send(host, call.from);
+        }
+    }
+
+    pub(crate) fn pong(
+        &self,
+        host: &mut dyn Host,
+        to: NodeId,
+        mut awaited: Vec<u64>,
+        term: u64,
+        pulse: Pulse,
+    ) {
+        awaited.retain(|&serial| !self.open.contains(&Call { from: to, serial }));
+        Message::Pong { term, stamp: self.stamp(to), forgotten: awaited, pulse }.send(host, to);
+    }
+
+    fn stamp(&self, caller: NodeId) -> Stamp {
+        Stamp { session: self.session, notices: self.notices.get(&caller).copied().unwrap_or(0) }
+    }
+
+    pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {
+        let watchers = self.watchers.entry(id).or_default();
+        if !watchers.contains(&gateway.number) {
+            watchers.push(gateway.number);
+        }
+    }
+
+    pub(crate) fn notify(&mut self, host: &mut dyn Host, outcomes: &[(BundleId, Status)]) {
+        let mut gathered = BTreeMap::<u16, Vec<_>>::new();
+        for outcome in outcomes {
+            for gateway in self.watchers.remove(&outcome.0).unwrap_or_default() {
+                let notice = gathered.entry(gateway).or_default();
+                notice.push(*outcome);
+                if notice.len() == MAX_NOTICE_OUTCOMES {
+                    self.send_notice(host, gateway, std::mem::take(notice));
+                }
+            }
+        }
+        for (gateway, notice) in gathered.into_iter().filter(|(_, notice)| !notice.is_empty()) {
+            self.send_notice(host, gateway, notice);
+        }
+    }
+
+    fn send_notice(&mut self, host: &mut dyn Host, gateway: u16, outcomes: Vec<(BundleId, Status)>) {
+        let gateway = NodeId::gateway(gateway);
+        *self.notices.entry(gateway).or_default() += 1;
+        Message::Notice { stamp: self.stamp(gateway), outcomes }.send(host, gateway);
+    }
+}

@@ -1,0 +1,53 @@
+//! What a ledger or builder node tells its operator.
+
+use sb_protocol::Name;
+use sb_replica::ReplicaStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::Pulse;
+
+/// One figure, for the whole node or for one ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauge {
+    /// Its name, such as `backlog`.
+    pub name: String,
+    /// The ledger that it is about.
+    pub ledger: Option<Name>,
+    /// Its value.
+    pub value: u64,
+}
+
+impl Gauge {
+    /// A figure for the whole node.
+    pub fn new(name: &str, value: u64) -> Self {
+        Self { name: name.into(), ledger: None, value }
+    }
+}
+
+/// A node's state.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// That of its replica.
+    pub replica: ReplicaStatus,
+    /// The revision of the network's description that it runs on.
+    pub revision: u64,
+    /// That of its group, as far as this replica has applied the log.
+    pub pulse: Pulse,
+    /// Its figures.
+    pub gauges: Vec<Gauge>,
+    /// What is amiss with the group, in words.
+    pub troubles: Vec<String>,
+}
+
+/// A link that has been open for this long is not going to be decided as usual.
+const STUCK_LINK_MS: u64 = 3000;
+
+/// What the pulse of a group shows to be amiss.
+pub(crate) fn troubles(pulse: &Pulse, slot_ms: u64) -> Vec<String> {
+    let stuck = pulse.open.iter().filter_map(|link| {
+        let age_ms = pulse.time_ms.saturating_sub(link.slot * slot_ms);
+        (age_ms > STUCK_LINK_MS + slot_ms)
+            .then(|| format!("a link of {} has been open for {age_ms} ms", link.group))
+    });
+    stuck.collect()
+}

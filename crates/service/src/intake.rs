@@ -1,0 +1,79 @@
+//! Which bundles a leader takes when it cannot take them all, and when it writes them to the log.
+
+use std::{hash::BuildHasher, sync::Arc};
+
+use sb_protocol::{Address, BundleId, CheckedBundle, Refusal};
+
+use crate::Call;
+
+/// Once checks have waited for this long, the heaviest senders are refused.
+const SHED_HEAVIEST_MS: u64 = 150;
+/// Once they have waited for this long, everyone is.
+const SHED_ALL_MS: u64 = 350;
+/// Between the two, what one sender may send in a second halves in each such time.
+const HALVING_MS: u64 = 25;
+const SENDER_BUCKETS: usize = 1 << 16;
+
+/// The longest that checked bundles wait for others to share their entry of the log.
+const MAX_GATHER_MS: u64 = 12;
+/// The most bundles in one entry.
+const MAX_ENTRY_BUNDLES: usize = 4096;
+
+/// Roughly how much each account has sent in this second.
+pub(crate) struct Senders {
+    counts: Vec<u8>,
+    second: u64,
+    hasher: foldhash::fast::FixedState,
+}
+
+impl Senders {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { counts: Vec::new(), second: 0, hasher: foldhash::fast::FixedState::with_seed(seed) }
+    }
+
+    /// Whether to take one more bundle from `sender`, while checks wait for `delay_ms`.
+    pub(crate) fn admits(&mut self, sender: Address, now_ms: u64, delay_ms: u64) -> bool {
+        // Counting starts well before shedding, and costs nothing while there is no queue.
+        if delay_ms < SHED_HEAVIEST_MS / 4 {
+            return true;
+        }
+        if self.second != now_ms / 1000 || self.counts.is_empty() {
+            (self.second, self.counts) = (now_ms / 1000, vec![0; SENDER_BUCKETS]);
+        }
+        let count = &mut self.counts[self.hasher.hash_one(sender) as usize % SENDER_BUCKETS];
+        *count = count.saturating_add(1);
+        match delay_ms {
+            ..SHED_HEAVIEST_MS => true,
+            SHED_ALL_MS.. => false,
+            _ => u64::from(*count) <= 1 << ((SHED_ALL_MS - 1 - delay_ms) / HALVING_MS),
+        }
+    }
+}
+
+/// A call to save bundles, whose answer waits for the log.
+pub(crate) struct Saving {
+    pub(crate) call: Call,
+    pub(crate) watch: bool,
+    pub(crate) verdicts: Vec<Result<BundleId, Refusal>>,
+}
+
+/// The next entry of saved bundles, and the calls that it will answer.
+#[derive(Default)]
+pub(crate) struct Gathered {
+    pub(crate) bundles: Vec<Arc<CheckedBundle>>,
+    pub(crate) calls: Vec<Saving>,
+}
+
+impl Gathered {
+    pub(crate) fn is_full(&self) -> bool {
+        self.bundles.len() >= MAX_ENTRY_BUNDLES
+    }
+}
+
+/// How long to leave between two entries of bundles.
+///
+/// An entry costs each replica an fsync and two messages, however little it holds. Waiting costs a
+/// bundle nothing unless it misses the slot, so the wait shrinks as the slot's end comes near.
+pub(crate) fn gather_ms(until_slot_ms: u64) -> u64 {
+    (until_slot_ms / 4).min(MAX_GATHER_MS)
+}

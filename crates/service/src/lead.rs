@@ -1,0 +1,301 @@
+//! One spell as a group's leader: saving bundles, telling statuses, cancelling and housekeeping.
+
+use std::{collections::VecDeque, mem};
+
+use sb_host::Point;
+use sb_protocol::{BundleId, Cancellation, NodeId, Refusal, SignedBundle, Status, eip712};
+use sb_replica::{Barrier, Ticket};
+
+use crate::{
+    Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Trouble, Verdicts,
+    intake::{Gathered, Saving, Senders, gather_ms},
+    machine::Applied,
+};
+
+/// The most bundles that may be waiting for their signatures to be checked.
+const MAX_UNCHECKED: usize = 1 << 17;
+/// The most reads that may be waiting for the group to confirm its leader.
+const MAX_UNCONFIRMED: usize = 1 << 14;
+/// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
+const ANNOUNCEMENTS: u32 = 3;
+const ANNOUNCE_MS: u64 = 60;
+/// Housekeeping comes this far into each second, when the slot's own work is done.
+const TIDY_OFFSET_MS: u64 = 650;
+
+/// Why a batch of signatures is being checked.
+pub(crate) enum Checking {
+    /// For a call to save; `refused` has a place for each of its bundles.
+    ToSave {
+        call: Call,
+        watch: bool,
+        refused: Vec<Option<Refusal>>,
+    },
+    ForRole(Call),
+}
+
+/// A command whose callers wait for it to be applied.
+enum Awaited {
+    Save(Vec<Saving>),
+    Cancel(Call, BundleId),
+}
+
+pub(crate) struct Lead<L> {
+    pub(crate) role: L,
+    senders: Senders,
+    gathered: Gathered,
+    flushed_ms: u64,
+    awaited: VecDeque<(Ticket, Awaited)>,
+    unconfirmed: VecDeque<(Barrier, Call, Request)>,
+    announced: (u32, u64),
+    tidied_second: u64,
+}
+
+impl<L: Leader> Lead<L> {
+    pub(crate) fn new(cx: &mut Context<L>) -> Self {
+        Self {
+            role: L::new(cx),
+            senders: Senders::new(cx.host.random()),
+            gathered: Gathered::default(),
+            flushed_ms: 0,
+            awaited: VecDeque::new(),
+            unconfirmed: VecDeque::new(),
+            announced: (0, 0),
+            tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
+        }
+    }
+
+    pub(crate) fn call(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
+        cx.office.desk.accept(call);
+        if !request.is_allowed_from(call.from, cx.network) {
+            return cx.answer(call, Response::Trouble(Trouble::Rejected));
+        }
+        self.role.heard(cx, call.from);
+        match request {
+            Request::Save { bundles, watch } => self.take_in(cx, call, bundles, watch),
+            request if !request.reads() => self.role.request(cx, call, request),
+            _ if self.unconfirmed.len() >= MAX_UNCONFIRMED => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
+            request => self.unconfirmed.extend(cx.replica.barrier().map(|barrier| (barrier, call, request))),
+        }
+    }
+
+    /// Serves the reads that waited for `passed`.
+    pub(crate) fn confirmed(&mut self, cx: &mut Context<L>, passed: Barrier) {
+        while let Some((_, call, request)) = self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
+        {
+            match request {
+                Request::Status { ids, watch } => self.tell(cx, call, ids, watch, Response::Statuses),
+                Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
+                request => self.role.request(cx, call, request),
+            }
+        }
+    }
+
+    /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
+    fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
+        let (now_ms, delay_ms) = (cx.host.uptime_ms(), cx.office.checker.delay_ms(cx.host));
+        let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED;
+        let mut refused = Vec::with_capacity(bundles.len());
+        let mut taken = bundles;
+        taken.retain(|SignedBundle { bundle, .. }| {
+            let sender = bundle.steps.first().map(|step| step.from).unwrap_or_default();
+            let fits =
+                !full && self.role.has_room(cx, bundle) && self.senders.admits(sender, now_ms, delay_ms);
+            refused.push((!fits).then(|| overloaded(cx)));
+            fits
+        });
+        if taken.len() < refused.len() {
+            cx.host.reach(Point::Overloaded);
+        }
+        if taken.is_empty() {
+            return cx.answer(call, Response::Saved(refused.into_iter().flatten().map(Err).collect()));
+        }
+        cx.check_for(Checking::ToSave { call, watch, refused }, taken);
+    }
+
+    pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
+        let (call, watch, refused) = match purpose {
+            Checking::ToSave { call, watch, refused } => (call, watch, refused),
+            Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
+        };
+        let latest_expiry_s = cx.time_ms().div_ceil(1000) + u64::from(cx.network.max_lifetime_s);
+        let mut checked = verdicts.into_iter();
+        let mut judge = |refusal: Option<Refusal>| {
+            let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
+            if cx.network.home(&bundle.id) != Some(cx.group) {
+                // The gateway or this node has yet to hear of a new builder group.
+                return Err(overloaded(cx));
+            }
+            if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
+                return Err(Refusal::LivesTooLong);
+            }
+            self.role.admit(cx, &bundle)?;
+            let id = bundle.id;
+            self.gathered.bundles.push(bundle);
+            Ok(id)
+        };
+        let verdicts = refused.into_iter().map(&mut judge).collect();
+        self.gathered.calls.push(Saving { call, watch, verdicts });
+        if self.gathered.is_full() {
+            self.flush(cx);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<L>) {
+        self.flushed_ms = cx.host.uptime_ms();
+        let Gathered { bundles, calls } = mem::take(&mut self.gathered);
+        self.role.flush(cx, &bundles);
+        if !calls.is_empty() {
+            let ticket = cx.propose_any(&Command::Save(bundles));
+            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Save(calls))));
+        }
+    }
+
+    fn cancel(&mut self, cx: &mut Context<L>, call: Call, Cancellation { id, signature }: &Cancellation) {
+        let Some(pending) = cx.core().pending(id) else { return self.tell_cancelled(cx, call, *id) };
+        let signer = signature.signer(&eip712::cancel_digest(cx.network.name, id));
+        if signer.is_some_and(|signer| pending.bundle.signers().contains(&signer)) {
+            let ticket = cx.propose_any(&Command::Cancel(*id));
+            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Cancel(call, *id))));
+        } else {
+            cx.answer(call, Response::Cancelled(CancelOutcome::NotSigner));
+        }
+    }
+
+    pub(crate) fn applied(
+        &mut self,
+        cx: &mut Context<L>,
+        applied: Applied<<L::Core as Core>::Event>,
+        ticket: Option<Ticket>,
+    ) {
+        if let Some(event) = applied.event {
+            self.role.applied(cx, event, ticket);
+        }
+        cx.office.desk.notify(cx.host, &applied.outcomes);
+        self.role.finished(&applied.outcomes);
+        match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == ticket) {
+            Some((_, Awaited::Save(calls))) => {
+                calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
+                cx.host.reach(Point::AfterSave);
+            }
+            Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
+            None => {}
+        }
+    }
+
+    /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
+    /// left out as expired.
+    fn acknowledge(&self, cx: &mut Context<L>, Saving { call, watch, verdicts }: Saving) {
+        let ids = verdicts.iter().flatten().copied().collect();
+        self.tell(cx, call, ids, watch, move |statuses| {
+            let mut statuses = statuses.into_iter();
+            let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
+                (_, None | Some(Status::Unknown)) => Err(Refusal::Expired),
+                (id, Some(status)) => Ok((id, status)),
+            });
+            Response::Saved(results.collect())
+        });
+    }
+
+    fn tell_cancelled(&self, cx: &mut Context<L>, call: Call, id: BundleId) {
+        self.tell(cx, call, vec![id], false, |statuses| {
+            Response::Cancelled(CancelOutcome::Status(statuses[0]))
+        });
+    }
+
+    /// Answers `call` with what `respond` makes of the statuses of `ids`.
+    fn tell(
+        &self,
+        cx: &mut Context<L>,
+        call: Call,
+        ids: Vec<BundleId>,
+        watch: bool,
+        respond: impl FnOnce(Vec<Status>) -> Response + Send + 'static,
+    ) {
+        let mut known = Vec::with_capacity(ids.len());
+        for id in &ids {
+            if cx.core().pending(id).is_some() {
+                known.push(Some(Status::Pending(self.role.waiting_for(cx, id))));
+                if watch {
+                    cx.office.desk.watch(call.from, *id);
+                }
+            } else if cx.network.home(id) == Some(cx.group) {
+                known.push(cx.statuses().in_memory(id));
+            } else {
+                return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
+        }
+        if known.iter().all(Option::is_some) {
+            return cx.answer(call, respond(known.into_iter().flatten().collect()));
+        }
+        let reader = cx.statuses().reader(cx.store());
+        cx.answer_from_disk(call, move || {
+            ids.iter()
+                .zip(known)
+                .map(|(id, known)| reader.get(id, known))
+                .collect::<Result<_, _>>()
+                .map(respond)
+        });
+    }
+
+    pub(crate) fn pong(&self, cx: &mut Context<L>, to: NodeId, awaited: Vec<u64>) {
+        let mut healthy = cx.replica.healthy_peers();
+        healthy.extend(cx.replica.leader());
+        healthy.sort_unstable();
+        let pulse = Pulse { time_ms: cx.time_ms(), healthy, ..L::pulse(cx.core()) };
+        cx.office.desk.pong(cx.host, to, awaited, cx.replica.term(), pulse);
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
+        let checks_ms = cx.office.checker.advance(cx.host, cx.network);
+        let wakes =
+            [checks_ms, self.announce(cx), self.flush_when_due(cx), self.role.advance(cx), self.tidy(cx)];
+        wakes.into_iter().min().expect("not empty")
+    }
+
+    fn flush_when_due(&mut self, cx: &mut Context<L>) -> u64 {
+        if self.gathered.calls.is_empty() && !self.role.has_gathered() {
+            return u64::MAX;
+        }
+        let slot_ms = cx.network.slot_ms;
+        // What must still cross the network before the slot ends has to start that much earlier.
+        let until_slot_ms = (slot_ms - cx.time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
+        let due_ms = self.flushed_ms + gather_ms(until_slot_ms);
+        if cx.host.uptime_ms() < due_ms {
+            return due_ms;
+        }
+        self.flush(cx);
+        u64::MAX
+    }
+
+    fn announce(&mut self, cx: &mut Context<L>) -> u64 {
+        let (count, due_ms) = self.announced;
+        if count < ANNOUNCEMENTS && cx.host.uptime_ms() >= due_ms {
+            self.announced = (count + 1, cx.host.uptime_ms() + ANNOUNCE_MS);
+            let network = cx.network;
+            let builders = network.builders.iter().filter(|_| network.ledger(cx.group).is_some());
+            let builders =
+                builders.flat_map(|it| it.members.iter().map(|&number| NodeId { group: it.name, number }));
+            let callers: Vec<_> =
+                network.gateways.iter().copied().map(NodeId::gateway).chain(builders).collect();
+            callers.into_iter().for_each(|caller| self.pong(cx, caller, Vec::new()));
+        }
+        if self.announced.0 < ANNOUNCEMENTS { self.announced.1 } else { u64::MAX }
+    }
+
+    fn tidy(&mut self, cx: &mut Context<L>) -> u64 {
+        let time_ms = cx.time_ms();
+        let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
+        if second > self.tidied_second {
+            self.tidied_second = second;
+            let kept_ms = cx.network.retention_s.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
+            cx.propose_any(&Command::Tidy { prune_before_ms: time_ms.saturating_sub(kept_ms) });
+        }
+        cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
+    }
+}
+
+fn overloaded<L: Leader>(cx: &Context<L>) -> Refusal {
+    Refusal::Overloaded { retry_after_ms: cx.network.slot_ms }
+}

@@ -1,0 +1,185 @@
+//! The replicated state of a group: what all groups share, around a role's [`Core`].
+
+use std::sync::Arc;
+
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Reason, Status, wire};
+use sb_replica::Machine;
+use sb_store::{Store, StoreError};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Statuses;
+
+/// The first stream of the store that a [`Core`] may use.
+pub const FIRST_FREE_STREAM: u8 = 4;
+
+/// Statuses stay in memory for this long after their ids expire, for those who ask just after.
+const RETIRE_AFTER_MS: u64 = 5000;
+
+/// A role's replicated state. Every method must depend on its arguments and on `self` alone.
+pub trait Core: Sized + Send + 'static {
+    /// What is needed to make or restore it.
+    type Setup: Send + Sync + 'static;
+    /// The role's own commands.
+    type Command: Serialize + DeserializeOwned;
+    /// What applying one tells the leader.
+    type Event;
+
+    /// Restores it from its [`Core::head`] and the store, or without a head makes its first state.
+    fn open(setup: &Self::Setup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError>;
+
+    /// All its state that is not in the store.
+    fn head(&self) -> Vec<u8>;
+
+    /// The bundle `id`, if it was saved and is not final.
+    fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
+
+    /// Takes a bundle that is new and has not expired.
+    fn save(&mut self, bundle: Arc<CheckedBundle>, time_ms: u64);
+
+    /// Drops a pending bundle, unless its fate is no longer this group's alone to say.
+    fn withdraw(&mut self, id: &BundleId) -> bool;
+
+    /// Does its housekeeping, about once a second, and drops history from before the given time.
+    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64);
+
+    /// Applies one of its own commands.
+    fn apply(&mut self, change: &mut Change, command: Self::Command) -> Self::Event;
+}
+
+/// An entry of a group's log, which also carries the leader's time.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command<C> {
+    /// Saves those of these bundles that are new and have not expired.
+    Save(Vec<Arc<CheckedBundle>>),
+    /// Fails a bundle as cancelled, if it can be withdrawn.
+    Cancel(BundleId),
+    /// Housekeeping.
+    Tidy {
+        /// History from before this time is dropped.
+        prune_before_ms: u64,
+    },
+    /// One of the role's own.
+    Own(C),
+}
+
+/// What a core may use while it applies a command.
+pub struct Change<'a> {
+    /// The group's time, which never goes back.
+    pub time_ms: u64,
+    /// The replica's store.
+    pub store: &'a mut Store,
+    statuses: &'a mut Statuses,
+    outcomes: Vec<(BundleId, Status)>,
+}
+
+impl Change<'_> {
+    /// Gives a bundle that this group saved its final status.
+    pub fn finish(&mut self, id: BundleId, status: Status) {
+        self.remember(id, status);
+        self.outcomes.push((id, status));
+    }
+
+    /// Records the status of a bundle that another group saved.
+    pub fn remember(&mut self, id: BundleId, status: Status) {
+        self.statuses.insert(self.store, id, status);
+    }
+
+    /// Whether `id` surely has no final status here.
+    pub fn is_new(&self, id: &BundleId) -> bool {
+        self.statuses.in_memory(id) == Some(Status::Unknown)
+    }
+}
+
+/// What applying a command tells the leader.
+pub struct Applied<E> {
+    /// The bundles that became final.
+    pub outcomes: Vec<(BundleId, Status)>,
+    /// For one of the role's own commands, the role's event.
+    pub event: Option<E>,
+    /// Whether this is the quiet moment of the slot, at which to checkpoint.
+    pub tidied: bool,
+}
+
+/// A group's whole replicated state.
+pub struct GroupMachine<C> {
+    /// The role's.
+    pub core: C,
+    /// The final statuses.
+    pub statuses: Statuses,
+    /// The latest time in the log.
+    pub time_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head<'a> {
+    time_ms: u64,
+    ledgers: Vec<Name>,
+    core: Option<&'a [u8]>,
+}
+
+impl<C: Core> GroupMachine<C> {
+    fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
+        let statuses = Statuses::open(store, head.ledgers)?;
+        Ok(Self { core: C::open(setup, store, head.core)?, statuses, time_ms: head.time_ms })
+    }
+
+    /// Applies a command that a leader gave at `time_ms`.
+    pub fn run(
+        &mut self,
+        store: &mut Store,
+        time_ms: u64,
+        command: Command<C::Command>,
+    ) -> Applied<C::Event> {
+        self.time_ms = self.time_ms.max(time_ms);
+        let (core, time_ms) = (&mut self.core, self.time_ms);
+        let mut change = Change { time_ms, store, statuses: &mut self.statuses, outcomes: Vec::new() };
+        let (mut event, mut tidied) = (None, false);
+        match command {
+            Command::Save(bundles) => {
+                for bundle in bundles {
+                    let id = &bundle.id;
+                    if !id.is_expired_at(time_ms) && change.is_new(id) && core.pending(id).is_none() {
+                        core.save(bundle, time_ms);
+                    }
+                }
+            }
+            Command::Cancel(id) => {
+                if core.withdraw(&id) {
+                    change.finish(id, Status::Failed(Failure::whole(Reason::Cancelled)));
+                }
+            }
+            Command::Tidy { prune_before_ms } => {
+                core.tidy(&mut change, prune_before_ms);
+                change.statuses.tidy(change.store, time_ms.saturating_sub(RETIRE_AFTER_MS), prune_before_ms);
+                tidied = true;
+            }
+            Command::Own(command) => event = Some(core.apply(&mut change, command)),
+        }
+        Applied { outcomes: change.outcomes, event, tidied }
+    }
+}
+
+impl<C: Core> Machine for GroupMachine<C> {
+    type Setup = C::Setup;
+    type Applied = Applied<C::Event>;
+
+    fn genesis(setup: &C::Setup, store: &mut Store) -> Result<Self, StoreError> {
+        Self::open(setup, store, Head::default())
+    }
+
+    fn restore(setup: &C::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
+        Self::open(setup, store, wire::decode(head).expect("a head that passed its checksum"))
+    }
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
+        let (time_ms, command) = wire::decode(command).expect("a command that a leader wrote");
+        self.run(store, time_ms, command)
+    }
+
+    fn head(&self) -> Vec<u8> {
+        let core = self.core.head();
+        // As `Bytes`, so that it is copied whole and not byte by byte.
+        let core = Some(bytes::Bytes::from(core));
+        wire::encode(&(self.time_ms, &self.statuses.ledgers, core))
+    }
+}

@@ -1,0 +1,217 @@
+//! A ledger or builder node: a replica, and while it leads, a [`Lead`].
+
+use std::sync::Arc;
+
+use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
+use sb_protocol::{Name, Network, NodeId, wire};
+use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig};
+
+use crate::{
+    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, ServerStatus, Trouble,
+    checker::{CheckedHere, Checker, check_here},
+    context::{Office, ReadDone},
+    desk::{Desk, RecentCalls},
+    health,
+    lead::Lead,
+};
+
+/// One replica of a group whose leader is an `L`.
+pub struct Server<L: Leader> {
+    group: Name,
+    network: Arc<Network>,
+    settings: L::Settings,
+    replica: Replica<GroupMachine<L::Core>>,
+    lead: Option<(Lead<L>, Office)>,
+    recent_calls: RecentCalls,
+}
+
+impl<L: Leader> Server<L> {
+    /// Starts on `disk`. The state is loaded in the background.
+    pub fn new(
+        host: &mut dyn Host,
+        disk: Arc<dyn Disk>,
+        (config, network): (ReplicaConfig, Arc<Network>),
+        (setup, settings): (<L::Core as Core>::Setup, L::Settings),
+    ) -> Result<Self, Fatal> {
+        let group = config.id.group;
+        let replica = Replica::new(config, disk, Arc::new(setup), host)?;
+        Ok(Self { group, network, settings, replica, lead: None, recent_calls: RecentCalls::default() })
+    }
+
+    /// The group's state as far as this replica has applied the log, once it is loaded.
+    pub fn core(&self) -> Option<&L::Core> {
+        self.replica.machine().map(|(machine, _)| &machine.core)
+    }
+
+    /// Whether this replica leads its group.
+    pub fn is_leading(&self) -> bool {
+        self.lead.is_some()
+    }
+
+    /// What an operator may change while the node runs.
+    pub fn settings_mut(&mut self) -> &mut L::Settings {
+        &mut self.settings
+    }
+
+    /// Takes another description of the network, if it is newer.
+    pub fn set_network(&mut self, network: Arc<Network>) {
+        if network.revision > self.network.revision {
+            self.network = network;
+        }
+    }
+
+    /// Carries out an operator's command.
+    pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
+        self.replica.operate(host, operation)
+    }
+
+    /// The node's state.
+    pub fn status(&self) -> ServerStatus {
+        let pulse = self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
+            time_ms: machine.time_ms,
+            ..L::pulse(&machine.core)
+        });
+        let mut gauges = vec![
+            Gauge::new("slot", pulse.slot),
+            Gauge::new("height", pulse.height),
+            Gauge::new("pending", pulse.pending),
+            Gauge::new("open_links", pulse.open.len() as u64),
+        ];
+        if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
+            lead.role.gauges(core, &mut gauges);
+        }
+        let troubles = health::troubles(&pulse, self.network.slot_ms);
+        ServerStatus {
+            replica: self.replica.status(),
+            revision: self.network.revision,
+            pulse,
+            gauges,
+            troubles,
+        }
+    }
+
+    /// Runs `act` if this replica leads.
+    fn as_leader<T>(
+        &mut self,
+        host: &mut dyn Host,
+        act: impl FnOnce(&mut Lead<L>, &mut Context<L>) -> T,
+    ) -> Option<T> {
+        let Self { group, network, settings, replica, lead, .. } = self;
+        let (lead, office) = lead.as_mut().filter(|_| replica.machine().is_some())?;
+        Some(act(lead, &mut Context { host, network, group: *group, settings, replica, office }))
+    }
+
+    fn take_lead(&mut self, host: &mut dyn Host) {
+        let Self { group, network, settings, replica, .. } = self;
+        let logged_ms = replica.machine().expect("a leader's state is loaded").0.time_ms;
+        let clock = (replica.time_ms(host).max(logged_ms), host.uptime_ms());
+        let mut office = Office { desk: Desk::new(host), checker: Checker::new(host), reads: 0, clock };
+        let lead =
+            Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
+        self.lead = Some((lead, office));
+    }
+
+    /// Handles all that the replica has to tell, and says whether there was anything.
+    fn drain(&mut self, host: &mut dyn Host) -> Result<bool, Fatal> {
+        let mut any = false;
+        while let Some(event) = self.replica.poll(host)? {
+            any = true;
+            match event {
+                Event::Leading => self.take_lead(host),
+                Event::Deposed => self.lead = None,
+                Event::Confirmed(barrier) => {
+                    drop(self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier)))
+                }
+                Event::Applied { applied, ticket } => {
+                    let tidied = applied.tidied;
+                    self.as_leader(host, |lead, cx| lead.applied(cx, applied, ticket));
+                    if tidied {
+                        self.replica.checkpoint_if_due(host);
+                    }
+                }
+            }
+        }
+        Ok(any)
+    }
+
+    fn checked_here(&mut self, host: &mut dyn Host, CheckedHere { job, verdicts, asked_by }: CheckedHere) {
+        if let Some(leader) = asked_by {
+            let verdicts = verdicts.into_iter().map(|verdict| verdict.map(|bundle| bundle.id)).collect();
+            return Message::Checked { job, verdicts }.send(host, leader);
+        }
+        self.as_leader(host, |lead, cx| {
+            if let Some((purpose, verdicts)) = cx.office.checker.checked_here(job, verdicts) {
+                lead.checked(cx, purpose, verdicts);
+            }
+        });
+    }
+
+    fn serve(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
+        match message {
+            Message::Check { job, bundles } if from.group == self.group => {
+                return check_here(host, &self.network, (job, Some(from)), bundles.to_vec());
+            }
+            Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
+            _ => {}
+        }
+        self.as_leader(host, |lead, cx| match message {
+            Message::Call { serial, request } => {
+                lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
+            }
+            Message::Ping { awaited } => {
+                lead.role.heard(cx, from);
+                lead.pong(cx, from, awaited);
+            }
+            Message::Checked { job, verdicts } if from.group == cx.group => {
+                if let Some((purpose, verdicts)) = cx.office.checker.checked_there(job, verdicts) {
+                    lead.checked(cx, purpose, verdicts);
+                }
+            }
+            message => lead.role.receive(cx, from, message),
+        });
+    }
+}
+
+impl<L: Leader> Process for Server<L> {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        match channel {
+            Channel::Replication => self.replica.receive(host, from, message),
+            Channel::Service => match wire::decode(&message) {
+                Ok(message) => self.serve(host, from, message),
+                Err(error) => tracing::warn!(%from, %error, "dropped a message"),
+            },
+        }
+    }
+
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        let Some(done) = self.replica.complete(host, done)? else { return Ok(()) };
+        match done.downcast::<CheckedHere>() {
+            Ok(checked) => self.checked_here(host, *checked),
+            Err(done) => {
+                let ReadDone { call, result } = *done.downcast().expect("a job is a check or a read");
+                let response = result.unwrap_or_else(|error| {
+                    self.replica.report(error);
+                    Response::Trouble(Trouble::Unavailable)
+                });
+                self.as_leader(host, |_, cx| {
+                    cx.office.reads = cx.office.reads.saturating_sub(1);
+                    cx.answer(call, response);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        self.drain(host)?;
+        loop {
+            let wake_ms = self.as_leader(host, |lead, cx| {
+                cx.keep_time();
+                lead.advance(cx)
+            });
+            if !self.drain(host)? {
+                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Final statuses, eight bytes each, in memory until their ids expire and then on disk.
+
+use std::sync::Arc;
+
+use sb_protocol::{BundleId, Failure, Name, Reason, Status};
+use sb_store::{Found, Mark, Registry, RegistryReader, Store, StoreError, StreamId};
+
+/// Marks a failure. No slot number has its top byte set.
+const FAILED: u8 = 0xff;
+
+/// What became of each id.
+pub struct Statuses {
+    registry: Registry,
+    /// The ledgers that failures have named. A mark holds a place in this list, counting from 1.
+    pub(crate) ledgers: Arc<Vec<Name>>,
+}
+
+impl Statuses {
+    pub(crate) fn open(store: &mut Store, ledgers: Vec<Name>) -> Result<Self, StoreError> {
+        Ok(Self { registry: Registry::open(store, StreamId(0))?, ledgers: Arc::new(ledgers) })
+    }
+
+    /// Records the one final status of `id`.
+    pub(crate) fn insert(&mut self, store: &mut Store, id: BundleId, status: Status) {
+        let mark = match status {
+            Status::Applied { slot } => slot.to_be_bytes(),
+            Status::Failed(Failure { reason, step, ledger }) => {
+                let [high, low] = ledger.map_or(0, |ledger| self.place_of(ledger)).to_be_bytes();
+                [FAILED, reason as u8, step.unwrap_or(0), high, low, 0, 0, 0]
+            }
+            _ => panic!("{status:?} is not final"),
+        };
+        self.registry.insert(store, id.0, mark);
+    }
+
+    fn place_of(&mut self, ledger: Name) -> u16 {
+        let place = self.ledgers.iter().position(|&known| known == ledger).unwrap_or_else(|| {
+            Arc::make_mut(&mut self.ledgers).push(ledger);
+            self.ledgers.len() - 1
+        });
+        place as u16 + 1
+    }
+
+    /// The status of `id`, [`Status::Unknown`] if it has none, or `None` if only the disk can tell.
+    pub fn in_memory(&self, id: &BundleId) -> Option<Status> {
+        match self.registry.recent(&id.0) {
+            Some(mark) => Some(status_of(mark, &self.ledgers)),
+            None => (!self.registry.is_retired(&id.0)).then_some(Status::Unknown),
+        }
+    }
+
+    /// For the ids that [`Statuses::in_memory`] cannot tell.
+    pub fn reader(&self, store: &Store) -> StatusReader {
+        StatusReader { registry: self.registry.reader(store), ledgers: self.ledgers.clone() }
+    }
+
+    pub(crate) fn tidy(&mut self, store: &mut Store, retire_before_ms: u64, prune_before_ms: u64) {
+        let second = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
+        self.registry.retire_below(store, second(retire_before_ms));
+        self.registry.prune_below(store, second(prune_before_ms.min(retire_before_ms)));
+    }
+}
+
+/// Reads the statuses of expired ids, in a job.
+pub struct StatusReader {
+    registry: RegistryReader,
+    ledgers: Arc<Vec<Name>>,
+}
+
+impl StatusReader {
+    /// The status of `id`, unless `in_memory`, the answer of [`Statuses::in_memory`], has it.
+    pub fn get(&self, id: &BundleId, in_memory: Option<Status>) -> Result<Status, StoreError> {
+        if let Some(status) = in_memory {
+            return Ok(status);
+        }
+        Ok(match self.registry.get(&id.0)? {
+            Found::Present(mark) => status_of(mark, &self.ledgers),
+            Found::Absent => Status::Unknown,
+            Found::Pruned => Status::Pruned,
+        })
+    }
+}
+
+fn status_of(mark: Mark, ledgers: &[Name]) -> Status {
+    let [FAILED, reason, step, high, low, ..] = mark else {
+        return Status::Applied { slot: u64::from_be_bytes(mark) };
+    };
+    Status::Failed(Failure {
+        reason: Reason::ALL[usize::from(reason)],
+        step: (step != 0).then_some(step),
+        ledger: u16::from_be_bytes([high, low]).checked_sub(1).map(|place| ledgers[usize::from(place)]),
+    })
+}
