@@ -1,0 +1,343 @@
+//! A ledger's replicated state.
+
+mod cut;
+mod history;
+mod seal;
+mod settle;
+mod state;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use hashbrown::HashSet;
+pub(crate) use history::{HistoryReader, Miss};
+use sb_execution::{Effects, Holds, Key, Rules, State, View};
+use sb_protocol::{
+    AsOf, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Name, SignedHeader, Veto, Vote,
+    wire,
+};
+use sb_service::{BlockAt, Change, Core};
+use sb_store::{Store, StoreError};
+use serde::{Deserialize, Serialize};
+pub use settle::BadCertificate;
+
+use self::{
+    history::History,
+    state::{HeldState, Values},
+};
+use crate::GenesisSource;
+
+/// The most that a block's own section may weigh, by [`sb_protocol::Bundle::size_bytes`].
+pub(crate) const MAX_OWN_BYTES: usize = 96 << 20;
+/// The most that its linked sections may weigh. With the above, a block fits in one message.
+const MAX_LINKED_BYTES: usize = 80 << 20;
+/// A staged bundle is dropped after this long. Builders count on less, and then send it again.
+const STAGED_FOR_MS: u64 = 30_000;
+
+/// Keeps its order, which follows from the log alone, whatever the hasher's seed.
+type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
+
+/// What every replica of a ledger must agree on before the first command.
+pub struct ChainSetup {
+    /// The network's name.
+    pub network: Name,
+    /// The ledger's name.
+    pub ledger: Name,
+    /// The length of a slot.
+    pub slot_ms: u64,
+    /// The ledger's key.
+    pub key: GroupKey,
+    /// The rules of its kind.
+    pub rules: Arc<dyn Rules>,
+    /// Its opening state.
+    pub genesis: GenesisSource,
+}
+
+/// One builder group's offer, with the policy's verdict on it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Candidate {
+    /// The builder group.
+    pub group: Name,
+    /// The parts, as offered.
+    pub parts: Vec<BundleId>,
+    /// Those that the policy turned down, as indices into `parts`.
+    pub vetoes: Vec<(u32, Veto)>,
+    /// The others, in the order in which to run them.
+    pub order: Vec<u32>,
+}
+
+/// What a ledger's leader writes to the log. One that comes too late changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum ChainCommand {
+    /// Keeps checked `bundles` until they are offered, and drops those to `forget`.
+    Stage { bundles: Vec<Arc<CheckedBundle>>, forget: Vec<BundleId> },
+    /// Starts the block of `slot` with up to `max_singles`. One that depends on an open part waits
+    /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails.
+    Cut { slot: u64, max_singles: u32, patient_from_ms: u64 },
+    /// Ends the block of `slot` with up to `max_parts` from the `candidates`, in their order.
+    Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
+    /// Applies the `decisions`, in the candidate's order, of a checked certificate with this `digest`.
+    Settle { link: LinkId, digest: Hash, decisions: Vec<Decision> },
+}
+
+/// What a [`ChainCommand`] came to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum ChainEvent {
+    /// Bundles were staged.
+    Staged,
+    /// A cut, in which so many singles failed as `held`.
+    Cut { held: usize },
+    /// The block of `slot` is sealed.
+    Sealed { slot: u64 },
+    /// A certificate on `link` made so many parts `void`, and left so many `open`.
+    Settled { link: LinkId, void: usize, open: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Waiting {
+    bundle: Arc<CheckedBundle>,
+    since_ms: u64,
+}
+
+/// A block that is cut and not yet sealed.
+#[derive(Serialize, Deserialize)]
+struct Unsealed {
+    base: Base,
+    own: Hash,
+}
+
+/// A part that a sealed block has accepted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SealedPart {
+    pub(crate) bundle: Arc<CheckedBundle>,
+    /// Its place in the candidate.
+    pub(crate) index: u32,
+    pub(crate) decision: Decision,
+    effects: Effects,
+}
+
+/// One link's parts in a block that is not wholly settled, in the block's order.
+#[derive(Serialize, Deserialize)]
+struct Section {
+    group: Name,
+    parts: Vec<SealedPart>,
+    /// Set when its last part is settled.
+    settled_at_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unsettled {
+    height: u64,
+    sections: Vec<Section>,
+}
+
+/// The state that checkpoints hold whole.
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    /// The last sealed block.
+    tip: Option<SignedHeader>,
+    unsealed: Option<Unsealed>,
+    /// By slot.
+    unsettled: BTreeMap<u64, Unsettled>,
+    /// In order of arrival.
+    singles: IndexMap<BundleId, Waiting>,
+    staged: IndexMap<BundleId, Waiting>,
+    /// The slot of each builder group's last sealed link, and the vote on it.
+    votes: BTreeMap<Name, (u64, Vote)>,
+    /// The digests of the certificates settled since the tip.
+    settled: Vec<Hash>,
+    /// Covers the writes since the tip.
+    effects: Hash,
+}
+
+/// A ledger's state and chain.
+pub struct Chain {
+    network: Name,
+    ledger: Name,
+    slot_ms: u64,
+    key: GroupKey,
+    rules: Arc<dyn Rules>,
+    head: Head,
+    state: HeldState,
+    open_parts: HashSet<BundleId>,
+    history: History,
+}
+
+impl Core for Chain {
+    type Setup = ChainSetup;
+    type Command = ChainCommand;
+    type Event = ChainEvent;
+
+    fn open(setup: &ChainSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
+        let mut values = Values::open(store)?;
+        if head.is_none() {
+            values.load(store, setup.rules.opening(&(setup.genesis)()?, setup.ledger));
+        }
+        let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
+        let (mut holds, mut open_parts) = (Holds::default(), HashSet::new());
+        let parts =
+            head.unsettled.values().flat_map(|block| &block.sections).flat_map(|section| &section.parts);
+        for part in parts.filter(|part| part.decision == Decision::Open) {
+            holds.hold(&part.effects);
+            open_parts.insert(part.bundle.id);
+        }
+        let &ChainSetup { network, ledger, slot_ms, ref key, ref rules, .. } = setup;
+        let (key, rules, history) = (key.clone(), rules.clone(), History::open(store)?);
+        Ok(Self {
+            network,
+            ledger,
+            slot_ms,
+            key,
+            rules,
+            head,
+            state: HeldState { values, holds },
+            open_parts,
+            history,
+        })
+    }
+
+    fn head(&self) -> Vec<u8> {
+        wire::encode(&self.head)
+    }
+
+    fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {
+        self.head.singles.get(id).map(|single| &*single.bundle)
+    }
+
+    fn save(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
+        self.head.singles.insert(bundle.id, Waiting { bundle, since_ms });
+    }
+
+    fn withdraw(&mut self, id: &BundleId) -> bool {
+        self.head.singles.shift_remove(id).is_some()
+    }
+
+    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
+        let time_ms = change.time_ms;
+        self.head
+            .staged
+            .retain(|id, staged| time_ms < staged.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms));
+        self.state.values.tidy(change.store);
+
+        // A block stays until it is whole. As no slot has two blocks, heights fall no faster than slots.
+        let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.sealed_slot());
+        let slot = oldest_needed.min(prune_before_ms / self.slot_ms);
+        let height = self.height().saturating_sub(self.sealed_slot() - slot);
+        self.history.prune_below(change.store, slot, height);
+    }
+
+    fn apply(&mut self, change: &mut Change, command: ChainCommand) -> ChainEvent {
+        let event = match command {
+            ChainCommand::Stage { bundles, forget } => {
+                let since_ms = change.time_ms;
+                self.head
+                    .staged
+                    .extend(bundles.into_iter().map(|bundle| (bundle.id, Waiting { bundle, since_ms })));
+                forget.iter().for_each(|id| drop(self.head.staged.swap_remove(id)));
+                ChainEvent::Staged
+            }
+            ChainCommand::Cut { slot, max_singles, patient_from_ms } => {
+                ChainEvent::Cut { held: self.cut(change, slot, max_singles, patient_from_ms) }
+            }
+            ChainCommand::Seal { slot, max_parts, candidates } => {
+                self.seal(change, slot, max_parts, candidates);
+                ChainEvent::Sealed { slot }
+            }
+            ChainCommand::Settle { link, digest, decisions } => self.settle(change, link, digest, &decisions),
+        };
+        self.state.values.fold_writes(&mut self.head.effects);
+        event
+    }
+}
+
+impl Chain {
+    /// The last sealed block's header.
+    pub fn tip(&self) -> Option<&SignedHeader> {
+        self.head.tip.as_ref()
+    }
+
+    /// The last sealed block's height, or 0.
+    pub fn height(&self) -> u64 {
+        self.tip().map_or(0, |tip| tip.header.height)
+    }
+
+    /// The last sealed block's slot, or 0.
+    pub fn sealed_slot(&self) -> u64 {
+        self.tip().map_or(0, |tip| tip.header.slot)
+    }
+
+    /// The base of the block that is cut and not yet sealed.
+    pub fn base(&self) -> Option<Base> {
+        self.head.unsealed.as_ref().map(|unsealed| unsealed.base)
+    }
+
+    /// The point of the chain that [`Chain::views`] shows.
+    pub fn as_of(&self) -> AsOf {
+        let sealed = self.head.unsealed.is_none();
+        AsOf { height: self.height() + u64::from(!sealed), sealed }
+    }
+
+    /// The state of these keys, with the holds on them.
+    pub fn views(&self, keys: &[Key]) -> Vec<View> {
+        keys.iter().map(|key| self.state.view(key)).collect()
+    }
+
+    /// The vote on `link`, if it is the last of its group that this ledger has sealed.
+    pub fn vote(&self, link: LinkId) -> Option<&Vote> {
+        self.head.votes.get(&link.group).filter(|(slot, _)| *slot == link.slot).map(|(_, vote)| vote)
+    }
+
+    /// The links with open parts, oldest first.
+    pub fn open_links(&self) -> impl Iterator<Item = LinkId> {
+        self.head.unsettled.iter().flat_map(|(&slot, block)| {
+            let open = block.sections.iter().filter(|section| section.settled_at_ms.is_none());
+            open.map(move |section| LinkId { slot, group: section.group })
+        })
+    }
+
+    /// Whether the part of the bundle `id` is sealed and not yet settled.
+    pub fn is_open(&self, id: &BundleId) -> bool {
+        self.open_parts.contains(id)
+    }
+
+    /// How many keys the open parts hold.
+    pub fn keys_held(&self) -> usize {
+        self.state.holds.keys_held()
+    }
+
+    /// How many singles wait for a cut.
+    pub fn singles_waiting(&self) -> usize {
+        self.head.singles.len()
+    }
+
+    pub(crate) fn keys_stored(&self) -> usize {
+        self.state.values.len()
+    }
+
+    pub(crate) fn staged(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
+        self.head.staged.get(id).map(|staged| &staged.bundle)
+    }
+
+    pub(crate) fn staged_count(&self) -> usize {
+        self.head.staged.len()
+    }
+
+    /// Whether the block is cut, and not yet sealed.
+    pub(crate) fn is_unsealed(&self, at: BlockAt) -> bool {
+        self.base()
+            .is_some_and(|base| at == BlockAt::Slot(base.slot) || at == BlockAt::Height(self.height() + 1))
+    }
+
+    /// Whether the block is cut, and not yet wholly settled.
+    pub(crate) fn is_unfinished(&self, at: BlockAt) -> bool {
+        let is = |(&slot, block): (&u64, &Unsettled)| {
+            at == BlockAt::Slot(slot) || at == BlockAt::Height(block.height)
+        };
+        self.is_unsealed(at) || self.head.unsettled.iter().any(is)
+    }
+
+    pub(crate) fn history(&self, store: &Store) -> HistoryReader {
+        self.history.reader(store)
+    }
+}

@@ -1,0 +1,112 @@
+//! The seal: admits the offered parts that surely succeed, holds their effects, and votes.
+
+use std::collections::BTreeMap;
+
+use sb_execution::{Verdict, run};
+use sb_protocol::{
+    BundleId, Decision, Header, LinkId, Name, SealedLink, Share, SignedHeader, Veto, Vote, root,
+    sabotage::Bug,
+};
+use sb_service::Change;
+
+use super::{Candidate, Chain, MAX_LINKED_BYTES, SealedPart, Section, Unsettled};
+
+/// What is left of a block's room for parts.
+struct Room {
+    parts: usize,
+    bytes: usize,
+}
+
+impl Chain {
+    pub(super) fn seal(
+        &mut self,
+        change: &mut Change,
+        slot: u64,
+        max_parts: u32,
+        candidates: Vec<Candidate>,
+    ) {
+        let Some(unsealed) = self.head.unsealed.take_if(|unsealed| unsealed.base.slot == slot) else {
+            return;
+        };
+        let mut room = Room { parts: max_parts as usize, bytes: MAX_LINKED_BYTES };
+        let mut sections = Vec::new();
+        for Candidate { group, parts: offered, mut vetoes, order } in candidates {
+            let mut parts = Vec::with_capacity(order.len());
+            for index in order {
+                match self.admit(change, slot, (index, &offered[index as usize]), &mut room) {
+                    Some(part) => parts.push(part),
+                    None => vetoes.push((index, Veto::NotNow)),
+                }
+            }
+            vetoes.sort_unstable_by_key(|&(index, _)| index);
+            let signer = (self.network, self.ledger, LinkId { slot, group });
+            self.head.votes.insert(group, (slot, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
+            if !parts.is_empty() {
+                sections.push(Section { group, parts, settled_at_ms: None });
+            }
+        }
+
+        let accepted = |section: &Section| root(section.parts.iter().map(|part| part.bundle.id));
+        let header = Header {
+            network: self.network,
+            ledger: self.ledger,
+            height: self.height() + 1,
+            slot,
+            sealed_at_ms: change.time_ms,
+            parent: self.tip().map(|tip| tip.hash).unwrap_or_default(),
+            own: unsealed.own,
+            links: sections.iter().map(|it| SealedLink { group: it.group, accepted: accepted(it) }).collect(),
+            settled: root(self.head.settled.drain(..)),
+            effects: std::mem::take(&mut self.head.effects),
+        };
+        if !sections.is_empty() {
+            self.head.unsettled.insert(slot, Unsettled { height: header.height, sections });
+        }
+        let hash = header.hash();
+        let seal = SignedHeader { header, hash, signature: self.key.sign(&hash) };
+        self.history.put_header(change.store, &seal);
+        self.head.tip = Some(seal);
+    }
+
+    /// Opens a part, if it is staged, has never landed, and succeeds whichever way the open ones go.
+    ///
+    /// Whatever keeps it out, the veto is *not now*: only its builder group may call a bundle failed.
+    fn admit(
+        &mut self,
+        change: &Change,
+        slot: u64,
+        (index, id): (u32, &BundleId),
+        room: &mut Room,
+    ) -> Option<SealedPart> {
+        let bundle = self.staged(id)?;
+        let is_fresh = (change.is_new(id) && !self.is_open(id)) || Bug::LinkOpenBundle.is_planted();
+        if !is_fresh || id.is_expired_at(slot * self.slot_ms) {
+            return None;
+        }
+        let left = Room {
+            parts: room.parts.checked_sub(1)?,
+            bytes: room.bytes.checked_sub(bundle.bundle.size_bytes())?,
+        };
+        let Verdict::Yes(effects) = run(&*self.rules, &bundle.bundle, self.ledger, &self.state) else {
+            return None;
+        };
+        let part = SealedPart { bundle: bundle.clone(), index, decision: Decision::Open, effects };
+        *room = left;
+        self.state.holds.hold(&part.effects);
+        self.open_parts.insert(*id);
+        Some(part)
+    }
+
+    /// For each other ledger, the accepted bundles that touch it.
+    fn shares(&self, parts: &[SealedPart]) -> Vec<Share> {
+        let mut as_offered: Vec<_> = parts.iter().collect();
+        as_offered.sort_by_key(|part| part.index);
+        let mut shared = BTreeMap::<Name, Vec<BundleId>>::new();
+        for SealedPart { bundle, .. } in as_offered {
+            for peer in bundle.bundle.ledgers().into_iter().filter(|&peer| peer != self.ledger) {
+                shared.entry(peer).or_default().push(bundle.id);
+            }
+        }
+        shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! Settling: checks a certificate, and lands or drops the open parts that it decides.
+
+use sb_protocol::{Certificate, Decision, Hash, LinkId, LinkedSection, Network, Status, sabotage::Bug};
+use sb_service::Change;
+
+use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section};
+
+/// The certificate is forged, is about another candidate, or commits a part without all its votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BadCertificate;
+
+impl Chain {
+    /// The command that settles `certificate`, or `None` if it decides nothing that is open.
+    pub fn check_certificate(
+        &self,
+        certificate: &Certificate,
+        network: &Network,
+    ) -> Result<Option<ChainCommand>, BadCertificate> {
+        let link = certificate.link;
+        let mut sections = self.head.unsettled.get(&link.slot).into_iter().flat_map(|block| &block.sections);
+        let Some(section) = sections.find(|section| section.group == link.group) else { return Ok(None) };
+        let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
+        let mut decides_any = false;
+        for SealedPart { bundle, index, .. } in
+            section.parts.iter().filter(|part| part.decision == Decision::Open)
+        {
+            let &(id, decision) = certificate.parts.get(*index as usize).ok_or(BadCertificate)?;
+            let has_voted =
+                |&ledger: &_| ledger == self.ledger || certificate.has_vote(ledger, *index) || trusting;
+            if id != bundle.id
+                || (decision == Decision::Committed && !bundle.bundle.ledgers().iter().all(has_voted))
+            {
+                return Err(BadCertificate);
+            }
+            decides_any |= decision != Decision::Open;
+        }
+        if !decides_any {
+            return Ok(None);
+        }
+        let digest = certificate
+            .verify(network)
+            .filter(|_| certificate.ledger == self.ledger)
+            .ok_or(BadCertificate)?;
+        let decisions = certificate.parts.iter().map(|&(_, decision)| decision).collect();
+        Ok(Some(ChainCommand::Settle { link, digest, decisions }))
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        change: &mut Change,
+        link: LinkId,
+        digest: Hash,
+        decisions: &[Decision],
+    ) -> ChainEvent {
+        let open_before = self.open_parts.len();
+        let event = self.settle_with(change, link, |index| decisions[index as usize]);
+        if self.open_parts.len() < open_before {
+            self.head.settled.push(digest);
+        }
+        event
+    }
+
+    /// Settles the open parts of `link` as `decide` says of each one's place in the candidate.
+    pub(super) fn settle_with(
+        &mut self,
+        change: &mut Change,
+        link: LinkId,
+        decide: impl Fn(u32) -> Decision,
+    ) -> ChainEvent {
+        let (mut void, mut open) = (0, 0);
+        let Some(block) = self.head.unsettled.get_mut(&link.slot) else {
+            return ChainEvent::Settled { link, void, open };
+        };
+        for section in block.sections.iter_mut().filter(|section| section.group == link.group) {
+            for part in section.parts.iter_mut().filter(|part| part.decision == Decision::Open) {
+                let id = part.bundle.id;
+                part.decision = decide(part.index);
+                match part.decision {
+                    Decision::Open => {
+                        open += 1;
+                        continue;
+                    }
+                    Decision::Void => void += 1,
+                    Decision::Committed => {
+                        self.state.values.apply(change.store, &part.effects);
+                        self.head.staged.swap_remove(&id);
+                        change.remember(id, Status::Applied { slot: link.slot });
+                    }
+                }
+                self.state.holds.release(&part.effects);
+                self.open_parts.remove(&id);
+            }
+            if open == 0 {
+                section.settled_at_ms.get_or_insert(change.time_ms);
+            }
+        }
+        if block.sections.iter().all(|section| section.settled_at_ms.is_some()) {
+            let sections: Vec<_> = block.sections.drain(..).map(Section::into_linked).collect();
+            self.head.unsettled.remove(&link.slot);
+            self.history.put_linked(change.store, link.slot, &sections);
+        }
+        ChainEvent::Settled { link, void, open }
+    }
+}
+
+impl Section {
+    fn into_linked(self) -> LinkedSection {
+        let (mut committed, mut void) = (Vec::with_capacity(self.parts.len()), Vec::new());
+        for (place, part) in (0..).zip(self.parts) {
+            match part.decision {
+                Decision::Committed => committed.push(part.bundle),
+                _ => void.push((place, part.bundle.id)),
+            }
+        }
+        LinkedSection {
+            group: self.group,
+            committed,
+            void,
+            settled_at_ms: self.settled_at_ms.expect("settled"),
+        }
+    }
+}

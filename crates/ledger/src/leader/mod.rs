@@ -1,0 +1,162 @@
+//! What a ledger's leader does.
+
+mod readers;
+mod slot;
+mod staging;
+
+use std::sync::Arc;
+
+use sb_execution::Rulebook;
+use sb_host::Point;
+use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, NodeId, Refusal, WaitingFor};
+use sb_replica::Ticket;
+use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
+
+use self::{readers::Readers, slot::Slot, staging::Staging};
+use crate::{BadCertificate, Chain, ChainEvent, Policy, chain::MAX_OWN_BYTES};
+
+type Context<'a> = sb_service::Context<'a, LedgerLeader>;
+
+/// What an operator has set on a ledger's node.
+pub struct LedgerSettings {
+    pub(crate) rulebook: Rulebook,
+    /// The node's policy, which may be replaced at any time.
+    pub policy: Box<dyn Policy>,
+}
+
+/// A ledger's leader.
+pub struct LedgerLeader {
+    slot: Slot,
+    staging: Staging,
+    readers: Readers,
+    /// The singles taken in for the next block: how many, and their weight.
+    taken: (usize, usize),
+    /// Calls to settle, whose commands are on their way through the log.
+    settling: Vec<(Ticket, Call)>,
+}
+
+impl Leader for LedgerLeader {
+    type Core = Chain;
+    type Settings = LedgerSettings;
+
+    fn new(cx: &mut Context) -> Self {
+        Self {
+            slot: Slot::new(cx),
+            staging: Staging::default(),
+            readers: Readers::default(),
+            taken: (cx.core().singles_waiting(), 0),
+            settling: Vec::new(),
+        }
+    }
+
+    fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
+        let (count, bytes) = (self.taken.0 + 1, self.taken.1 + bundle.size_bytes());
+        count <= cx.settings.policy.block_size().singles as usize && bytes <= MAX_OWN_BYTES
+    }
+
+    fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
+        cx.settings.rulebook.check_part(cx.network, &single.bundle, cx.group)?;
+        if !cx.settings.policy.allows(cx.group, single) {
+            return Err(Refusal::Denied);
+        }
+        if !self.has_room(cx, &single.bundle) {
+            return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
+        }
+        self.taken = (self.taken.0 + 1, self.taken.1 + single.bundle.size_bytes());
+        Ok(())
+    }
+
+    fn flush(&mut self, cx: &mut Context, _: &[Arc<CheckedBundle>]) {
+        self.staging.flush(cx);
+    }
+
+    fn has_gathered(&self) -> bool {
+        self.staging.has_gathered()
+    }
+
+    fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
+        match request {
+            Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
+            Request::Read { slot, keys } => self.slot.read(cx, call, slot, keys),
+            Request::Offer { base, parts } => self.slot.offer(cx, call, base, parts),
+            Request::Pass { slot } => self.slot.pass(cx, call, slot),
+            Request::Settle(certificate) => self.settle(cx, call, &certificate),
+            request => self.readers.serve(cx, call, request),
+        }
+    }
+
+    fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
+        self.staging.checked(cx, call, verdicts);
+    }
+
+    fn heard(&mut self, cx: &mut Context, from: NodeId) {
+        self.slot.heard(cx, from.group);
+    }
+
+    fn applied(&mut self, cx: &mut Context, event: ChainEvent, ticket: Option<Ticket>) {
+        match event {
+            ChainEvent::Staged => return self.staging.applied(cx, ticket),
+            ChainEvent::Cut { held } => {
+                self.taken = (cx.core().singles_waiting(), 0);
+                (0..held).for_each(|_| cx.host.reach(Point::Held));
+                return self.slot.was_cut(cx);
+            }
+            ChainEvent::Sealed { slot } => self.slot.was_sealed(cx, slot),
+            ChainEvent::Settled { link, void, open } => {
+                for (_, call) in self.settling.extract_if(.., |(settling, _)| Some(*settling) == ticket) {
+                    cx.answer(call, Response::Done);
+                }
+                let settled_ms = cx.since_ms(link.slot);
+                cx.host.observe("settled_ms", settled_ms);
+                let points =
+                    [(Point::VoidPart, void > 0), (Point::Instalment, open > 0), (Point::AfterSettle, true)];
+                points
+                    .into_iter()
+                    .filter(|&(_, reached)| reached)
+                    .for_each(|(point, _)| cx.host.reach(point));
+            }
+        }
+        self.readers.retry(cx);
+    }
+
+    fn advance(&mut self, cx: &mut Context) -> u64 {
+        self.slot.advance(cx).min(self.readers.advance(cx))
+    }
+
+    fn waiting_for(&self, _: &Context, _: &BundleId) -> WaitingFor {
+        WaitingFor::Slot
+    }
+
+    fn pulse(chain: &Chain) -> Pulse {
+        Pulse {
+            slot: chain.sealed_slot(),
+            height: chain.height(),
+            pending: chain.singles_waiting() as u64,
+            open: chain.open_links().collect(),
+            ..Pulse::default()
+        }
+    }
+
+    fn gauges(&self, chain: &Chain, gauges: &mut Vec<Gauge>) {
+        let counts = [
+            ("keys_stored", chain.keys_stored()),
+            ("keys_held", chain.keys_held()),
+            ("staged", chain.staged_count()),
+        ];
+        gauges.extend(counts.map(|(name, count)| Gauge::new(name, count as u64)));
+    }
+}
+
+impl LedgerLeader {
+    fn settle(&mut self, cx: &mut Context, call: Call, certificate: &Certificate) {
+        match cx.core().check_certificate(certificate, cx.network) {
+            Ok(None) => cx.answer(call, Response::Done),
+            Ok(Some(command)) => self.settling.extend(cx.propose(command).map(|ticket| (ticket, call))),
+            Err(BadCertificate) => {
+                tracing::error!(from = %call.from, slot = certificate.link.slot, "refused a certificate");
+                cx.host.reach(Point::BadCertificate);
+                cx.answer(call, Response::Trouble(Trouble::Rejected));
+            }
+        }
+    }
+}

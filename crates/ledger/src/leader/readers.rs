@@ -1,0 +1,137 @@
+//! Reads of keys, parts and blocks. Rule 6: no reader sees half.
+//!
+//! A read that hangs on an open part waits briefly for the certificate, and then hears *in doubt*.
+
+use std::{collections::VecDeque, mem};
+
+use sb_execution::View;
+use sb_host::Point;
+use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
+use sb_service::{BlockAt, Call, Request, Response, Trouble};
+
+use super::Context;
+use crate::chain::{HistoryReader, Miss};
+
+/// The most reads that may wait at once. Any more hear *in doubt* straight away.
+const MAX_WAITING: usize = 1 << 14;
+/// A read waits for as long as a builder waits for votes, and this much more.
+const PATIENCE_MS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Readers {
+    /// Each with the uptime at which its patience ends, soonest first.
+    waiting: VecDeque<(u64, Call, Request)>,
+}
+
+impl Readers {
+    pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
+        if self.waiting.len() < MAX_WAITING && is_in_doubt(cx, &request) {
+            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms + PATIENCE_MS;
+            self.waiting.push_back((until_ms, call, request));
+        } else {
+            answer(cx, call, request);
+        }
+    }
+
+    /// Answers those that a seal or a certificate has freed.
+    pub(super) fn retry(&mut self, cx: &mut Context) {
+        for (until_ms, call, request) in mem::take(&mut self.waiting) {
+            if is_in_doubt(cx, &request) {
+                self.waiting.push_back((until_ms, call, request));
+            } else {
+                answer(cx, call, request);
+            }
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        let now_ms = cx.host.uptime_ms();
+        while let Some((_, call, request)) = self.waiting.pop_front_if(|(until_ms, ..)| *until_ms <= now_ms) {
+            answer(cx, call, request);
+        }
+        self.waiting.front().map_or(u64::MAX, |(until_ms, ..)| *until_ms)
+    }
+}
+
+fn is_in_doubt(cx: &Context, request: &Request) -> bool {
+    let chain = cx.core();
+    match request {
+        Request::Look { keys, patient } => {
+            *patient && chain.keys_held() > 0 && !chain.views(keys).iter().all(View::is_certain)
+        }
+        Request::Part(id) => chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted(),
+        Request::PartProof(id) => match cx.statuses().in_memory(id) {
+            Some(Status::Applied { slot }) if id.single_on().is_some() => {
+                chain.is_unsealed(BlockAt::Slot(slot))
+            }
+            Some(Status::Applied { slot }) => chain.is_unfinished(BlockAt::Slot(slot)),
+            _ => chain.is_open(id),
+        },
+        Request::Header(Some(at)) => chain.is_unsealed(*at),
+        Request::Block(at) => chain.is_unfinished(*at),
+        _ => false,
+    }
+}
+
+fn answer(cx: &mut Context, call: Call, request: Request) {
+    let in_doubt = is_in_doubt(cx, &request);
+    if in_doubt {
+        cx.host.reach(Point::InDoubtRead);
+    }
+    let chain = cx.core();
+    match request {
+        Request::Look { keys, .. } => {
+            cx.answer(call, Response::Seen { as_of: chain.as_of(), views: chain.views(&keys) })
+        }
+        _ if in_doubt => cx.answer(call, Response::Trouble(Trouble::InDoubt)),
+        Request::Header(None) => {
+            let tip = chain.tip().map(|tip| Response::Header(Box::new(tip.clone())));
+            cx.answer(call, tip.unwrap_or(Response::Trouble(Trouble::NotFound)));
+        }
+        Request::Header(Some(at)) => {
+            from_history(cx, call, move |history| Ok(Response::Header(history.header(at)?.into())))
+        }
+        Request::Block(at) => from_history(cx, call, move |history| Ok(Response::Block(history.block(at)?))),
+        Request::Part(id) => match cx.statuses().in_memory(&id) {
+            Some(status) => cx.answer(call, part_status(status)),
+            None => with_status(cx, call, id, |_, status| Ok(part_status(status))),
+        },
+        Request::PartProof(id) => with_status(cx, call, id, move |history, status| match status {
+            Status::Applied { slot } => Ok(Response::PartProof(history.prove(id, slot)?.into())),
+            Status::Pruned => Err(Miss::Trouble(Trouble::Pruned)),
+            _ => Err(Miss::Trouble(Trouble::NotFound)),
+        }),
+        _ => cx.answer(call, Response::Trouble(Trouble::Rejected)),
+    }
+}
+
+fn part_status(status: Status) -> Response {
+    Response::Part(match status {
+        Status::Applied { slot } => PartStatus::Included { slot },
+        Status::Pruned => PartStatus::Pruned,
+        _ => PartStatus::Absent,
+    })
+}
+
+fn with_status(
+    cx: &mut Context,
+    call: Call,
+    id: BundleId,
+    read: impl FnOnce(&HistoryReader, Status) -> Result<Response, Miss> + Send + 'static,
+) {
+    let (in_memory, statuses) = (cx.statuses().in_memory(&id), cx.statuses().reader(cx.store()));
+    from_history(cx, call, move |history| read(history, statuses.get(&id, in_memory)?));
+}
+
+fn from_history(
+    cx: &mut Context,
+    call: Call,
+    read: impl FnOnce(&HistoryReader) -> Result<Response, Miss> + Send + 'static,
+) {
+    let history = cx.core().history(cx.store());
+    cx.answer_from_disk(call, move || match read(&history) {
+        Ok(response) => Ok(response),
+        Err(Miss::Trouble(trouble)) => Ok(Response::Trouble(trouble)),
+        Err(Miss::Store(error)) => Err(error),
+    });
+}

@@ -1,0 +1,196 @@
+//! The leader's slot: cut, show the base, gather the offers, seal, vote.
+
+use std::collections::BTreeMap;
+
+use sb_execution::Key;
+use sb_host::Point;
+use sb_protocol::{Base, BundleId, LinkId, Name, Veto};
+use sb_service::{Call, Response};
+
+use super::Context;
+use crate::{Candidate, ChainCommand};
+
+/// The promise to singles.
+const SINGLE_WITHIN_MS: u64 = 2000;
+/// How much of that is kept back from a single that waits on a hold, for an election.
+const SINGLE_SLACK_MS: u64 = 700;
+/// A builder group that was silent for this long before the slot began is not waited for.
+const BUILDER_SILENCE_MS: u64 = 500;
+/// The most parts in one candidate.
+const MAX_CANDIDATE_PARTS: usize = 1 << 18;
+
+/// What is known of one builder group.
+#[derive(Default)]
+struct Builder {
+    /// The ledger's time when it was last heard from.
+    heard_ms: u64,
+    /// It will offer nothing more for slots up to this one.
+    done_through: u64,
+    /// Its read of a base that is yet to be cut.
+    early_read: Option<(Call, u64, Vec<Key>)>,
+    /// Its candidate for the block that is cut.
+    offer: Option<(u64, Vec<BundleId>)>,
+}
+
+pub(super) struct Slot {
+    builders: BTreeMap<Name, Builder>,
+    /// Whether a cut is on its way through the log.
+    cutting: bool,
+    /// The last slot whose seal was sent to the log.
+    sealing: u64,
+    /// The offers that wait for the seal of their link's slot.
+    voting: Vec<(LinkId, Call)>,
+}
+
+impl Slot {
+    pub(super) fn new(cx: &Context) -> Self {
+        // The builders may not have found this leader yet, so count them as alive.
+        let alive = || Builder { heard_ms: cx.time_ms(), ..Builder::default() };
+        let builders = cx.network.builders.iter().map(|builder| (builder.name, alive())).collect();
+        Self { builders, cutting: false, sealing: 0, voting: Vec::new() }
+    }
+
+    pub(super) fn heard(&mut self, cx: &Context, group: Name) {
+        if cx.network.builder(group).is_some() {
+            self.builder(group).heard_ms = cx.time_ms();
+        }
+    }
+
+    fn builder(&mut self, group: Name) -> &mut Builder {
+        self.builders.entry(group).or_default()
+    }
+
+    pub(super) fn read(&mut self, cx: &mut Context, call: Call, slot: u64, keys: Vec<Key>) {
+        let builder = self.builders.entry(call.from.group).or_default();
+        match cx.core().base() {
+            Some(base) if base.slot == slot && self.sealing < slot => {
+                cx.answer(call, Response::Base { base, views: cx.core().views(&keys) });
+                cx.host.reach(Point::AfterRead);
+            }
+            base if slot > base.map_or(cx.core().sealed_slot(), |base| base.slot)
+                && slot <= cx.slot() + 1 =>
+            {
+                if let Some((superseded, ..)) = builder.early_read.replace((call, slot, keys)) {
+                    cx.answer(superseded, Response::Missed);
+                }
+            }
+            _ => cx.answer(call, Response::Missed),
+        }
+    }
+
+    pub(super) fn pass(&mut self, cx: &mut Context, call: Call, slot: u64) {
+        self.builder(call.from.group).done_through = slot;
+        cx.answer(call, Response::Done);
+    }
+
+    pub(super) fn offer(&mut self, cx: &mut Context, call: Call, base: Base, parts: Vec<BundleId>) {
+        let link = LinkId { slot: base.slot, group: call.from.group };
+        if let Some(vote) = cx.core().vote(link) {
+            return cx.answer(call, Response::Vote(vote.clone()));
+        }
+        if cx.core().base() != Some(base) || parts.len() > MAX_CANDIDATE_PARTS {
+            cx.host.reach(Point::StaleBase);
+            return cx.answer(call, Response::Missed);
+        }
+        self.voting.push((link, call));
+        let builder = self.builder(link.group);
+        builder.done_through = link.slot;
+        if builder.offer.as_ref().is_none_or(|&(slot, _)| slot < link.slot) {
+            builder.offer = Some((link.slot, parts));
+        }
+    }
+
+    pub(super) fn was_cut(&mut self, cx: &mut Context) {
+        self.cutting = false;
+        let cut_ms = cx.since_ms(cx.core().base().map_or(cx.slot(), |base| base.slot));
+        cx.host.observe("cut_ms", cut_ms);
+        cx.host.reach(Point::AfterCut);
+        let early: Vec<_> =
+            self.builders.values_mut().filter_map(|builder| builder.early_read.take()).collect();
+        early.into_iter().for_each(|(call, slot, keys)| self.read(cx, call, slot, keys));
+    }
+
+    pub(super) fn was_sealed(&mut self, cx: &mut Context, slot: u64) {
+        let sealed_ms = cx.since_ms(slot);
+        cx.host.observe("sealed_ms", sealed_ms);
+        let votes =
+            cx.network.builders.iter().filter_map(|it| cx.core().vote(LinkId { slot, group: it.name }));
+        let vetoed: Vec<_> = votes.map(|vote| vote.vetoes.len()).collect();
+        (0..vetoed.iter().sum()).for_each(|_: usize| cx.host.reach(Point::VetoedPart));
+        if !vetoed.is_empty() {
+            cx.host.reach(Point::AfterSeal);
+        }
+        for (link, call) in self.voting.extract_if(.., |(link, _)| link.slot <= slot) {
+            cx.answer(call, cx.core().vote(link).cloned().map_or(Response::Missed, Response::Vote));
+        }
+        if !vetoed.is_empty() {
+            cx.host.reach(Point::AfterVote);
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
+        let now = cx.slot();
+        if let Some(Base { slot, .. }) = cx.core().base().filter(|base| base.slot > self.sealing) {
+            let grace_ms = cx.network.timing().grace_ms;
+            if cx.since_ms(slot) < grace_ms && self.awaits_offers(cx, slot) {
+                return cx.uptime_at(slot, grace_ms);
+            }
+            self.seal(cx, slot);
+        }
+        if !self.cutting && now > self.sealing.max(cx.core().sealed_slot()) {
+            self.cutting = true;
+            let next_cut_ms = (now + 1) * cx.network.slot_ms;
+            cx.propose(ChainCommand::Cut {
+                slot: now,
+                max_singles: cx.settings.policy.block_size().singles,
+                patient_from_ms: (next_cut_ms + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS),
+            });
+        }
+        cx.uptime_at(now + 1, 0)
+    }
+
+    fn awaits_offers(&self, cx: &Context, slot: u64) -> bool {
+        let start_ms = slot * cx.network.slot_ms;
+        self.builders
+            .values()
+            .any(|it| it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS >= start_ms)
+    }
+
+    fn seal(&mut self, cx: &mut Context, slot: u64) {
+        self.sealing = slot;
+        // Every ledger takes the groups in the same order, so that two bundles which want the same
+        // things do not each win on one ledger. It rotates, so that no group always comes last.
+        let mut groups: Vec<_> = cx.network.builders.iter().map(|builder| builder.name).collect();
+        let first = slot.checked_rem(groups.len() as u64).unwrap_or(0);
+        groups.rotate_left(first as usize);
+        let candidates = groups.into_iter().filter_map(|group| {
+            let (_, parts) = self.builder(group).offer.take().filter(|&(offered, _)| offered == slot)?;
+            Some(review(cx, LinkId { slot, group }, parts))
+        });
+        let candidates = candidates.collect();
+        cx.propose(ChainCommand::Seal { slot, max_parts: cx.settings.policy.block_size().parts, candidates });
+    }
+}
+
+/// Puts an offer to the policy.
+fn review(cx: &mut Context, link: LinkId, parts: Vec<BundleId>) -> Candidate {
+    let (network, ledger) = (cx.network, cx.group);
+    let (chain, settings) = cx.core_and_settings();
+    let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
+    for (index, id) in (0..).zip(&parts) {
+        // A group may link only its own bundles, or two logs would decide one bundle.
+        let bundle = chain.staged(id).filter(|_| network.home(id) == Some(link.group));
+        match bundle.map_or(Some(Veto::NotNow), |bundle| settings.policy.review(ledger, link, bundle)) {
+            Some(veto) => vetoes.push((index, veto)),
+            None => order.push(index),
+        }
+    }
+    let allowed = order.clone();
+    settings.policy.order(&parts, &mut order);
+    if order != allowed {
+        let mut sorted = order.clone();
+        sorted.sort_unstable();
+        assert_eq!(sorted, allowed, "a policy's order must keep each part once");
+    }
+    Candidate { group: link.group, parts, vetoes, order }
+}

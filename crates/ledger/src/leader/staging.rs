@@ -1,0 +1,74 @@
+//! Bundles that builders send ahead, so that their signatures are checked, and their bodies are in
+//! the log, before the slot in which they are offered.
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use sb_protocol::{BundleId, CheckedBundle, SignedBundle};
+use sb_replica::Ticket;
+use sb_service::{Call, Response, Verdicts};
+
+use super::Context;
+use crate::ChainCommand;
+
+/// The most bundles that a ledger keeps staged.
+const MAX_STAGED: usize = 600_000;
+
+/// Each call, with whether each of its bundles is kept.
+type Answers = Vec<(Call, Vec<bool>)>;
+
+#[derive(Default)]
+pub(super) struct Staging {
+    bundles: Vec<Arc<CheckedBundle>>,
+    forget: Vec<BundleId>,
+    answers: Answers,
+    /// The answers that wait for their entry of the log.
+    logging: VecDeque<(Ticket, Answers)>,
+}
+
+impl Staging {
+    pub(super) fn take(
+        &mut self,
+        cx: &mut Context,
+        call: Call,
+        bundles: Vec<SignedBundle>,
+        forget: Vec<BundleId>,
+    ) {
+        self.forget.extend(forget.into_iter().filter(|id| cx.network.home(id) == Some(call.from.group)));
+        if bundles.is_empty() || cx.core().staged_count() >= MAX_STAGED {
+            cx.answer(call, Response::Staged(vec![false; bundles.len()]));
+        } else {
+            cx.check(call, bundles);
+        }
+    }
+
+    pub(super) fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
+        let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
+            cx.network.home(id) == Some(call.from.group)
+                && bundle.part(cx.group).next().is_some()
+                && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
+        };
+        let kept = verdicts.into_iter().map(|verdict| {
+            verdict.ok().filter(|bundle| belongs(bundle)).map(|bundle| self.bundles.push(bundle)).is_some()
+        });
+        self.answers.push((call, kept.collect()));
+    }
+
+    pub(super) fn has_gathered(&self) -> bool {
+        !self.answers.is_empty() || !self.forget.is_empty()
+    }
+
+    pub(super) fn flush(&mut self, cx: &mut Context) {
+        if self.has_gathered() {
+            let (bundles, forget) = (mem::take(&mut self.bundles), mem::take(&mut self.forget));
+            let answers = mem::take(&mut self.answers);
+            self.logging
+                .extend(cx.propose(ChainCommand::Stage { bundles, forget }).map(|ticket| (ticket, answers)));
+        }
+    }
+
+    pub(super) fn applied(&mut self, cx: &mut Context, ticket: Option<Ticket>) {
+        if let Some((_, answers)) = self.logging.pop_front_if(|(logged, _)| Some(*logged) == ticket) {
+            answers.into_iter().for_each(|(call, kept)| cx.answer(call, Response::Staged(kept)));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A ledger's last word on what is in its blocks.
+
+use std::collections::BTreeSet;
+
+use sb_protocol::{Address, BundleId, CheckedBundle, Hasher, LinkId, Name, Veto};
+use serde::{Deserialize, Serialize};
+
+/// How much one block may hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BlockSize {
+    /// Singles. More are refused as overload.
+    pub singles: u32,
+    /// Parts of bundles. More are vetoed as *not now*.
+    pub parts: u32,
+}
+
+impl Default for BlockSize {
+    fn default() -> Self {
+        Self { singles: 320_000, parts: 128_000 }
+    }
+}
+
+/// Only the leader asks its policy, and logs the answers, so a policy may depend on anything.
+/// It runs inside the slot, so it must be quick.
+pub trait Policy: Send {
+    /// Whether to save this single on `ledger`.
+    fn allows(&mut self, ledger: Name, single: &CheckedBundle) -> bool;
+
+    /// Whether to keep the part of this bundle out of the block of `ledger`.
+    fn review(&mut self, ledger: Name, link: LinkId, bundle: &CheckedBundle) -> Option<Veto>;
+
+    /// Sorts `order`, which holds indices into `parts`, into the order in which to run them.
+    fn order(&mut self, _parts: &[BundleId], _order: &mut [u32]) {}
+
+    /// How much the next block may hold.
+    fn block_size(&self) -> BlockSize {
+        BlockSize::default()
+    }
+}
+
+/// The order of a link's parts in a block.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// The builder's, which is that of arrival.
+    #[default]
+    Offered,
+    /// The other way round.
+    Reversed,
+    /// By id, which puts those that expire soonest first.
+    ById,
+}
+
+/// The policy that a config file can describe. By default it takes everything, as offered.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StandardPolicy {
+    /// Steps on this ledger from or to these accounts are refused, or vetoed as *never*.
+    pub deny: BTreeSet<Address>,
+    /// Likewise, steps about these events or items.
+    pub deny_assets: BTreeSet<Name>,
+    /// How much a block may hold.
+    pub block_size: BlockSize,
+    /// The order of each link's parts.
+    pub order: Order,
+    /// The share of parts to veto as *not now*, drawn anew for each link.
+    pub not_now_percent: u8,
+}
+
+impl Policy for StandardPolicy {
+    fn allows(&mut self, ledger: Name, bundle: &CheckedBundle) -> bool {
+        (self.deny.is_empty() && self.deny_assets.is_empty())
+            || bundle.bundle.part(ledger).all(|(_, step)| {
+                !(self.deny.contains(&step.from)
+                    || self.deny.contains(&step.to)
+                    || self.deny_assets.contains(&step.asset))
+            })
+    }
+
+    fn review(&mut self, ledger: Name, link: LinkId, bundle: &CheckedBundle) -> Option<Veto> {
+        if !self.allows(ledger, bundle) {
+            return Some(Veto::Never);
+        }
+        let draw = || Hasher::new("draw").name(ledger).number(link.slot).bytes(&bundle.id.0).finish().0;
+        let percentile = |[high, low, ..]: [u8; 32]| u16::from_be_bytes([high, low]) % 100;
+        (self.not_now_percent > 0 && percentile(draw()) < self.not_now_percent.into()).then_some(Veto::NotNow)
+    }
+
+    fn order(&mut self, parts: &[BundleId], order: &mut [u32]) {
+        match self.order {
+            Order::Offered => {}
+            Order::Reversed => order.reverse(),
+            Order::ById => order.sort_unstable_by_key(|&index| parts[index as usize]),
+        }
+    }
+
+    fn block_size(&self) -> BlockSize {
+        self.block_size
+    }
+}
