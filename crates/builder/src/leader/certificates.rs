@@ -1,0 +1,169 @@
+//! Gets each ledger the certificates that it lacks, and shows them to clients.
+//!
+//! One is pushed as soon as a ledger's parts are all decided. Besides, every pulse of a ledger lists
+//! its open links, which is how it gets an instalment, or one that went with an old leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_protocol::{BundleId, Certificate, Name, Status};
+use sb_service::{Call, Request, Response, Trouble};
+use sb_store::{Found, StoreError};
+
+use super::{Asked, Context, Ledgers};
+use crate::{Link, QueueCommand, QueueSetup};
+
+/// A certificate that a ledger has answered is not sent again within this time: a pulse that still
+/// lists its link is more likely to be old.
+const REPEAT_AFTER_MS: u64 = 200;
+/// How often to note in the log which links may be pruned.
+const RELEASE_PERIOD_MS: u64 = 5000;
+
+/// What one ledger is owed. It is sent one certificate at a time.
+#[derive(Default)]
+struct Owed {
+    slots: BTreeSet<u64>,
+    /// The slot of the last one sent, and how many parts it decided.
+    sent: (u64, usize),
+    /// `None` while that one is on its way.
+    answered_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Certificates {
+    owed: BTreeMap<Name, Owed>,
+    released_ms: u64,
+}
+
+impl Certificates {
+    pub(super) fn want(&mut self, slot: u64, ledgers: impl IntoIterator<Item = Name>) {
+        for ledger in ledgers {
+            self.owed
+                .entry(ledger)
+                .or_insert(Owed { answered_ms: Some(0), ..Owed::default() })
+                .slots
+                .insert(slot);
+        }
+    }
+
+    pub(super) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name) {
+        let open = ledgers.pulse(ledger).into_iter().flat_map(|pulse| &pulse.open);
+        open.filter(|link| link.group == cx.group).for_each(|link| self.want(link.slot, [ledger]));
+    }
+
+    pub(super) fn answered(&mut self, cx: &Context, ledger: Name) {
+        self.owed.get_mut(&ledger).expect("it was sent to").answered_ms = Some(cx.host.uptime_ms());
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
+        for (&ledger, owed) in
+            self.owed.iter_mut().filter(|(ledger, _)| cx.network.ledger(**ledger).is_some())
+        {
+            while let Some(answered_ms) = owed.answered_ms
+                && let Some(slot) = owed.slots.pop_first()
+            {
+                let stale = (cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS).then_some(owed.sent);
+                match certificate_with_news(cx, slot, ledger, stale) {
+                    Ok(Some((decided, certificate))) => {
+                        (owed.sent, owed.answered_ms) = ((slot, decided), None);
+                        ledgers.call(cx.host, ledger, Request::Settle(certificate), Asked::Settle);
+                    }
+                    Ok(None) => {}
+                    Err(error) => cx.report(error),
+                }
+            }
+        }
+        self.release(cx, ledgers);
+    }
+
+    /// Rule 4: a link is kept for as long as one of its ledgers may lack the certificate.
+    fn release(&mut self, cx: &mut Context, ledgers: &Ledgers) {
+        if cx.network.retention_s.is_none() || cx.host.uptime_ms() < self.released_ms + RELEASE_PERIOD_MS {
+            return;
+        }
+        self.released_ms = cx.host.uptime_ms();
+        let oldest_needed = cx.network.ledgers.iter().map(|ledger| {
+            let pulse = ledgers.pulse(ledger.name)?;
+            Some(
+                pulse
+                    .open
+                    .iter()
+                    .find(|link| link.group == cx.group)
+                    .map_or(pulse.slot + 1, |link| link.slot),
+            )
+        });
+        if let Some(before) = oldest_needed.min().flatten() {
+            cx.propose(QueueCommand::Settled { before });
+        }
+    }
+}
+
+/// The certificate and the number of parts that it decides, unless that is none, or is `stale`.
+fn certificate_with_news(
+    cx: &Context,
+    slot: u64,
+    ledger: Name,
+    stale: Option<(u64, usize)>,
+) -> Result<Option<(usize, Certificate)>, StoreError> {
+    let QueueSetup { network, key, .. } = &cx.core().setup;
+    let make = |link: &Link| {
+        let decided =
+            Some(link.decided_parts(ledger)).filter(|&count| count > 0 && stale != Some((slot, count)))?;
+        Some((decided, link.certificate(*network, key, ledger)?))
+    };
+    if let Some(link) = cx.core().recent(slot) {
+        return Ok(make(link));
+    }
+    // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
+    Ok(match cx.core().archive(cx.store()).get(slot)? {
+        Found::Present(link) => make(&link),
+        Found::Absent | Found::Pruned => None,
+    })
+}
+
+/// Answers a gateway.
+pub(super) fn serve(cx: &mut Context, call: Call, request: &Request) {
+    let QueueSetup { network, key, .. } = cx.core().setup.clone();
+    match *request {
+        Request::Certificate { slot, ledger } => from_link(cx, call, Which::Slot(slot), move |link| {
+            Some(Response::Certificate(link.certificate(network, &key, ledger)?.into()))
+        }),
+        Request::CommitProof(id) => from_link(cx, call, Which::Committing(id), move |link| {
+            Some(Response::CommitProof(link.prove(network, &key, id)?.into()))
+        }),
+        _ => cx.answer(call, Response::Trouble(Trouble::Rejected)),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Which {
+    Slot(u64),
+    Committing(BundleId),
+}
+
+/// Answers with what `show` makes of a link. One that is not wholly decided is in doubt.
+fn from_link(
+    cx: &mut Context,
+    call: Call,
+    which: Which,
+    show: impl FnOnce(&Link) -> Option<Response> + Send + 'static,
+) {
+    let (archive, statuses) = (cx.core().archive(cx.store()), cx.statuses().reader(cx.store()));
+    let undecided = cx.core().undecided().map(|link| link.id.slot);
+    let in_memory = if let Which::Committing(id) = which { cx.statuses().in_memory(&id) } else { None };
+    cx.answer_from_disk(call, move || {
+        let slot = match which {
+            Which::Slot(slot) => slot,
+            Which::Committing(id) => match statuses.get(&id, in_memory)? {
+                Status::Applied { slot } => slot,
+                Status::Pruned => return Ok(Response::Trouble(Trouble::Pruned)),
+                _ => return Ok(Response::Trouble(Trouble::NotFound)),
+            },
+        };
+        Ok(match archive.get(slot)? {
+            Found::Present(link) => show(&link).unwrap_or(Response::Trouble(Trouble::NotFound)),
+            Found::Absent if undecided == Some(slot) => Response::Trouble(Trouble::InDoubt),
+            Found::Absent => Response::Trouble(Trouble::NotFound),
+            Found::Pruned => Response::Trouble(Trouble::Pruned),
+        })
+    });
+}

@@ -1,0 +1,191 @@
+//! What a builder group's leader does.
+
+mod certificates;
+mod room;
+mod round;
+mod simulation;
+mod staging;
+
+use std::sync::Arc;
+
+use sb_execution::Rulebook;
+use sb_host::Point;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, NodeId, Refusal, Status, WaitingFor};
+use sb_replica::Ticket;
+use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response};
+
+use self::{certificates::Certificates, round::Round, staging::Staging};
+use crate::{Queue, QueueEvent};
+
+type Context<'a> = sb_service::Context<'a, BuilderLeader>;
+type Ledgers = Caller<Asked>;
+
+/// The most bundles that may be pending, whatever the reason.
+const MAX_PENDING: usize = 2_000_000;
+/// The most that may be pending on a ledger that is down, or that it could not take in the last
+/// slot. Each ledger has its own, so that one in trouble never crowds out the rest.
+const MAX_STUCK: usize = 100_000;
+
+/// Why a ledger was called.
+enum Asked {
+    /// To stage these bundles.
+    Stage(Vec<BundleId>),
+    Read,
+    Offer,
+    Pass,
+    Settle,
+    /// To learn whether these bundles, which did not get into the link, now surely fail.
+    Judge(Vec<BundleId>),
+}
+
+/// A builder group's leader.
+pub struct BuilderLeader {
+    ledgers: Ledgers,
+    staging: Staging,
+    round: Round,
+    certificates: Certificates,
+    revision: u64,
+}
+
+impl Leader for BuilderLeader {
+    type Core = Queue;
+    type Settings = Rulebook;
+
+    fn new(cx: &mut Context) -> Self {
+        let ledgers = Caller::new(cx.host, cx.network.clone(), false);
+        if cx.core().undecided().is_some() {
+            cx.host.reach(Point::OfferedAgain);
+        }
+        Self {
+            ledgers,
+            staging: Staging::default(),
+            round: Round::new(cx),
+            certificates: Certificates::default(),
+            revision: cx.network.revision,
+        }
+    }
+
+    fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
+        let has_room =
+            |ledger| self.staging.has_room(cx, ledger) && self.round.rooms.left_over(ledger) < MAX_STUCK;
+        cx.core().len() < MAX_PENDING && bundle.ledgers().into_iter().all(has_room)
+    }
+
+    fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
+        cx.settings.check(cx.network, &bundle.bundle)
+    }
+
+    fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
+        self.follow_network(cx);
+        self.staging.add(cx, bundles);
+        self.staging.send(cx, &mut self.ledgers);
+    }
+
+    fn has_gathered(&self) -> bool {
+        false
+    }
+
+    fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
+        certificates::serve(cx, call, &request);
+    }
+
+    fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        self.ledgers.receive(cx.host, from, message);
+        while let Some(event) = self.ledgers.next_event() {
+            match event {
+                CallEvent::Answer { group, tag, request, response, .. } => {
+                    self.answered(cx, group, tag, &request, response)
+                }
+                CallEvent::Pulse(ledger) => self.certificates.note_pulse(cx, &self.ledgers, ledger),
+                CallEvent::Outcomes(_) | CallEvent::WatchesLost(_) => {}
+            }
+        }
+    }
+
+    fn applied(&mut self, cx: &mut Context, event: QueueEvent, _: Option<Ticket>) {
+        match event {
+            QueueEvent::Opened => self.round.opened(cx, &mut self.ledgers),
+            QueueEvent::Decided { slot, ledgers } => {
+                self.certificates.want(slot, ledgers);
+                if cx.core().undecided().is_none() {
+                    let decided_ms = cx.since_ms(slot);
+                    cx.host.observe("decided_ms", decided_ms);
+                    cx.host.reach(Point::AfterDecide);
+                }
+            }
+            QueueEvent::Other => {}
+        }
+    }
+
+    fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
+        self.staging.finished(outcomes);
+    }
+
+    fn advance(&mut self, cx: &mut Context) -> u64 {
+        self.follow_network(cx);
+        let round_ms = self.round.advance(cx, &mut self.ledgers, &self.staging);
+        // The slot's path comes first: the rest waits while ledgers' answers are on their way.
+        if !self.round.is_busy() {
+            self.staging.advance(cx, &self.ledgers);
+        }
+        self.certificates.advance(cx, &mut self.ledgers);
+        self.staging.send(cx, &mut self.ledgers);
+        round_ms.min(self.ledgers.advance(cx.host))
+    }
+
+    fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {
+        if cx.core().is_linked(id) {
+            return WaitingFor::Votes;
+        }
+        let ledgers = cx.core().pending(id).map(|pending| pending.bundle.ledgers()).unwrap_or_default();
+        match ledgers.into_iter().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
+            Some(ledger) => WaitingFor::Ledger(ledger),
+            None if self.round.is_held(id) => WaitingFor::Hold,
+            None => WaitingFor::Slot,
+        }
+    }
+
+    fn pulse(queue: &Queue) -> Pulse {
+        let open = queue.undecided().map(|link| link.id).into_iter().collect();
+        Pulse { slot: queue.last_slot(), pending: queue.len() as u64, open, ..Pulse::default() }
+    }
+
+    fn gauges(&self, _: &Queue, gauges: &mut Vec<Gauge>) {
+        let backlogs = self.staging.backlogs();
+        gauges.extend(
+            backlogs
+                .map(|(ledger, count)| Gauge { ledger: Some(ledger), ..Gauge::new("backlog", count as u64) }),
+        );
+    }
+}
+
+impl BuilderLeader {
+    fn follow_network(&mut self, cx: &Context) {
+        if self.revision != cx.network.revision {
+            self.revision = cx.network.revision;
+            self.ledgers.set_network(cx.network.clone());
+        }
+    }
+
+    fn answered(
+        &mut self,
+        cx: &mut Context,
+        ledger: Name,
+        asked: Asked,
+        request: &Request,
+        response: Response,
+    ) {
+        match (asked, request) {
+            (Asked::Stage(ids), _) => self.staging.answered(ledger, &ids, response),
+            (Asked::Read, Request::Read { keys, .. }) => self.round.was_read(ledger, keys, response),
+            (Asked::Offer, Request::Offer { base, parts }) => {
+                self.round.voted(cx, &mut self.ledgers, (ledger, base.slot, parts), response);
+            }
+            (Asked::Judge(ids), Request::Look { keys, .. }) => {
+                simulation::judge(cx, ledger, (ids, keys), response)
+            }
+            (Asked::Settle, _) => self.certificates.answered(cx, ledger),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Sends bundles ahead to their ledgers as they are saved.
+//!
+//! A bundle is linked only once all its ledgers have it in their logs. So the cost of its
+//! signatures is spread over the slot, and a ledger that is behind with them delays those bundles
+//! alone, never a seal.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use hashbrown::{HashMap, hash_map::Entry};
+use sb_protocol::{BundleId, CheckedBundle, Name, Reason, Status};
+use sb_service::{Core, Request, Response};
+use smallvec::SmallVec;
+
+use super::{Asked, Context, Ledgers, MAX_STUCK};
+
+/// The most bundles that one ledger has been sent and has not yet answered for.
+const MAX_IN_FLIGHT: usize = 8192;
+/// New bundles are refused for a ledger that is up, once its bundles wait this long to be sent.
+const MAX_DELAY_MS: u64 = 400;
+/// A bundle is sent again after this long, and counts as staged for a little longer, which is still
+/// well short of the time for which a ledger keeps it.
+const RENEW_AFTER_MS: u64 = 15_000;
+const TRUST_BEYOND_MS: u64 = 5000;
+/// Those are looked for this far into each second, away from the slot's own work.
+const RENEWAL_OFFSET_MS: u64 = 450;
+
+/// One pending bundle. Bit `n` of a mask stands for `ledgers[n]`.
+struct Tracked {
+    ledgers: SmallVec<[Name; 2]>,
+    on_the_way: u16,
+    staged: u16,
+    renew_at_ms: u64,
+}
+
+/// What goes to one ledger.
+#[derive(Default)]
+struct Outbox {
+    /// Each with the uptime since which it has waited.
+    bundles: VecDeque<(u64, Arc<CheckedBundle>)>,
+    forget: Vec<BundleId>,
+    in_flight: usize,
+    /// The pending bundles that touch the ledger.
+    backlog: usize,
+    up_since_ms: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Staging {
+    tracked: HashMap<BundleId, Tracked>,
+    outboxes: BTreeMap<Name, Outbox>,
+    renewed_second: u64,
+}
+
+impl Staging {
+    pub(super) fn is_staged(&self, id: &BundleId, now_ms: u64) -> bool {
+        self.tracked.get(id).is_some_and(|it| {
+            it.staged.count_ones() as usize == it.ledgers.len() && now_ms < it.renew_at_ms + TRUST_BEYOND_MS
+        })
+    }
+
+    pub(super) fn has_room(&self, cx: &Context, ledger: Name) -> bool {
+        let Some(outbox) = self.outboxes.get(&ledger) else { return true };
+        match (outbox.up_since_ms, outbox.bundles.front()) {
+            (None, _) => outbox.backlog < MAX_STUCK,
+            (Some(up_ms), Some(&(since_ms, _))) => cx.host.uptime_ms() < up_ms.max(since_ms) + MAX_DELAY_MS,
+            (Some(_), None) => true,
+        }
+    }
+
+    pub(super) fn backlogs(&self) -> impl Iterator<Item = (Name, usize)> {
+        self.outboxes.iter().map(|(&ledger, outbox)| (ledger, outbox.backlog))
+    }
+
+    /// Starts on bundles that are being saved, without waiting for the log.
+    pub(super) fn add(&mut self, cx: &Context, bundles: &[Arc<CheckedBundle>]) {
+        let now_ms = cx.host.uptime_ms();
+        for bundle in bundles {
+            if !self.tracked.contains_key(&bundle.id)
+                && cx.statuses().in_memory(&bundle.id) == Some(Status::Unknown)
+            {
+                self.enqueue(bundle, now_ms);
+            }
+        }
+    }
+
+    /// Queues `bundle` for each of its ledgers to which it is not on its way already.
+    fn enqueue(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64) {
+        let tracked = self.tracked.entry(bundle.id).or_insert_with(|| {
+            let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
+            ledgers.iter().for_each(|&ledger| self.outboxes.entry(ledger).or_default().backlog += 1);
+            Tracked { ledgers, on_the_way: 0, staged: 0, renew_at_ms: 0 }
+        });
+        for (bit, ledger) in
+            tracked.ledgers.iter().enumerate().filter(|(bit, _)| tracked.on_the_way & (1 << bit) == 0)
+        {
+            self.outboxes.get_mut(ledger).expect("counted above").bundles.push_back((now_ms, bundle.clone()));
+            tracked.staged &= !(1 << bit);
+        }
+        tracked.on_the_way = u16::MAX;
+        tracked.renew_at_ms = now_ms + RENEW_AFTER_MS;
+    }
+
+    pub(super) fn advance(&mut self, cx: &Context, ledgers: &Ledgers) {
+        let second = cx.time_ms().saturating_sub(RENEWAL_OFFSET_MS) / 1000;
+        if mem::replace(&mut self.renewed_second, second) != second {
+            self.renew(cx, ledgers);
+        }
+    }
+
+    /// Sends again what ledgers are about to drop or did not keep, and drops what was never saved.
+    fn renew(&mut self, cx: &Context, ledgers: &Ledgers) {
+        let (now_ms, time_ms) = (cx.host.uptime_ms(), cx.time_ms());
+        let all_up =
+            |it: &Tracked| it.ledgers.iter().all(|&ledger| ledgers.leader(cx.host, ledger).is_some());
+        for bundle in cx.core().all() {
+            if self.tracked.get(&bundle.id).is_none_or(|it| now_ms >= it.renew_at_ms && all_up(it)) {
+                self.enqueue(bundle, now_ms);
+            }
+        }
+        let unsaved = |id: &&BundleId| id.is_expired_at(time_ms) && cx.core().pending(id).is_none();
+        for id in self.tracked.keys().filter(unsaved).copied().collect::<Vec<_>>() {
+            self.untrack(id, false);
+        }
+        for outbox in self.outboxes.values_mut() {
+            outbox.bundles.retain(|(_, bundle)| self.tracked.contains_key(&bundle.id));
+        }
+    }
+
+    pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
+        for &(id, status) in outcomes {
+            // A ledger drops by itself what has landed or expired.
+            self.untrack(id, matches!(status, Status::Failed(failure) if failure.reason != Reason::Expired));
+        }
+    }
+
+    fn untrack(&mut self, id: BundleId, tell_ledgers: bool) {
+        let Entry::Occupied(tracked) = self.tracked.entry(id) else { return };
+        for ledger in tracked.remove().ledgers {
+            let outbox = self.outboxes.get_mut(&ledger).expect("a tracked bundle is counted");
+            outbox.backlog -= 1;
+            if tell_ledgers && outbox.up_since_ms.is_some() {
+                outbox.forget.push(id);
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
+        let now_ms = cx.host.uptime_ms();
+        for (&ledger, outbox) in &mut self.outboxes {
+            let is_up = ledgers.leader(cx.host, ledger).is_some();
+            outbox.up_since_ms = is_up.then(|| outbox.up_since_ms.unwrap_or(now_ms));
+            while is_up
+                && outbox.in_flight < MAX_IN_FLIGHT
+                && !(outbox.bundles.is_empty() && outbox.forget.is_empty())
+            {
+                let batch = outbox.bundles.drain(..outbox.bundles.len().min(Request::MAX_BUNDLES));
+                let (ids, bundles): (Vec<_>, _) =
+                    batch.map(|(_, bundle)| (bundle.id, bundle.to_signed())).unzip();
+                outbox.in_flight += ids.len();
+                let request = Request::Stage { bundles, forget: mem::take(&mut outbox.forget) };
+                ledgers.call(cx.host, ledger, request, Asked::Stage(ids));
+            }
+        }
+    }
+
+    pub(super) fn answered(&mut self, ledger: Name, ids: &[BundleId], response: Response) {
+        self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= ids.len();
+        let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
+        for (index, id) in ids.iter().enumerate() {
+            let Some(tracked) = self.tracked.get_mut(id) else { continue };
+            let bit = 1 << tracked.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers");
+            tracked.on_the_way &= !bit;
+            if kept.get(index) == Some(&true) {
+                tracked.staged |= bit;
+            } else {
+                tracked.renew_at_ms = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! A builder group: saves bundles, ties each slot's into a link, and decides them. No I/O.
+//!
+//! | step | when | what the log gets |
+//! | --- | --- | --- |
+//! | save | as bundles come. They are *staged* at once: sent ahead to their ledgers | the bundles |
+//! | read | at the slot's start: each ledger's keys, at its base | |
+//! | simulate | when the ledgers have answered, or time is up | the bundles that surely fail |
+//! | open | straight after | the link |
+//! | offer | once the link is in the log | |
+//! | decide | as each vote comes, and at the deadline for those that do not | the vote. Applying it decides every bundle that it completes or vetoes |
+//!
+//! Certificates are made from the log whenever a ledger lacks one. [`Queue`] is the replicated
+//! state; [`BuilderLeader`] drives the slot, and a new one simply carries on from the log.
+//!
+//! # What is persisted
+//!
+//! Decided links, on a shelf; and in each checkpoint's head the pending bundles and the open link.
+
+mod leader;
+mod link;
+mod queue;
+
+use std::sync::Arc;
+
+pub use leader::BuilderLeader;
+pub use link::Link;
+pub use queue::{Archive, Queue, QueueCommand, QueueEvent, QueueSetup};
+use sb_execution::Rulebook;
+use sb_host::{Disk, Fatal, Host};
+use sb_protocol::{GroupKey, Network};
+use sb_replica::ReplicaConfig;
+use sb_service::Server;
+
+/// One replica of a builder group.
+pub type Builder = Server<BuilderLeader>;
+
+/// All that a builder group's replica needs to know.
+pub struct BuilderConfig {
+    /// Which replica it is.
+    pub replica: ReplicaConfig,
+    /// The network.
+    pub network: Arc<Network>,
+    /// The group's key.
+    pub key: GroupKey,
+    /// The rules of every kind of ledger.
+    pub rulebook: Rulebook,
+}
+
+/// Starts a builder group's replica on `disk`.
+pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
+    let BuilderConfig { replica, network, key, rulebook } = config;
+    let setup = QueueSetup { network: network.name, group: replica.id.group, slot_ms: network.slot_ms, key };
+    Server::new(host, disk, (replica, network), (setup, rulebook))
+}

@@ -1,0 +1,198 @@
+//! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::{
+    Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, LinkId,
+    Name, Proof, Veto, Vote, root, sabotage::Bug,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Why a bundle of a link was decided as it was.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Committed,
+    Vetoed(Name, Veto),
+    /// One of its ledgers sealed without it, or did not vote in time.
+    Missed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Linked {
+    id: BundleId,
+    /// Its ledgers in order, as places in [`Link::candidates`].
+    ledgers: SmallVec<[u16; 4]>,
+    /// One bit for each of those that has voted for it.
+    accepted: u16,
+    decision: Decision,
+}
+
+impl Linked {
+    fn bit_of(&self, candidate: usize) -> u16 {
+        1 << self.ledgers.iter().position(|&own| usize::from(own) == candidate).expect("one of its ledgers")
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Ballot {
+    Awaited,
+    Missed,
+    Voted(Vote),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Candidate {
+    ledger: Name,
+    base: Base,
+    /// As places in [`Link::bundles`].
+    parts: Vec<u32>,
+    undecided: usize,
+    ballot: Ballot,
+}
+
+/// One slot's bundles, the votes on them, and the decisions so far.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// Its name.
+    pub id: LinkId,
+    bundles: Vec<Linked>,
+    /// By name.
+    candidates: Vec<Candidate>,
+}
+
+impl Link {
+    /// Links `bundles`, which were simulated on `bases`.
+    pub(crate) fn new<'a>(
+        id: LinkId,
+        bases: BTreeMap<Name, Base>,
+        bundles: impl Iterator<Item = &'a CheckedBundle>,
+    ) -> Self {
+        let candidate = |(ledger, base)| Candidate {
+            ledger,
+            base,
+            parts: Vec::new(),
+            undecided: 0,
+            ballot: Ballot::Awaited,
+        };
+        let mut link =
+            Self { id, bundles: Vec::new(), candidates: bases.into_iter().map(candidate).collect() };
+        for (index, bundle) in (0..).zip(bundles) {
+            let mut ledgers = SmallVec::new();
+            for ledger in bundle.bundle.ledgers() {
+                let place = link.place_of(ledger).expect("a base for each ledger of the link");
+                link.candidates[place].parts.push(index);
+                link.candidates[place].undecided += 1;
+                ledgers.push(place as u16);
+            }
+            link.bundles.push(Linked { id: bundle.id, ledgers, accepted: 0, decision: Decision::Open });
+        }
+        link
+    }
+
+    fn place_of(&self, ledger: Name) -> Option<usize> {
+        self.candidates.binary_search_by_key(&ledger, |candidate| candidate.ledger).ok()
+    }
+
+    /// Whether every bundle is decided.
+    pub fn is_decided(&self) -> bool {
+        self.candidates.iter().all(|candidate| candidate.undecided == 0)
+    }
+
+    /// The ledgers that still have undecided parts.
+    pub(crate) fn undecided_ledgers(&self) -> impl Iterator<Item = Name> {
+        self.candidates.iter().filter(|candidate| candidate.undecided > 0).map(|candidate| candidate.ledger)
+    }
+
+    /// The candidates whose votes could still decide something: each one's ledger, base and parts.
+    pub fn offers(&self) -> impl Iterator<Item = (Name, Base, Vec<BundleId>)> {
+        let awaited =
+            self.candidates.iter().filter(|it| matches!(it.ballot, Ballot::Awaited) && it.undecided > 0);
+        awaited
+            .map(|it| (it.ledger, it.base, it.parts.iter().map(|&at| self.bundles[at as usize].id).collect()))
+    }
+
+    /// Takes the first word from `ledger`: its vote, or `None` if it sealed without this link.
+    /// Returns the bundles that this decides.
+    pub(crate) fn record(&mut self, ledger: Name, vote: Option<Vote>) -> Vec<(BundleId, Fate)> {
+        let mut fates = Vec::new();
+        let awaited = |&place: &usize| matches!(self.candidates[place].ballot, Ballot::Awaited);
+        let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
+        let mut vetoes = vote.iter().flat_map(|vote| &vote.vetoes).peekable();
+        for part in 0..self.candidates[place].parts.len() {
+            let index = self.candidates[place].parts[part] as usize;
+            let bundle = &mut self.bundles[index];
+            let fate = match vetoes.next_if(|&&(vetoed, _)| vetoed as usize == part) {
+                Some(_) if Bug::InclusionOnly.is_planted() => Some(Fate::Committed),
+                Some(&(_, veto)) => Some(Fate::Vetoed(ledger, veto)),
+                None if vote.is_none() => Some(Fate::Missed),
+                None => {
+                    bundle.accepted |= bundle.bit_of(place);
+                    let needed = if Bug::CommitOnAnyVote.is_planted() { 1 } else { bundle.ledgers.len() };
+                    (bundle.accepted.count_ones() as usize >= needed).then_some(Fate::Committed)
+                }
+            };
+            fates.extend(fate.and_then(|fate| self.decide(index, fate)));
+        }
+        self.candidates[place].ballot = vote.map_or(Ballot::Missed, Ballot::Voted);
+        fates
+    }
+
+    /// Voids all that is undecided.
+    pub(crate) fn close(&mut self) -> Vec<(BundleId, Fate)> {
+        (0..self.bundles.len()).filter_map(|index| self.decide(index, Fate::Missed)).collect()
+    }
+
+    /// Rule 4: the first decision stands.
+    fn decide(&mut self, index: usize, fate: Fate) -> Option<(BundleId, Fate)> {
+        let bundle = Some(&mut self.bundles[index]).filter(|bundle| bundle.decision == Decision::Open)?;
+        bundle.decision = if fate == Fate::Committed { Decision::Committed } else { Decision::Void };
+        bundle.ledgers.iter().for_each(|&place| self.candidates[usize::from(place)].undecided -= 1);
+        Some((bundle.id, fate))
+    }
+
+    /// How many parts of `ledger` are decided.
+    pub(crate) fn decided_parts(&self, ledger: Name) -> usize {
+        let candidate = self.place_of(ledger).map(|place| &self.candidates[place]);
+        candidate.map_or(0, |candidate| candidate.parts.len() - candidate.undecided)
+    }
+
+    /// The decisions so far on the parts of `ledger`, with the votes that it needs to check them.
+    pub fn certificate(&self, network: Name, key: &GroupKey, ledger: Name) -> Option<Certificate> {
+        let place = self.place_of(ledger)?;
+        let mut parts = Vec::with_capacity(self.candidates[place].parts.len());
+        let mut shared = vec![Vec::new(); self.candidates.len()];
+        for (part, &index) in (0..).zip(&self.candidates[place].parts) {
+            let bundle = &self.bundles[index as usize];
+            parts.push((bundle.id, bundle.decision));
+            let voters =
+                bundle.ledgers.iter().enumerate().filter(|(bit, _)| bundle.accepted & (1 << bit) != 0);
+            voters.for_each(|(_, &voter)| shared[usize::from(voter)].push(part));
+        }
+        let votes = self.candidates.iter().zip(shared).filter_map(|(voter, accepted)| match &voter.ballot {
+            Ballot::Voted(vote) if voter.ledger != ledger => vote.for_peer(voter.ledger, ledger, accepted),
+            _ => None,
+        });
+        let signature = GroupSignature::default();
+        let mut certificate = Certificate { link: self.id, ledger, parts, votes: votes.collect(), signature };
+        certificate.signature = key.sign(&certificate.digest(network));
+        Some(certificate)
+    }
+
+    /// The ledgers of the bundle `id`, and the proof that this link committed it.
+    pub(crate) fn prove(
+        &self,
+        network: Name,
+        key: &GroupKey,
+        id: BundleId,
+    ) -> Option<(Vec<Name>, CommitProof)> {
+        let bundle = self.bundles.iter().find(|bundle| bundle.id == id)?;
+        let ledgers: Vec<_> =
+            bundle.ledgers.iter().map(|&place| self.candidates[usize::from(place)].ledger).collect();
+        let certificate = self.certificate(network, key, ledgers[0])?;
+        let index = certificate.ids(Decision::Committed).position(|&committed| committed == id)?;
+        let proof = Proof::new(certificate.ids(Decision::Committed), index);
+        let void = root(certificate.ids(Decision::Void));
+        Some((ledgers, CommitProof { link: self.id, proof, void, signature: certificate.signature }))
+    }
+}

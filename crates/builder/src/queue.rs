@@ -1,0 +1,291 @@
+//! A builder group's replicated state: the pending bundles in line, and the links.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use hashbrown::HashMap;
+use sb_protocol::{
+    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, Vote,
+    sabotage::Bug, wire,
+};
+use sb_service::{Change, Core, FIRST_FREE_STREAM};
+use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Link, link::Fate};
+
+/// What every replica of a builder group must agree on before the first command.
+#[derive(Clone)]
+pub struct QueueSetup {
+    /// The network's name.
+    pub network: Name,
+    /// The group's name.
+    pub group: Name,
+    /// The length of a slot.
+    pub slot_ms: u64,
+    /// The group's key.
+    pub key: GroupKey,
+}
+
+/// What a builder group's leader writes to the log. One that comes too late changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum QueueCommand {
+    /// Opens the link of `slot`, of the bundles with these `turns`, simulated on `bases`.
+    Open { slot: u64, turns: Vec<u64>, bases: BTreeMap<Name, Base> },
+    /// Records the `vote` of `ledger` on the link of `slot`, or that it sealed without it.
+    Vote { slot: u64, ledger: Name, vote: Option<Vote> },
+    /// Voids what is undecided in the link of `slot`.
+    Close { slot: u64 },
+    /// Fails these bundles, but for any that is in an open link.
+    Fail(Vec<(BundleId, Failure)>),
+    /// No ledger lacks a certificate on a link `before` this slot.
+    Settled { before: u64 },
+}
+
+/// What a [`QueueCommand`] came to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum QueueEvent {
+    /// The command to open a link was applied.
+    Opened,
+    /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
+    Decided { slot: u64, ledgers: Vec<Name> },
+    /// Nothing that the leader waits for.
+    Other,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pending {
+    bundle: Arc<CheckedBundle>,
+    /// Rule 4: while it is undecided in a link, nothing else may happen to it.
+    linked: bool,
+}
+
+/// The state that checkpoints hold whole.
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    /// By turn: the order of arrival, but that a *not now* sends a bundle to the back.
+    line: BTreeMap<u64, Pending>,
+    next_turn: u64,
+    /// The links that are not wholly decided, by slot. Rule 4 allows one.
+    open: BTreeMap<u64, Link>,
+    last_slot: u64,
+    settled_before: u64,
+}
+
+/// A builder group's pending bundles and links.
+pub struct Queue {
+    pub(crate) setup: QueueSetup,
+    head: Head,
+    turns: HashMap<BundleId, u64>,
+    /// The last link on the shelf, whose certificates are the ones usually wanted.
+    last_decided: Option<Link>,
+    decided: Shelf,
+}
+
+impl Core for Queue {
+    type Setup = QueueSetup;
+    type Command = QueueCommand;
+    type Event = QueueEvent;
+
+    fn open(setup: &QueueSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
+        let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
+        let turns = head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
+        let decided = Shelf::open(store, StreamId(FIRST_FREE_STREAM))?;
+        Ok(Self { setup: setup.clone(), head, turns, last_decided: None, decided })
+    }
+
+    fn head(&self) -> Vec<u8> {
+        wire::encode(&self.head)
+    }
+
+    fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {
+        Some(&self.head.line[self.turns.get(id)?].bundle)
+    }
+
+    fn save(&mut self, bundle: Arc<CheckedBundle>, _: u64) {
+        self.turns.insert(bundle.id, self.head.next_turn);
+        self.head.line.insert(self.head.next_turn, Pending { bundle, linked: false });
+        self.head.next_turn += 1;
+    }
+
+    fn withdraw(&mut self, id: &BundleId) -> bool {
+        !self.is_linked(id) && self.take(id).is_some()
+    }
+
+    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
+        let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
+        let ids = self.head.line.values().filter(may_expire).map(|pending| pending.bundle.id);
+        for id in ids.filter(|id| id.is_expired_at(change.time_ms)).collect::<Vec<_>>() {
+            self.take(&id);
+            change.finish(id, Status::Failed(Failure::whole(Reason::Expired)));
+        }
+        let oldest_needed =
+            self.head.open.keys().fold(self.head.settled_before, |oldest, &slot| oldest.min(slot));
+        self.decided.prune_below(change.store, oldest_needed.min(prune_before_ms / self.setup.slot_ms));
+    }
+
+    fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
+        match command {
+            QueueCommand::Open { slot, turns, bases } => {
+                self.open_link(slot, &turns, bases);
+                return QueueEvent::Opened;
+            }
+            QueueCommand::Vote { slot, ledger, vote } => {
+                return self.decide(change, slot, |link| link.record(ledger, vote));
+            }
+            QueueCommand::Close { slot } => return self.decide(change, slot, Link::close),
+            QueueCommand::Fail(failures) => {
+                for (id, failure) in failures {
+                    if self.withdraw(&id) {
+                        change.finish(id, Status::Failed(failure));
+                    }
+                }
+            }
+            QueueCommand::Settled { before } => {
+                self.head.settled_before = self.head.settled_before.max(before)
+            }
+        }
+        QueueEvent::Other
+    }
+}
+
+impl Queue {
+    fn take(&mut self, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+        Some(self.head.line.remove(&self.turns.remove(id)?)?.bundle)
+    }
+
+    /// A bundle that was cancelled since the simulation is left out, which rule 2 makes harmless.
+    fn open_link(&mut self, slot: u64, turns: &[u64], bases: BTreeMap<Name, Base>) {
+        if slot <= self.head.last_slot || !self.may_open() {
+            return;
+        }
+        let mut bundles = Vec::with_capacity(turns.len());
+        for turn in turns {
+            if let Some(pending) = self.head.line.get_mut(turn).filter(|pending| pending.is_free()) {
+                pending.linked = true;
+                bundles.push(pending.bundle.clone());
+            }
+        }
+        if !bundles.is_empty() {
+            let id = LinkId { slot, group: self.setup.group };
+            self.head.open.insert(slot, Link::new(id, bases, bundles.iter().map(Arc::as_ref)));
+            self.head.last_slot = slot;
+        }
+    }
+
+    fn decide(
+        &mut self,
+        change: &mut Change,
+        slot: u64,
+        decide: impl FnOnce(&mut Link) -> Vec<(BundleId, Fate)>,
+    ) -> QueueEvent {
+        let Some(mut link) = self.head.open.remove(&slot) else { return QueueEvent::Other };
+        let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
+        for (id, fate) in decide(&mut link) {
+            self.meet_fate(change, slot, id, fate);
+        }
+        let undecided: Vec<_> = link.undecided_ledgers().collect();
+        ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
+        if link.is_decided() {
+            self.decided.put(change.store, slot, wire::encode(&link).into());
+            self.last_decided = Some(link);
+        } else {
+            self.head.open.insert(slot, link);
+        }
+        QueueEvent::Decided { slot, ledgers }
+    }
+
+    fn meet_fate(&mut self, change: &mut Change, slot: u64, id: BundleId, fate: Fate) {
+        let Some(turn) = self.turns.get(&id) else {
+            return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
+        };
+        if fate == Fate::Missed {
+            self.head.line.get_mut(turn).expect("a turn is in the line").linked = false;
+            return;
+        }
+        let bundle = self.take(&id).expect("it is pending");
+        match fate {
+            Fate::Vetoed(_, Veto::NotNow) => self.save(bundle, change.time_ms),
+            Fate::Vetoed(ledger, Veto::Never) => {
+                let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
+                change.finish(id, Status::Failed(Failure::at(step, ledger, Reason::Vetoed)));
+            }
+            _ => change.finish(id, Status::Applied { slot }),
+        }
+    }
+
+    /// How many bundles are pending.
+    pub fn len(&self) -> usize {
+        self.turns.len()
+    }
+
+    /// Whether none is.
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    /// The pending bundles that may be linked, in line, each with its turn.
+    pub fn free(&self) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
+        self.head
+            .line
+            .iter()
+            .filter(|(_, pending)| pending.is_free())
+            .map(|(&turn, pending)| (turn, &pending.bundle))
+    }
+
+    /// All pending bundles, in line.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Arc<CheckedBundle>> {
+        self.head.line.values().map(|pending| &pending.bundle)
+    }
+
+    /// Whether the bundle `id` is undecided in a link.
+    pub fn is_linked(&self, id: &BundleId) -> bool {
+        self.turns.get(id).is_some_and(|turn| self.head.line[turn].linked)
+    }
+
+    /// Rule 4: a link is opened only when the last one is wholly decided.
+    pub fn may_open(&self) -> bool {
+        self.head.open.is_empty() || Bug::LinkOpenBundle.is_planted()
+    }
+
+    /// The link that is not wholly decided.
+    pub fn undecided(&self) -> Option<&Link> {
+        self.head.open.values().next_back()
+    }
+
+    /// The slot of the last link opened.
+    pub fn last_slot(&self) -> u64 {
+        self.head.last_slot
+    }
+
+    /// The link of `slot`, if it is in memory.
+    pub fn recent(&self, slot: u64) -> Option<&Link> {
+        self.head.open.get(&slot).or(self.last_decided.as_ref().filter(|link| link.id.slot == slot))
+    }
+
+    /// For the links that [`Queue::recent`] does not have.
+    pub fn archive(&self, store: &Store) -> Archive {
+        Archive(self.decided.reader(store))
+    }
+}
+
+impl Pending {
+    fn is_free(&self) -> bool {
+        !self.linked || Bug::LinkOpenBundle.is_planted()
+    }
+}
+
+/// The decided links as of one moment.
+pub struct Archive(ShelfReader);
+
+impl Archive {
+    /// The link of `slot`. This reads the disk.
+    pub fn get(&self, slot: u64) -> Result<Found<Link>, StoreError> {
+        Ok(match self.0.get(slot)? {
+            Found::Present(record) => Found::Present(wire::decode(&record).expect("a checked record")),
+            Found::Absent => Found::Absent,
+            Found::Pruned => Found::Pruned,
+        })
+    }
+}
