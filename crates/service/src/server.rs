@@ -120,7 +120,7 @@ impl<L: Leader> Server<L> {
                 Event::Leading => self.take_lead(host),
                 Event::Deposed => self.lead = None,
                 Event::Confirmed(barrier) => {
-                    drop(self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier)))
+                    self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
                 }
                 Event::Applied { applied, ticket } => {
                     let tidied = applied.tidied;
