@@ -5,6 +5,10 @@ mod block;
 mod demo;
 mod gateways;
 mod key;
+mod admin;
+mod node;
+mod host;
+mod init;
 mod logging;
 mod receipt;
 mod send;
@@ -52,6 +56,12 @@ enum Command {
     Receipt(receipt::Arguments),
     /// Check a receipt offline, from the network's public keys alone.
     Verify(verify::Arguments),
+    /// Turn a description of hosts and groups into each host's configs, keys and certificates.
+    Init(init::Arguments),
+    /// Run all the nodes of one host, and start again any that stops.
+    Host(host::Arguments),
+    /// Change a network while it runs.
+    Admin(admin::Arguments),
 }
 
 /// Runs the command line of this process.
@@ -68,6 +78,9 @@ pub fn main() -> ExitCode {
         Command::Block(arguments) => block_on(block::run(arguments)),
         Command::Receipt(arguments) => block_on(receipt::run(arguments)),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Init(arguments) => init::run(arguments),
+        Command::Host(arguments) => block_on(host::run(arguments)),
+        Command::Admin(arguments) => block_on(admin::run(arguments)),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -8,6 +8,8 @@ use std::{io, net};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+use crate::tls::is_refusal;
+
 /// Callers that one port serves at a time. Further ones wait in the kernel's backlog.
 const MAX_CALLERS: usize = 512;
 /// After a failed accept, which means that the process is out of file descriptors.
@@ -46,9 +48,7 @@ pub(crate) async fn serve<F>(
             drop(place);
             let mut quiet_until = quiet_until.lock().expect("a panic stops the process");
             match outcome {
-                Err(error)
-                    if error.kind() == io::ErrorKind::InvalidData && *quiet_until <= Instant::now() =>
-                {
+                Err(error) if is_refusal(&error) && *quiet_until <= Instant::now() => {
                     *quiet_until = Instant::now() + WARNING_GAP;
                     tracing::warn!(port, %caller, "turned a caller away: {error}");
                 }

@@ -64,6 +64,7 @@ impl Metrics {
         page.add("counter", "sent_messages_total", traffic.sent_messages);
         page.add("counter", "sent_bytes_total", traffic.sent_bytes);
         page.add("counter", "dropped_messages_total", traffic.dropped_messages);
+        page.add("counter", "refused_connections_total", traffic.refusals);
         for (point, count) in &status.points {
             page.add("counter", &format!("points_total{{point=\"{point}\"}}"), count);
         }

@@ -98,6 +98,11 @@ impl NetworkFile {
         replicas.chain(self.network.gateways.iter().map(|&number| NodeId::gateway(number))).collect()
     }
 
+    /// The nodes of one group, or the gateways.
+    pub fn group(&self, name: Name) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|id| id.group == name).collect()
+    }
+
     /// The public API of each gateway.
     pub fn gateway_urls(&self) -> Vec<String> {
         self.nodes.values().filter_map(Endpoint::rpc_url).collect()

@@ -165,6 +165,11 @@ pub(crate) fn refusal(why: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.into())
 }
 
+/// Whether `error` is a [`refusal`] or, which has the same kind, a failure of TLS itself.
+pub(crate) fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
 #[allow(deprecated, reason = "it lacks post-quantum key exchange, but builds with nothing but a C compiler")]
 pub(crate) fn provider() -> rustls::crypto::CryptoProvider {
     rustls::crypto::ring::default_provider()

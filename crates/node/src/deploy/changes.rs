@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use sb_protocol::{BuilderInfo, LedgerInfo, Name, NodeId};
 
-use super::{Deployment, Host, description, hand_over, persist};
+use super::{Deployment, Host, description, leaders, persist};
 use crate::admin::{NodeStatus, Operation, Standing};
 
 impl Deployment {
@@ -37,7 +37,7 @@ impl Deployment {
         for &old in
             old_nodes.iter().filter(|id| statuses[id].as_ref().is_ok_and(|status| status.role.leading))
         {
-            hand_over(&admin, old, None, patience).await?;
+            leaders::relieve(&admin, &self.file, old, patience).await?;
         }
 
         old_nodes.iter().for_each(|&old| self.retire(old));
@@ -56,7 +56,7 @@ impl Deployment {
 
     /// Brings `group`, or the gateways, up to `replicas` nodes.
     pub fn add_replicas(&mut self, group: Name, replicas: u16, hosts: &[Name]) -> Result<()> {
-        let present = self.file.nodes.keys().filter(|id| id.group == group).count();
+        let present = self.file.group(group).len();
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
         self.grow(group, usize::from(replicas) - present, hosts)?;
         self.save_revision()
@@ -119,8 +119,7 @@ impl Deployment {
     /// others held is lost. They are revoked first, so that they can never answer for the group again.
     pub async fn override_standing(&mut self, survivor: NodeId) -> Result<()> {
         let admin = self.operator.admin()?;
-        let group = self.file.members().into_iter().filter(|id| id.group == survivor.group);
-        let mut statuses = admin.statuses(group).await;
+        let mut statuses = admin.statuses(self.file.group(survivor.group)).await;
         let leader = NodeStatus::leader(statuses.values().flatten());
         ensure!(leader.is_none(), "{} has a leader, and needs no override", survivor.group);
         let chosen = statuses.remove(&survivor).with_context(|| format!("there is no node {survivor}"))??;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
-use super::{Deployment, persist};
+use super::{Deployment, ask, persist};
 use crate::admin::{Admin, NodeStatus, Operation};
 
 /// A dead machine costs this much in every round.
@@ -116,9 +116,6 @@ impl Deployment {
                 (Operation::AddMember(number), format!("{group}/{number} to be added"))
             }
         };
-        Some(match admin.operate(leader.id, operation).await {
-            Ok(()) => awaited,
-            Err(error) => format!("{awaited}, but {error}"),
-        })
+        Some(ask(admin, leader.id, operation, awaited).await)
     }
 }

@@ -3,34 +3,50 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sb_protocol::{Name, NodeId};
 
-use super::persist;
+use super::{ask, persist};
 use crate::NetworkFile;
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
 
-/// Has `leader` pass the lead to the replica `successor`, or to the fittest, and waits until another leads.
-pub async fn hand_over(
+/// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
+pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
+    ensure!(!node.is_gateway() && file.nodes.contains_key(&node), "there is no replica {node}");
+    let group = file.group(node.group);
+    hand_over(admin, &group, Some(node.number), |leader| leader == node, patience).await
+}
+
+/// Has `node` pass the lead to the fittest of its peers, if it has any, and waits until another leads.
+pub(super) async fn relieve(
     admin: &Admin,
-    leader: NodeId,
+    file: &NetworkFile,
+    node: NodeId,
+    patience: Duration,
+) -> Result<()> {
+    let group = file.group(node.group);
+    if node.is_gateway() || group.len() == 1 {
+        return Ok(());
+    }
+    hand_over(admin, &group, None, |leader| leader != node, patience).await
+}
+
+async fn hand_over(
+    admin: &Admin,
+    group: &[NodeId],
     successor: Option<u16>,
+    will_do: impl Fn(NodeId) -> bool,
     patience: Duration,
 ) -> Result<()> {
     persist(patience, async || {
-        let Some(replica) = admin.status(leader).await?.role.replica else { return Ok(None) };
-        if replica.leader.is_some_and(|number| number != leader.number) {
-            return Ok(None);
-        }
-        let refusal = if replica.leading {
-            admin.operate(leader, Operation::HandOver(successor)).await.err()
-        } else {
-            None
-        };
-        Ok(Some(format!(
-            "{leader} to hand over{}",
-            refusal.map(|error| format!(", but {error}")).unwrap_or_default()
-        )))
+        let statuses = admin.statuses(group.iter().copied()).await;
+        Ok(match NodeStatus::leader(statuses.values().flatten()).map(|status| status.id) {
+            None => Some(format!("{} to have a leader", group[0].group)),
+            Some(leader) if will_do(leader) => None,
+            Some(leader) => Some(
+                ask(admin, leader, Operation::HandOver(successor), format!("{leader} to hand over")).await,
+            ),
+        })
     })
     .await
 }
@@ -44,12 +60,9 @@ pub async fn restart_in_turn(
     patience: Duration,
 ) -> Result<()> {
     for &id in nodes {
-        let group: Vec<NodeId> =
-            file.members().into_iter().filter(|member| member.group == id.group).collect();
+        let group = file.group(id.group);
         await_ready(admin, &group, None, patience).await?;
-        if group.len() > 1 {
-            hand_over(admin, id, None, patience).await?;
-        }
+        relieve(admin, file, id, patience).await?;
         let old_run = admin.status(id).await?.run;
         tracing::info!("restarting {id}");
         admin.exit(id).await?;
@@ -109,8 +122,8 @@ pub async fn spread_leaders(admin: &Admin, file: &NetworkFile, patience: Duratio
     }
 
     planned.retain(|group, leader| present[group] != *leader);
-    for (group, leader) in &planned {
-        hand_over(admin, present[group], Some(leader.number), patience).await?;
+    for &leader in planned.values() {
+        make_leader(admin, file, leader, patience).await?;
     }
     Ok(planned.into_values().collect())
 }

@@ -22,11 +22,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
-pub use leaders::{hand_over, restart_in_turn, spread_leaders};
+pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use sb_protocol::{Genesis, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use shape::Shape;
 
+use crate::admin::{Admin, Operation};
 use crate::files::{self, InFile};
 use crate::{HostFolder, NetworkFile, OperatorFolder, Switches};
 
@@ -181,4 +182,12 @@ async fn persist(patience: Duration, mut step: impl AsyncFnMut() -> Result<Optio
         tokio::time::sleep(POLL).await;
     }
     Ok(())
+}
+
+/// Begins `operation`, and returns `awaited` with the reason if it could not be begun yet.
+async fn ask(admin: &Admin, leader: NodeId, operation: Operation, awaited: String) -> String {
+    match admin.operate(leader, operation).await {
+        Ok(()) => awaited,
+        Err(error) => format!("{awaited}, but {error}"),
+    }
 }

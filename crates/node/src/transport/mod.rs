@@ -27,11 +27,16 @@ use sb_host::{Bytes, Channel, MAX_MESSAGE_BYTES};
 use sb_protocol::NodeId;
 
 use crate::mailbox::Mailbox;
+use crate::tls::is_refusal;
 use crate::{Credentials, NetworkFile};
 
 const HEADER_BYTES: usize = 4;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_EVENTS: usize = 1024;
+/// Between attempts to reach a peer that is down.
+const REDIAL_GAP: Duration = Duration::from_millis(20);
+/// Between attempts to reach a peer that turns this node away.
+const REFUSED_GAP: Duration = Duration::from_secs(1);
 const WAKE: Token = Token(usize::MAX);
 
 /// A message, and the peer that it is from or for.
@@ -48,6 +53,8 @@ pub(crate) struct Traffic {
     pub(crate) sent_messages: u64,
     pub(crate) sent_bytes: u64,
     pub(crate) dropped_messages: u64,
+    /// Connections that this node dialed, and on which one side would not accept the other.
+    pub(crate) refusals: u64,
 }
 
 /// Both directions of one channel with one peer. Route `n` has the tokens `2n` (out) and `2n + 1` (in).
@@ -56,6 +63,21 @@ struct Route {
     channel: Channel,
     outbound: Outbound,
     inbound: Option<Inbound>,
+}
+
+impl Route {
+    fn hang_up(&mut self, why: &io::Error, traffic: &mut Traffic) {
+        let (peer, channel) = (self.peer, self.channel);
+        let gap = if is_refusal(why) {
+            tracing::warn!(%peer, ?channel, "cannot talk to a peer: {why}");
+            traffic.refusals += 1;
+            REFUSED_GAP
+        } else {
+            tracing::trace!(%peer, ?channel, "no connection to a peer: {why}");
+            REDIAL_GAP
+        };
+        traffic.dropped_messages += self.outbound.close(Instant::now() + gap);
+    }
 }
 
 pub(crate) struct Transport {
@@ -112,8 +134,7 @@ impl Transport {
     pub(crate) fn set_network(&mut self, file: Arc<NetworkFile>) {
         for route in self.routes.iter_mut().filter(|route| file.admitted(route.peer).is_none()) {
             route.inbound = None;
-            self.traffic.dropped_messages +=
-                route.outbound.close(route.peer, &io::ErrorKind::NotFound.into());
+            route.hang_up(&io::ErrorKind::NotFound.into(), &mut self.traffic);
         }
         self.handshakes.set_network(file);
     }
@@ -179,7 +200,10 @@ impl Transport {
     fn tend(&mut self, place: usize, work: impl FnOnce(&mut Outbound) -> io::Result<()>) {
         let route = &mut self.routes[place];
         if let Err(error) = work(&mut route.outbound) {
-            self.traffic.dropped_messages += route.outbound.close(route.peer, &error);
+            // A write can fail before the peer's reason for hanging up has been read.
+            let reason =
+                if is_refusal(&error) { None } else { route.outbound.hear().err().filter(is_refusal) };
+            route.hang_up(&reason.unwrap_or(error), &mut self.traffic);
         }
     }
 

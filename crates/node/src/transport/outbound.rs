@@ -2,24 +2,19 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Buf;
 use mio::net::TcpStream;
 use rustls::ClientConnection;
 use sb_host::{Bytes, MAX_MESSAGE_BYTES};
-use sb_protocol::NodeId;
 
 use super::HEADER_BYTES;
 use crate::tls::refusal;
 
-const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (16 << 20);
+pub(super) const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (16 << 20);
 /// How much is encrypted for one system call: little enough to stay in the cache.
 const WRITE_BYTES: usize = 128 << 10;
-/// Between attempts to reach a peer that is down.
-const REDIAL_GAP: Duration = Duration::from_millis(20);
-/// Between attempts to reach a peer that turns this node away.
-const REFUSED_GAP: Duration = Duration::from_secs(1);
 
 enum State {
     Closed { redial_at: Instant },
@@ -67,14 +62,7 @@ impl Outbound {
     }
 
     /// Gives the connection up, with all that is queued. Returns how many messages that is.
-    pub(super) fn close(&mut self, peer: NodeId, why: &io::Error) -> u64 {
-        let is_refusal = why.kind() == io::ErrorKind::InvalidData;
-        if is_refusal {
-            tracing::warn!(%peer, "cannot talk to a peer: {why}");
-        } else if matches!(self.state, State::Open(..)) {
-            tracing::debug!(%peer, "lost the connection to a peer: {why}");
-        }
-        let redial_at = Instant::now() + if is_refusal { REFUSED_GAP } else { REDIAL_GAP };
+    pub(super) fn close(&mut self, redial_at: Instant) -> u64 {
         let dropped = self.queue.len() as u64;
         *self = Self { state: State::Closed { redial_at }, ..Self::new() };
         dropped

@@ -1,1 +1,245 @@
+//! Transports on loopback, each with its own certificate, pumped by the test's thread.
 
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpStream};
+use std::path::PathBuf;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sb_protocol::{Genesis, Name};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use super::inbound::Frames;
+use super::*;
+use crate::deploy::Shape;
+use crate::listener::bind;
+use crate::{Endpoint, HostFolder, OperatorFolder};
+
+/// Only so that a broken transport fails the test rather than hanging it.
+const GIVE_UP: Duration = Duration::from_secs(30);
+const NETWORK: Name = Name::new("local");
+
+fn id(text: &str) -> NodeId {
+    text.parse().unwrap()
+}
+
+/// An authority, and the certificates that it has issued.
+struct Issuer(TempDir, OperatorFolder);
+
+impl Issuer {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::create(&directory.path().join("operator"), NETWORK).unwrap();
+        Self(directory, operator)
+    }
+
+    fn identity_file(&self, node: &str) -> PathBuf {
+        let host = HostFolder::at(&self.0.path().join("host"));
+        self.1.group_key(id(node).group).unwrap();
+        self.1.provision(&host, id(node), |_| {}).unwrap();
+        host.node_folder(id(node)).join("identity.pem")
+    }
+}
+
+struct Bench {
+    issuer: Issuer,
+    file: NetworkFile,
+    ports: BTreeMap<NodeId, TcpListener>,
+    side: Runtime,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let issuer = Issuer::new();
+        let shape = Shape { ledgers: vec![(Name::new("payments"), 2)], replicas: 2, ..Shape::default() };
+        let mut file = NetworkFile::new(shape.describe(&issuer.1).unwrap(), &Genesis::default());
+        let mut ports = BTreeMap::new();
+        for node in file.members() {
+            let port = bind(Ipv4Addr::LOCALHOST.into(), 0).unwrap();
+            let peer_port = port.local_addr().unwrap().port();
+            let address = "127.0.0.1".into();
+            file.nodes.insert(
+                node,
+                Endpoint { address, peer_port, admin_port: 0, monitor_port: 0, rpc_port: None },
+            );
+            ports.insert(node, port);
+        }
+        Self { issuer, file, ports, side: Runtime::new().unwrap() }
+    }
+
+    fn start(&self, node: &str) -> Transport {
+        self.start_at(node, self.issuer.identity_file(node))
+    }
+
+    /// Listens where `node` should, and trusts the network's authority, whoever it is itself.
+    fn start_at(&self, node: &str, identity: PathBuf) -> Transport {
+        let authority = self.issuer.1.path().join("authority.pem");
+        let credentials = Credentials::load(NETWORK, &authority, &identity).unwrap();
+        let port = self.ports[&id(node)].try_clone().unwrap();
+        Transport::new(credentials, Arc::new(self.file.clone()), port, self.side.handle()).unwrap()
+    }
+}
+
+fn letter(peer: &str, channel: Channel, message: impl Into<Bytes>) -> Envelope {
+    Envelope { peer: id(peer), channel, message: message.into() }
+}
+
+fn pump_until(
+    sender: &mut Transport,
+    receiver: &mut Transport,
+    mut done: impl FnMut(&mut Transport, &mut Transport) -> bool,
+) {
+    let deadline = Instant::now() + GIVE_UP;
+    while !done(sender, receiver) {
+        assert!(Instant::now() < deadline, "it never happened");
+        sender.wait(Duration::ZERO);
+        receiver.wait(Duration::from_millis(1));
+    }
+}
+
+fn deliver(sender: &mut Transport, receiver: &mut Transport, envelope: Envelope) -> Envelope {
+    sender.send(envelope);
+    pump_until(sender, receiver, |_, receiver| !receiver.arrived.is_empty());
+    receiver.receive().unwrap()
+}
+
+/// Sends again and again, as the protocol would, until the sender hears no.
+fn assert_refused(sender: &mut Transport, receiver: &mut Transport, envelope: Envelope) {
+    pump_until(sender, receiver, |sender, receiver| {
+        sender.send(envelope.clone());
+        assert_eq!(receiver.receive(), None);
+        sender.traffic().refusals > 0
+    });
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_and_in_order() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    let mut random = StdRng::seed_from_u64(1);
+    let lengths = [0, 1, 16_380, 16_384, 0, READ_BUFFER_BYTES, 3 << 20, 7, MAX_MESSAGE_BYTES, 0];
+    let messages = lengths.map(|length| {
+        let mut message = vec![0; length];
+        random.fill(&mut message[..]);
+        Bytes::from(message)
+    });
+    messages
+        .iter()
+        .for_each(|message| sender.send(letter("payments-0/1", Channel::Replication, message.clone())));
+    pump_until(&mut sender, &mut receiver, |_, receiver| receiver.arrived.len() == messages.len());
+    for message in messages {
+        assert!(receiver.receive() == Some(letter("payments-0/0", Channel::Replication, message)));
+    }
+}
+
+#[test]
+fn a_peer_is_reached_again_after_it_restarts() {
+    let mut bench = Bench::new();
+    let mut sender = bench.start("builder-0/0");
+    let _senders_side = std::mem::replace(&mut bench.side, Runtime::new().unwrap());
+    let mut receiver = bench.start("payments-0/0");
+    deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "before"));
+
+    bench.side = Runtime::new().unwrap();
+    receiver = bench.start("payments-0/0");
+    pump_until(&mut sender, &mut receiver, |sender, receiver| {
+        sender.send(letter("payments-0/0", Channel::Service, "after"));
+        !receiver.arrived.is_empty()
+    });
+    assert_eq!(receiver.receive(), Some(letter("builder-0/0", Channel::Service, "after")));
+}
+
+#[test]
+fn the_queue_for_a_silent_peer_is_bounded() {
+    let bench = Bench::new();
+    let mut sender = bench.start("payments-0/0");
+    let message = Bytes::from(vec![0; 1 << 20]);
+    (0..1000).for_each(|_| sender.send(letter("payments-0/1", Channel::Replication, message.clone())));
+    assert_eq!(sender.traffic().dropped_messages as usize, 1000 - outbound::MAX_QUEUED_BYTES / message.len());
+}
+
+#[test]
+fn a_stranger_is_turned_away_whatever_it_calls_itself() {
+    let (bench, elsewhere) = (Bench::new(), Issuer::new());
+    let mut stranger = bench.start_at("builder-0/0", elsewhere.identity_file("builder-0/0"));
+    let mut ledger = bench.start("payments-0/0");
+    assert_refused(&mut stranger, &mut ledger, letter("payments-0/0", Channel::Service, "an offer"));
+    assert_refused(&mut ledger, &mut stranger, letter("builder-0/0", Channel::Service, "a vote"));
+}
+
+#[test]
+fn a_ledger_cannot_pose_as_the_builder_or_as_another_ledger() {
+    for victim in ["builder-0/0", "payments-0/1"] {
+        let bench = Bench::new();
+        let mut impostor = bench.start_at(victim, bench.issuer.identity_file("payments-1/0"));
+        let mut ledger = bench.start("payments-0/0");
+        let heard = deliver(&mut impostor, &mut ledger, letter("payments-0/0", Channel::Service, "an offer"));
+        assert_eq!(heard.peer, id("payments-1/0"));
+        assert_refused(&mut impostor, &mut ledger, letter("payments-0/0", Channel::Replication, "an entry"));
+        assert_refused(&mut ledger, &mut impostor, letter(victim, Channel::Service, "a vote"));
+    }
+}
+
+#[test]
+fn the_operator_cannot_speak_as_a_node() {
+    let bench = Bench::new();
+    let mut operator = bench.start_at("gateway/0", bench.issuer.1.path().join("identity.pem"));
+    assert_refused(
+        &mut operator,
+        &mut bench.start("payments-0/0"),
+        letter("payments-0/0", Channel::Service, "a call"),
+    );
+}
+
+#[test]
+fn a_node_that_is_revoked_or_suspended_is_cut_off_at_once() {
+    let bans: [fn(&mut NetworkFile); 2] = [
+        |file| drop(file.nodes.remove(&id("builder-0/0"))),
+        |file| file.suspended.extend([id("builder-0/0")]),
+    ];
+    for ban in bans {
+        let mut bench = Bench::new();
+        let (mut sender, mut receiver) = (bench.start("builder-0/0"), bench.start("payments-0/0"));
+        deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "welcome"));
+        ban(&mut bench.file);
+        receiver.set_network(Arc::new(bench.file.clone()));
+        assert_refused(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "unwelcome"));
+    }
+}
+
+#[test]
+fn noise_and_idle_callers_do_not_keep_peers_out() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("gateway/0"), bench.start("payments-0/0"));
+    let mut callers: Vec<_> = (0..50)
+        .map(|_| TcpStream::connect(bench.ports[&id("payments-0/0")].local_addr().unwrap()).unwrap())
+        .collect();
+    callers[..25].iter_mut().for_each(|caller| caller.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap());
+    assert_eq!(
+        deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "a call")).message,
+        "a call"
+    );
+}
+
+#[test]
+fn frames_are_the_same_however_the_stream_is_cut() {
+    let mut random = StdRng::seed_from_u64(2);
+    let messages: Vec<Vec<u8>> = (0..=255).map(|byte| vec![byte; random.random_range(0..40)]).collect();
+    let stream: Vec<u8> = messages
+        .iter()
+        .flat_map(|message| [&(message.len() as u32).to_le_bytes(), &message[..]].concat())
+        .collect();
+    for piece_bytes in 1..50 {
+        let (mut frames, mut heard) = (Frames::default(), Vec::new());
+        stream
+            .chunks(piece_bytes)
+            .for_each(|piece| frames.take(piece, &mut |message| heard.push(message)).unwrap());
+        assert_eq!(heard, messages);
+    }
+}
+
+#[test]
+fn an_oversized_frame_is_refused_before_it_is_stored() {
+    let header = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
+    assert!(Frames::default().take(&header, &mut |_| panic!("nothing is delivered")).is_err());
+}

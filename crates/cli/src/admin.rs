@@ -1,0 +1,200 @@
+//! `superbuilder admin`
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sb_node::deploy::{self, Deployment, Host, Role};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::{Name, NodeId};
+
+use crate::status::Operator;
+
+const OVERRIDE_WARNING: &str = "\
+WARNING: an override breaks rule 9. The chosen replica will trust its own disk and become its whole group,
+and the other replicas are revoked for good. Whatever only they held is lost: acknowledged bundles may
+vanish, final statuses may change, blocks may fork, and a bundle may end up applied on some of its ledgers
+only. If any other replica's disk can be brought back, start that replica instead.";
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    operator: Operator,
+    /// How long to wait for any one step, such as new nodes being started and catching up.
+    #[arg(long, global = true, default_value_t = 600, value_name = "SECONDS")]
+    patience_s: u64,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Change(Change),
+    #[command(flatten)]
+    Upkeep(Upkeep),
+}
+
+/// Commands that edit the network file.
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Put new nodes on a new machine in place of all those of a host.
+    ReplaceHost {
+        /// The host. The new machine takes over its name and its folder.
+        host: Name,
+        /// The new machine's address, if it has another.
+        #[arg(long)]
+        address: Option<String>,
+    },
+    /// Make a machine known, for later changes to put nodes on.
+    AddHost {
+        /// Names its folder.
+        host: Name,
+        /// Where the others reach it.
+        address: String,
+        /// Its data centre or zone.
+        #[arg(long)]
+        site: Option<Name>,
+    },
+    /// Give a group more replicas, or with `gateway` the network more gateways.
+    Grow {
+        /// The ledger or builder group.
+        group: Name,
+        #[command(flatten)]
+        replicas: Replicas,
+    },
+    /// Add a ledger.
+    AddLedger {
+        /// Its name.
+        name: Name,
+        /// Which rules it runs.
+        #[arg(long)]
+        kind: Name,
+        #[command(flatten)]
+        replicas: Replicas,
+    },
+    /// Add a builder group. Every node must be up.
+    AddBuilderGroup {
+        /// Its name.
+        name: Name,
+        #[command(flatten)]
+        replicas: Replicas,
+        /// The group gets no bundle for this long. Start its nodes within that time.
+        #[arg(long, default_value_t = 600, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(8..=86_400))]
+        notice_s: u64,
+    },
+    /// Have one replica trust its disk and become its whole group. This can lose acknowledged bundles.
+    Override {
+        /// The replica, such as payments-0/2.
+        node: NodeId,
+        /// Go ahead in spite of the warning.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+    /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
+    Finish,
+}
+
+#[derive(clap::Args)]
+struct Replicas {
+    /// How many replicas it is to have in all.
+    #[arg(long = "replicas", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    count: u16,
+    /// The host of each new one. The default is wherever there is most room.
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    on: Vec<Name>,
+}
+
+/// Commands that leave the network file as it is.
+#[derive(clap::Subcommand)]
+enum Upkeep {
+    /// Restart nodes one at a time, handing the lead over first.
+    Restart {
+        /// Only the nodes of these groups.
+        groups: Vec<Name>,
+    },
+    /// Even out how many groups each host leads.
+    SpreadLeaders,
+    /// Make a replica the leader of its group.
+    Lead {
+        /// The replica, such as payments-0/2.
+        node: NodeId,
+    },
+    /// Have nodes read their `[policy]` and their host's network file again.
+    Reload {
+        /// Only the nodes of these groups.
+        groups: Vec<Name>,
+    },
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (operator, patience) = (arguments.operator.open()?, Duration::from_secs(arguments.patience_s));
+    match arguments.command {
+        Command::Change(change) => make(change, Deployment::open(operator)?, patience).await?,
+        Command::Upkeep(upkeep) => keep_up(upkeep, &operator, patience).await?,
+    }
+    println!("Done.");
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn make(change: Change, mut deployment: Deployment, patience: Duration) -> Result<()> {
+    match change {
+        Change::ReplaceHost { host, address } => deployment.replace_host(host, address, patience).await?,
+        Change::AddHost { host: name, address, site } => {
+            let site = site.unwrap_or_default();
+            return deployment.add_host(Host { name, address, listen: None, site, runs: Role::all() });
+        }
+        Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
+        Change::AddLedger { name, kind, replicas } => {
+            deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
+        }
+        Change::AddBuilderGroup { name, replicas, notice_s } => {
+            let notice = Duration::from_secs(notice_s);
+            let from_s = deployment.add_builder_group(name, replicas.count, &replicas.on, notice).await?;
+            println!("{name} takes its share of the bundles that expire from {from_s} s since 1970 on.");
+        }
+        Change::Override { node, accept_data_loss } => {
+            eprintln!("{OVERRIDE_WARNING}");
+            ensure!(accept_data_loss, "nothing was done: add --accept-data-loss to go ahead");
+            deployment.override_standing(node).await?;
+            println!("{node} is now alone. Give it peers with `superbuilder admin grow {}`.", node.group);
+        }
+        Change::Finish => {}
+    }
+    for id in deployment.finish(patience).await? {
+        eprintln!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
+    }
+    Ok(())
+}
+
+async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) -> Result<()> {
+    let (admin, file) = (operator.admin()?, NetworkFile::load(&operator.network_file())?);
+    match upkeep {
+        Upkeep::Restart { groups } => {
+            deploy::restart_in_turn(&admin, &file, &nodes_of(&file, &groups)?, patience).await?
+        }
+        Upkeep::SpreadLeaders => {
+            deploy::spread_leaders(&admin, &file, patience)
+                .await?
+                .iter()
+                .for_each(|id| println!("{id} now leads."));
+        }
+        Upkeep::Lead { node } => deploy::make_leader(&admin, &file, node, patience).await?,
+        Upkeep::Reload { groups } => {
+            for id in nodes_of(&file, &groups)? {
+                admin.reload(id).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// With no groups named, every node.
+fn nodes_of(file: &NetworkFile, groups: &[Name]) -> Result<Vec<NodeId>> {
+    let mut nodes = file.members();
+    for group in groups {
+        ensure!(nodes.iter().any(|id| id.group == *group), "there is no group {group}");
+    }
+    nodes.retain(|id| groups.is_empty() || groups.contains(&id.group));
+    Ok(nodes)
+}

@@ -1,0 +1,136 @@
+//! `superbuilder host`
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sb_node::{HostFolder, NetworkFile, Node, NodeProcess};
+use sb_protocol::NodeId;
+
+use crate::init::Recipe;
+use crate::stop::until_stopped;
+
+const POLL: Duration = Duration::from_millis(100);
+const SCAN_GAP: Duration = Duration::from_secs(1);
+/// The pause before starting a node that has failed doubles up to this, and is forgotten once it has run as long.
+const MAX_RESTART_PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// This host's folder, as `init` wrote it.
+    folder: PathBuf,
+    /// First found the groups of its nodes. Give it at a new network's first start and never again: a
+    /// host that has lost its disk is filled by the others.
+    #[arg(long)]
+    found: bool,
+    /// With --found: do not go on to run the nodes, as a service manager is going to.
+    #[arg(long, requires = "found")]
+    no_start: bool,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
+    let folder = HostFolder::at(&arguments.folder);
+    let nodes = nodes_to_run(&folder)?;
+    make_genesis(&folder)?;
+    if arguments.found {
+        found(&folder, &nodes)?;
+    }
+    if arguments.no_start {
+        return Ok(ExitCode::SUCCESS);
+    }
+    until_stopped(supervise(&folder, nodes)).await
+}
+
+/// Those that have a config here and have not been revoked.
+fn nodes_to_run(folder: &HostFolder) -> Result<Vec<NodeId>> {
+    let file = NetworkFile::load(&folder.network_file())?;
+    Ok(folder.nodes()?.into_iter().filter(|id| file.nodes.contains_key(id)).collect())
+}
+
+fn make_genesis(folder: &HostFolder) -> Result<()> {
+    let path = folder.recipe_file();
+    if path.exists() && !folder.genesis_file().exists() {
+        let read = || toml::from_str::<Recipe>(&std::fs::read_to_string(&path)?)?.genesis();
+        folder.write_genesis(&read().with_context(|| path.display().to_string())?)?;
+    }
+    Ok(())
+}
+
+fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
+    let mut replicas = Vec::new();
+    for &id in nodes.iter().filter(|id| !id.is_gateway()) {
+        let node = Node::open(&folder.config_file(id))?;
+        ensure!(node.is_blank()?, "{id} has data already: --found is for a network's very first start");
+        replicas.push(node);
+    }
+    Ok(replicas.iter().try_for_each(Node::found)?)
+}
+
+/// Keeps the nodes running, and follows the folder as nodes are copied in or revoked.
+async fn supervise(folder: &HostFolder, mut nodes: Vec<NodeId>) -> Result<ExitCode> {
+    // By its path, so that a restart picks up a new version that has been put there.
+    let binary = std::env::current_exe()?;
+    let mut wards = BTreeMap::<NodeId, Ward>::new();
+    let mut scanned = Instant::now();
+    loop {
+        wards
+            .extract_if(.., |id, _| !nodes.contains(id))
+            .for_each(|(id, _)| tracing::info!("{id} is revoked: stopped it"));
+        for &id in &nodes {
+            wards.entry(id).or_insert_with(Ward::new).tend(&binary, folder, id);
+        }
+        tokio::time::sleep(POLL).await;
+        if scanned.elapsed() >= SCAN_GAP {
+            scanned = Instant::now();
+            match nodes_to_run(folder) {
+                Ok(found) => nodes = found,
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+        }
+    }
+}
+
+/// One supervised node.
+struct Ward {
+    process: Option<NodeProcess>,
+    /// When it was, or is to be, started.
+    start_at: Instant,
+    pause: Duration,
+}
+
+impl Ward {
+    fn new() -> Self {
+        Self { process: None, start_at: Instant::now(), pause: Duration::ZERO }
+    }
+
+    fn tend(&mut self, binary: &Path, folder: &HostFolder, id: NodeId) {
+        if let Some(exit) = self.process.as_mut().and_then(NodeProcess::exit_status) {
+            if exit.success() {
+                *self = Self::new();
+            } else {
+                tracing::error!("{id} has stopped with {exit}: see {}", folder.log_file(id).display());
+                self.fail();
+            }
+        }
+        if self.process.is_none() && self.start_at <= Instant::now() {
+            match NodeProcess::start(binary, folder, id) {
+                Ok(process) => {
+                    tracing::info!(pid = process.pid(), "started {id}");
+                    self.process = Some(process);
+                }
+                Err(error) => {
+                    tracing::error!("cannot start {id}: {error}");
+                    self.fail();
+                }
+            }
+        }
+    }
+
+    fn fail(&mut self) {
+        let was_steady = self.start_at.elapsed() > MAX_RESTART_PAUSE;
+        let pause = if was_steady { POLL } else { (2 * self.pause).clamp(POLL, MAX_RESTART_PAUSE) };
+        *self = Self { process: None, start_at: Instant::now() + pause, pause };
+    }
+}

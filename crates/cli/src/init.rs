@@ -1,0 +1,89 @@
+//! `superbuilder init`
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use sb_lab::scenario::{Overrides, Scenario};
+use sb_node::deploy::{Deployment, Description, Shape};
+use sb_protocol::{Genesis, action::kind};
+use serde::{Deserialize, Serialize};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The hosts and groups. See deploy/example.toml.
+    description: PathBuf,
+    /// Where to write `operator/` and `hosts/`.
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+    /// Make a test network: take the groups, timing and opening state from this scenario. Its users' keys are public.
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    /// Override one value of the scenario.
+    #[arg(long, value_name = "KEY=VALUE", requires = "scenario")]
+    set: Vec<String>,
+}
+
+/// All that is needed to make a test network's opening state again.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Recipe {
+    set: Vec<String>,
+    scenario: String,
+}
+
+impl Recipe {
+    fn scenario(&self) -> Result<Scenario> {
+        Ok(Scenario::parse(&self.scenario, &Overrides { set: self.set.clone(), ..Overrides::default() })?)
+    }
+
+    pub(crate) fn genesis(&self) -> Result<Genesis> {
+        let scenario = self.scenario()?;
+        let seed = scenario
+            .seed
+            .context("seed: the load must be signed with the same one, so give it: --set seed=1")?;
+        Ok(sb_lab::workload::genesis(&scenario, seed))
+    }
+}
+
+pub(crate) fn run(Arguments { description, out, scenario, set }: Arguments) -> Result<ExitCode> {
+    let mut description = Description::load(&description)?;
+    let deployment = match scenario {
+        Some(path) => {
+            let scenario = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+            let recipe = Recipe { set, scenario };
+            description.network = shape_of(&recipe.scenario()?, description.network);
+            Deployment::create(&out, description, &recipe.genesis()?, Some(&toml::to_string(&recipe)?))?
+        }
+        None => {
+            let issuer =
+                description.issuer.context("`issuer` is missing: somebody must be able to issue money")?;
+            Deployment::create(&out, description, &Genesis { issuer, ..Genesis::default() }, None)?
+        }
+    };
+    for host in deployment.hosts() {
+        let nodes: Vec<String> = deployment.nodes_on(host).iter().map(ToString::to_string).collect();
+        println!("{} ({}): {}", host.name, host.address, nodes.join(" "));
+    }
+    println!("\ngateways: {}", deployment.file().gateway_urls().join(" "));
+    println!(
+        "\nCopy each folder in {} to its host, with its permissions. There, run",
+        out.join("hosts").display()
+    );
+    println!("`superbuilder host FOLDER --found` the first time, and without --found ever after.");
+    println!(
+        "{} holds every secret of the network: keep it safe, and off the hosts.",
+        out.join("operator").display()
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The scenario's groups and timing, with the description's name and limits.
+fn shape_of(scenario: &Scenario, described: Shape) -> Shape {
+    let sb_lab::scenario::Shape { replicas, builder_groups, gateways, slot_ms, delay_ms, .. } =
+        scenario.network;
+    let kinds = [kind::PAYMENTS, kind::MARKETPLACE, kind::TICKETING, kind::LOYALTY];
+    let ledgers = kinds.map(|kind| (kind, scenario.network.ledgers_of(kind).len() as u16)).into();
+    Shape { ledgers, replicas, builder_groups, gateways, slot_ms, delay_ms, ..described }
+}
