@@ -1,15 +1,15 @@
 //! The `superbuilder` command: one file for each subcommand, with its `Arguments` and its `run`.
 
+mod admin;
 mod balance;
 mod block;
 mod demo;
 mod gateways;
-mod key;
-mod admin;
-mod node;
 mod host;
 mod init;
+mod key;
 mod logging;
+mod node;
 mod receipt;
 mod send;
 mod status;
@@ -21,6 +21,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+pub use sb_node::Extensions;
 
 /// The command could not be carried out. Status 1 is for one that was, and whose answer is no.
 const COULD_NOT_RUN: u8 = 2;
@@ -56,6 +57,8 @@ enum Command {
     Receipt(receipt::Arguments),
     /// Check a receipt offline, from the network's public keys alone.
     Verify(verify::Arguments),
+    /// Run one node from its config file.
+    Node(node::Arguments),
     /// Turn a description of hosts and groups into each host's configs, keys and certificates.
     Init(init::Arguments),
     /// Run all the nodes of one host, and start again any that stops.
@@ -64,8 +67,8 @@ enum Command {
     Admin(admin::Arguments),
 }
 
-/// Runs the command line of this process.
-pub fn main() -> ExitCode {
+/// Runs the command line of this process. Every node that it starts is this same program, with `extensions`.
+pub fn main(extensions: Extensions) -> ExitCode {
     let Cli { command, logging } = Cli::parse();
     logging.start();
     let outcome = match command {
@@ -78,6 +81,7 @@ pub fn main() -> ExitCode {
         Command::Block(arguments) => block_on(block::run(arguments)),
         Command::Receipt(arguments) => block_on(receipt::run(arguments)),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Node(arguments) => node::run(arguments, extensions),
         Command::Init(arguments) => init::run(arguments),
         Command::Host(arguments) => block_on(host::run(arguments)),
         Command::Admin(arguments) => block_on(admin::run(arguments)),

@@ -4,5 +4,5 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
-    superbuilder::main()
+    superbuilder::main(superbuilder::Extensions::default())
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use sb_host::{Fatal, Host, Process};
+use sb_ledger::Policy;
 use sb_protocol::{Network, NodeId};
 use tokio::sync::oneshot;
 
@@ -11,6 +12,7 @@ use crate::NetworkFile;
 use crate::admin::{Health, NodeStatus, Operation, RoleStatus};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
+use crate::policy::PolicySource;
 use crate::transport::Envelope;
 
 /// With less room than this on its disk, a node calls itself degraded.
@@ -29,10 +31,8 @@ pub trait Hosted: Process + 'static {
         Err("this node is not a replica".into())
     }
 
-    /// Takes the config's `[policy]` table, and a lab's veto switch. Only a ledger has a use for them.
-    fn set_policy(&mut self, _policy: &toml::Table, _veto_percent: Option<u8>) -> Result<(), String> {
-        Ok(())
-    }
+    /// Takes another policy. Only a ledger has a use for one.
+    fn set_policy(&mut self, _policy: Box<dyn Policy>) {}
 }
 
 type Call<P> = Box<dyn FnOnce(&mut Core<P>) + Send>;
@@ -80,9 +80,7 @@ pub(crate) struct Core<P> {
     pub(crate) file: Arc<NetworkFile>,
     id: NodeId,
     run: u64,
-    policy: toml::Table,
-    /// The veto switch, as the process last heard it.
-    veto_percent: Option<u8>,
+    policy: PolicySource,
 }
 
 impl<P: Hosted> Core<P> {
@@ -91,9 +89,9 @@ impl<P: Hosted> Core<P> {
         process: P,
         host: RealHost,
         file: Arc<NetworkFile>,
-        policy: toml::Table,
+        policy: PolicySource,
     ) -> Self {
-        Self { process, host, file, id, run: rand::random(), policy, veto_percent: None }
+        Self { process, host, file, id, run: rand::random(), policy }
     }
 
     pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
@@ -126,9 +124,10 @@ impl<P: Hosted> Core<P> {
     }
 
     /// Changes both, or neither.
-    pub(crate) fn reload(&mut self, file: NetworkFile, policy: toml::Table) -> Result<(), String> {
+    pub(crate) fn reload(&mut self, file: NetworkFile, table: toml::Table) -> Result<(), String> {
         self.file.allows(&file)?;
-        self.process.set_policy(&policy, self.veto_percent)?;
+        let policy = PolicySource { table, ..self.policy.clone() };
+        self.process.set_policy(policy.make()?);
         self.policy = policy;
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
@@ -141,9 +140,9 @@ impl<P: Hosted> Core<P> {
 
     fn follow_veto_switch(&mut self) {
         let veto_percent = self.host.switches().and_then(|switches| switches.veto_percent);
-        if veto_percent != self.veto_percent {
-            self.veto_percent = veto_percent;
-            self.process.set_policy(&self.policy, veto_percent).expect("this policy was accepted before");
+        if veto_percent != self.policy.veto_percent {
+            self.policy.veto_percent = veto_percent;
+            self.process.set_policy(self.policy.make().expect("this policy was accepted before"));
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::admin::AdminServer;
 use crate::core_thread::Core;
 use crate::host::RealHost;
 use crate::listener::bind;
+use crate::policy::{PolicySource, standard_policy};
 use crate::transport::Transport;
 use crate::{
     Credentials, Endpoint, FileDisk, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, monitor,
@@ -38,6 +39,7 @@ pub struct Node {
     pub(crate) config_file: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) file: Arc<NetworkFile>,
+    pub(crate) policy: PolicySource,
     credentials: Credentials,
     disk: Option<Arc<FileDisk>>,
 }
@@ -60,7 +62,20 @@ impl Node {
             return Err(SetupError::new(config_file, problem));
         }
         let disk = config.data.as_deref().map(FileDisk::open).transpose()?.map(Arc::new);
-        Ok(Self { config_file: config_file.to_owned(), config, file: Arc::new(file), credentials, disk })
+        let policy = PolicySource {
+            ledger: config.id.group,
+            maker: standard_policy,
+            table: config.policy.clone(),
+            veto_percent: None,
+        };
+        Ok(Self {
+            policy,
+            config_file: config_file.to_owned(),
+            config,
+            file: Arc::new(file),
+            credentials,
+            disk,
+        })
     }
 
     /// Its data directory.
@@ -115,8 +130,7 @@ impl Node {
         side.spawn(monitor::serve(monitor_port, remote.clone()));
 
         tracing::info!(node = %id, revision = self.file.network.revision, lab = self.config.lab.is_some(), "started");
-        let stopped =
-            Core::new(id, process, host, self.file.clone(), self.config.policy.clone()).run(&remote);
+        let stopped = Core::new(id, process, host, self.file.clone(), self.policy.clone()).run(&remote);
         side.shutdown_background();
         Ok(stopped?)
     }

@@ -1,0 +1,166 @@
+//! Which process a node runs, and how ledgers and builder groups answer their operator.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use sb_builder::{Builder, BuilderConfig};
+use sb_execution::Rulebook;
+use sb_host::Host;
+use sb_ledger::{Ledger, LedgerConfig, Policy};
+use sb_protocol::{GroupKey, Network, PublicKey};
+use sb_service::{Gauge, ServerStatus};
+
+use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
+use crate::operator::read_group_key;
+use crate::{Hosted, Node, PolicyMaker, SetupError, Stop, standard_policy};
+
+/// A clock that is further than this from its group's time needs looking at.
+const MAX_CLOCK_ERROR_MS: u64 = 500;
+
+/// What a ledger's team may bring of its own.
+#[derive(Clone)]
+pub struct Extensions {
+    /// The rules of each kind of ledger. Every node of a network needs the same ones.
+    pub rulebook: Rulebook,
+    /// The policy of each ledger.
+    pub policy: PolicyMaker,
+}
+
+impl Default for Extensions {
+    /// The four built-in kinds, and [`standard_policy`].
+    fn default() -> Self {
+        Self { rulebook: Rulebook::standard(), policy: standard_policy }
+    }
+}
+
+impl Node {
+    /// Runs the role that the network file gives it, on this thread, for as long as it can go on.
+    pub fn run_role(mut self, Extensions { rulebook, policy }: Extensions) -> Result<Infallible, Stop> {
+        self.policy.maker = policy;
+        let (group, network) = (self.config.id.group, &self.file.network);
+        match (network.ledger(group), network.builder(group)) {
+            (Some(ledger), _) => self.run_ledger(ledger.key, rulebook),
+            (_, Some(builder)) => self.run_builder(builder.key, rulebook),
+            _ => self.run_gateway(rulebook, Arc::new(|_| None)),
+        }
+    }
+
+    fn run_ledger(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
+        let (file, genesis) =
+            (self.file.clone(), self.config.genesis.clone().ok_or_else(|| self.missing("genesis"))?);
+        let config = LedgerConfig {
+            replica: self.replica_config()?,
+            network: self.network(),
+            key: self.group_key(key)?,
+            rulebook,
+            policy: self.policy.make().map_err(|problem| SetupError::new(&self.config_file, problem))?,
+            genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
+        };
+        self.run(|host, _| Ok(sb_ledger::start(config, self.disk()?, host)?))
+    }
+
+    fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
+        let (replica, key) = (self.replica_config()?, self.group_key(key)?);
+        let config = BuilderConfig { replica, network: self.network(), key, rulebook };
+        self.run(|host, _| Ok(sb_builder::start(config, self.disk()?, host)?))
+    }
+
+    fn group_key(&self, public: PublicKey) -> Result<GroupKey, SetupError> {
+        let path = self.config.group_key.as_ref().ok_or_else(|| self.missing("group_key"))?;
+        let key = read_group_key(path)?;
+        if key.public() != public {
+            return Err(SetupError::new(path, format!("this is not the key of {}", self.config.id.group)));
+        }
+        Ok(key)
+    }
+}
+
+impl Hosted for Ledger {
+    fn status(&self, _: &dyn Host) -> RoleStatus {
+        self.status().into()
+    }
+
+    fn set_network(&mut self, network: Arc<Network>) {
+        self.set_network(network);
+    }
+
+    fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
+        self.operate(host, operation).map_err(|error| error.to_string())
+    }
+
+    fn set_policy(&mut self, policy: Box<dyn Policy>) {
+        self.settings_mut().policy = policy;
+    }
+}
+
+impl Hosted for Builder {
+    fn status(&self, _: &dyn Host) -> RoleStatus {
+        self.status().into()
+    }
+
+    fn set_network(&mut self, network: Arc<Network>) {
+        self.set_network(network);
+    }
+
+    fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
+        self.operate(host, operation).map_err(|error| error.to_string())
+    }
+}
+
+impl From<ServerStatus> for RoleStatus {
+    fn from(ServerStatus { replica, gauges, mut troubles, .. }: ServerStatus) -> Self {
+        troubles.extend(troubles_of(&replica));
+        let health = match &replica.waiting_for {
+            Some(awaited) => Health::Down(format!("it waits for {awaited}")),
+            None if troubles.is_empty() => Health::Good,
+            None => Health::Degraded(troubles.join("; ")),
+        };
+        let series = |Gauge { name, ledger, value }| match ledger {
+            Some(ledger) => (format!("{name}{{ledger=\"{ledger}\"}}"), value as f64),
+            None => (name, value as f64),
+        };
+        Self {
+            health,
+            ready: replica.waiting_for.is_none(),
+            leading: replica.leading,
+            term: replica.term,
+            gauges: gauges.into_iter().map(series).chain(gauges_of(&replica)).collect(),
+            replica: Some(replica),
+        }
+    }
+}
+
+fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
+    // Followers need not hear from each other, so only the leader speaks for the group.
+    let unwell =
+        replica.members.iter().filter(|member| replica.leading && member.standing != Some(Standing::Good));
+    let mut troubles: Vec<String> = unwell
+        .map(|member| match member.standing {
+            Some(_) => format!("replica {} is not in good standing", member.number),
+            None => format!("replica {} does not answer", member.number),
+        })
+        .collect();
+    if replica.group_ahead_of_wall_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS {
+        troubles
+            .push(format!("its group's time is {} ms ahead of its clock", replica.group_ahead_of_wall_ms));
+    }
+    troubles
+}
+
+fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
+    let voters = replica.members.iter().filter(|member| member.voter);
+    let good_voters = voters.clone().filter(|member| member.standing == Some(Standing::Good));
+    let gauges = [
+        ("voters", voters.count() as f64),
+        ("good_voters", good_voters.count() as f64),
+        ("commit_index", replica.commit_index as f64),
+        ("applied_index", replica.applied_index as f64),
+        ("checkpoint_index", replica.checkpoint_index as f64),
+        ("log_bytes", replica.log_bytes as f64),
+        ("lag_ms", replica.lag_ms as f64),
+        ("group_ahead_of_wall_ms", replica.group_ahead_of_wall_ms as f64),
+    ];
+    gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+}
