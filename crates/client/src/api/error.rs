@@ -1,6 +1,6 @@
 //! Typed errors with stable codes.
 
-use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned};
+use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::TOO_MANY_SUBSCRIPTIONS_CODE};
 use sb_protocol::{Name, Refusal};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -95,7 +95,10 @@ impl From<ErrorObject<'_>> for ApiError {
     /// An error without our `data` comes from the JSON-RPC layer, which found fault with the request.
     fn from(object: ErrorObject<'_>) -> Self {
         let typed = object.data().and_then(|data| serde_json::from_str(data.get()).ok());
-        typed.unwrap_or_else(|| Self::InvalidRequest(object.message().to_owned()))
+        typed.unwrap_or_else(|| match object.code() {
+            TOO_MANY_SUBSCRIPTIONS_CODE => Self::OverLimit(object.message().to_owned()),
+            _ => Self::InvalidRequest(object.message().to_owned()),
+        })
     }
 }
 

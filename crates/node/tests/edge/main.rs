@@ -1,0 +1,157 @@
+//! A gateway's public port, as a careless or hostile client meets it.
+
+mod port;
+
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
+
+use port::{LEDGER, Port, call, frame, http};
+use sb_client::{
+    ApiError, CallError, Connection,
+    api::{self, GetHead, Ping, WaitForOutcome},
+};
+use sb_node::rpc::{Limits, PublicTls, RpcConfig};
+use sb_protocol::BundleId;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+async fn open(port: &Port) -> Result<Connection, CallError> {
+    Connection::open(&port.address.to_string()).await
+}
+
+/// Fails a test that would otherwise wait for ever.
+async fn at_last<T>(waiting: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(60), waiting).await.expect("it never happened")
+}
+
+#[tokio::test]
+async fn pages_and_json_rpc_share_the_port_and_any_origin_may_call() {
+    let port = Port::with_limits(Limits::default()).await;
+    let table = [
+        ("GET /", "200 OK", "<p>hello"),
+        ("GET /healthz", "503 Service Unavailable", "no leader"),
+        ("GET /metrics", "200 OK", "superbuilder_bundles_saved_total"),
+        ("GET /nothing", "404 Not Found", ""),
+        ("OPTIONS /", "204 No Content", "access-control-allow-headers: content-type"),
+        ("POST /", "200 OK", r#""openrpc":"#),
+    ];
+    for (line, status, piece) in table {
+        let answer = port.http(line, r#"{"jsonrpc": "2.0", "id": 1, "method": "rpc.discover"}"#).await;
+        assert!(
+            answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(piece),
+            "{line}: {answer}"
+        );
+        assert!(answer.contains("access-control-allow-origin: *"), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_request_gets_its_code() {
+    let port = Port::with_limits(Limits { batch_calls: 2, ..Limits::default() }).await;
+    let ping = call("sb_ping", json!([]));
+    let table = [
+        ("{ not json".to_owned(), -32700),
+        (call("eth_chainId", json!([])), -32601),
+        (call("sb_getHead", json!([])), -32602),
+        (call("sb_getHead", json!({ "ledger": "nowhere" })), -32602),
+        (call("sb_getStatus", json!(["0x12"])), -32602),
+        (call("sb_sendBundle", json!([{ "bundle": "x".repeat(100_000) }])), 1001),
+        (call("sb_sendBundles", json!([vec![0; api::MAX_ITEMS + 1]])), 2006),
+        (call("sb_sendBundles", json!({ "bundles": [], "notify": 5 })), -32602),
+        (call("sb_getHead", json!([LEDGER])), 2002),
+        (format!("[{ping},{ping},{ping}]"), -32010),
+    ];
+    for (request, code) in table {
+        let answer = port.post(&request).await;
+        assert_eq!(answer["error"]["code"], code, "{answer}");
+        assert!(answer.to_string().len() < 1_000);
+    }
+    assert_eq!(port.post(&format!("[{ping},{ping}]")).await.as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn an_oversized_request_is_not_taken() {
+    let port = Port::with_limits(Limits::default()).await;
+    let padded = |bytes: u32| call("sb_ping", json!([])) + &" ".repeat(bytes as usize);
+    assert!(port.post(&padded(api::MAX_REQUEST_BYTES - 100)).await["result"].is_u64());
+    assert!(!port.http("POST /", &padded(api::MAX_REQUEST_BYTES)).await.contains("result"));
+}
+
+#[tokio::test]
+async fn connections_are_bounded_and_a_closed_one_frees_its_place() {
+    let port = Port::with_limits(Limits { connections: 2, ..Limits::default() }).await;
+    let (first, second) = (port.bare_websocket().await, open(&port).await.unwrap());
+    assert!(open(&port).await.is_err());
+    second.call(&Ping {}).await.unwrap();
+    drop(first);
+    at_last(async { while open(&port).await.is_err() {} }).await;
+}
+
+#[tokio::test]
+async fn subscriptions_are_bounded_for_each_connection() {
+    let port = Port::with_limits(Limits { subscriptions: 1, ..Limits::default() }).await;
+    let (one, another) = (open(&port).await.unwrap(), open(&port).await.unwrap());
+    let first = one.outcomes().await.unwrap();
+    assert!(matches!(one.outcomes().await, Err(CallError::Api(ApiError::OverLimit(_)))));
+    another.outcomes().await.unwrap();
+    drop(first);
+    at_last(async { while one.outcomes().await.is_err() {} }).await;
+}
+
+#[tokio::test]
+async fn unanswered_calls_are_bounded_for_each_connection() {
+    let port = Port::with_limits(Limits { unanswered_bytes: 64 << 10, ..Limits::default() }).await;
+    let (greedy, mut waits) = (open(&port).await.unwrap(), tokio::task::JoinSet::new());
+    for _ in 0..100 {
+        let greedy = greedy.clone();
+        waits.spawn(async move {
+            greedy.call(&WaitForOutcome { id: BundleId::default(), timeout_ms: None }).await
+        });
+    }
+    for _ in 16..100 {
+        assert!(matches!(waits.join_next().await, Some(Ok(Err(CallError::Api(ApiError::OverLimit(_)))))));
+    }
+    let answer = open(&port).await.unwrap().call(&GetHead { ledger: LEDGER }).await;
+    assert_eq!(answer, Err(ApiError::Unavailable.into()));
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_is_cut_off() {
+    let port = Port::with_limits(Limits { stall_ms: 200, ..Limits::default() }).await;
+    let (mut deaf, calls) = (port.bare_websocket().await, frame(&call("rpc.discover", json!([]))).repeat(20));
+    at_last(async {
+        while deaf.write_all(&calls).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+    open(&port).await.unwrap().call(&Ping {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_that_answers_no_ping_is_cut_off_and_one_that_does_is_not() {
+    let port = Port::with_limits(Limits { silence_ms: 3_000, ..Limits::default() }).await;
+    let idle = open(&port).await.unwrap();
+    let _ = at_last(port.bare_websocket().await.read_to_end(&mut Vec::new())).await;
+    idle.call(&Ping {}).await.unwrap();
+}
+
+#[tokio::test]
+async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let tls = PublicTls { certificate: folder.path().join("chain.pem"), key: folder.path().join("key.pem") };
+    let issued = rcgen::generate_simple_self_signed(["gateway.test".into()]).unwrap();
+    fs::write(&tls.certificate, issued.cert.pem()).unwrap();
+    fs::write(&tls.key, issued.signing_key.serialize_pem()).unwrap();
+    fs::set_permissions(&tls.key, fs::Permissions::from_mode(0o600)).unwrap();
+    let port = Port::start(RpcConfig { tls: Some(tls), ..RpcConfig::default() }).await;
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    #[allow(deprecated, reason = "there is one provider to choose from")]
+    let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let stream = connector.connect("gateway.test".try_into().unwrap(), port.connect().await).await.unwrap();
+    let ping = call("sb_ping", json!([]));
+    assert!(http(stream, "POST /", &ping).await.contains("result"));
+    assert!(!port.http("POST /", &ping).await.contains("HTTP"));
+}

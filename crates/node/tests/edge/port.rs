@@ -1,0 +1,137 @@
+//! A gateway on a thread of this process, in a network whose other nodes never start.
+
+use std::{
+    net::{IpAddr, SocketAddr, TcpListener},
+    path::Path,
+    sync::Arc,
+};
+
+use hyper::StatusCode;
+use sb_execution::Rulebook;
+use sb_node::{
+    Endpoint, HostFolder, Listen, NetworkFile, Node, OperatorFolder,
+    rpc::{Limits, Page, RpcConfig},
+};
+use sb_protocol::{Genesis, LedgerInfo, Name, Network, NodeId, action::kind};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+};
+
+pub(crate) const LEDGER: Name = Name::new("payments-0");
+
+pub(crate) struct Port {
+    pub(crate) address: SocketAddr,
+    _folder: TempDir,
+}
+
+impl Port {
+    pub(crate) async fn with_limits(limits: Limits) -> Self {
+        Self::start(RpcConfig { tls: None, limits }).await
+    }
+
+    pub(crate) async fn start(rpc: RpcConfig) -> Self {
+        // On an address of its own, nobody can take a port between its being drawn and being used.
+        let interface =
+            IpAddr::from([127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)]);
+        let (folder, id) = (tempfile::tempdir().unwrap(), NodeId::gateway(0));
+        let (operator, file) = describe(&folder.path().join("operator"), interface);
+        let host = HostFolder::at(&folder.path().join("host"));
+        operator
+            .provision(&host, id, |config| (config.listen, config.rpc) = (Listen::on(interface), rpc))
+            .unwrap();
+        file.save(&host.network_file()).unwrap();
+
+        let node = Node::open(&host.config_file(id)).unwrap();
+        let page = || Page { status: StatusCode::OK, content_type: "text/html", body: "<p>hello".into() };
+        let pages = Arc::new(move |path: &str| (path == "/").then(page));
+        let running = std::thread::spawn(move || node.run_gateway(Rulebook::standard(), pages));
+        while TcpStream::connect((interface, file.nodes[&id].monitor_port)).await.is_err() {
+            assert!(!running.is_finished(), "{:?}", running.join());
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        Self { address: (interface, file.nodes[&id].rpc_port.unwrap()).into(), _folder: folder }
+    }
+
+    pub(crate) async fn connect(&self) -> TcpStream {
+        TcpStream::connect(self.address).await.unwrap()
+    }
+
+    pub(crate) async fn http(&self, line: &str, body: &str) -> String {
+        http(self.connect().await, line, body).await
+    }
+
+    pub(crate) async fn post(&self, body: &str) -> Value {
+        serde_json::from_str(self.http("POST /", body).await.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+
+    /// A WebSocket on which a test writes [`frame`]s, and reads or not as it likes.
+    pub(crate) async fn bare_websocket(&self) -> TcpStream {
+        let mut socket = self.connect().await;
+        let upgrade = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+            Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+        socket.write_all(upgrade.as_bytes()).await.unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"\r\n\r\n") {
+            answer.push(socket.read_u8().await.unwrap());
+        }
+        assert!(answer.starts_with(b"HTTP/1.1 101"));
+        socket
+    }
+}
+
+fn describe(path: &Path, interface: IpAddr) -> (OperatorFolder, NetworkFile) {
+    let operator = OperatorFolder::create(path, Name::new("test")).unwrap();
+    let key = operator.group_key(LEDGER).unwrap();
+    let network = Network {
+        name: Name::new("test"),
+        revision: 1,
+        slot_ms: 1000,
+        delay_ms: 0,
+        max_lifetime_s: 600,
+        retention_s: None,
+        ledgers: vec![LedgerInfo { name: LEDGER, kind: kind::PAYMENTS, key, members: vec![0] }],
+        builders: vec![sb_protocol::BuilderInfo {
+            name: Name::new("builder-0"),
+            key,
+            members: vec![0],
+            from_expiry_s: 0,
+        }],
+        gateways: vec![0],
+    };
+    let (mut file, mut drawn) = (NetworkFile::new(network, &Genesis::default()), Vec::new());
+    let mut draw = || drawn.push_mut(TcpListener::bind((interface, 0)).unwrap()).local_addr().unwrap().port();
+    for id in file.members() {
+        let (address, rpc_port) = (interface.to_string(), id.is_gateway().then(&mut draw));
+        file.nodes.insert(
+            id,
+            Endpoint { address, peer_port: draw(), admin_port: draw(), monitor_port: draw(), rpc_port },
+        );
+    }
+    (operator, file)
+}
+
+/// One request, and all that comes back before the connection closes.
+pub(crate) async fn http(mut stream: impl AsyncRead + AsyncWrite + Unpin, line: &str, body: &str) -> String {
+    let headers = format!(
+        "Host: test\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}",
+        body.len()
+    );
+    let mut answer = Vec::new();
+    // A refusal may close the connection before the request is written or the answer read.
+    let _ = stream.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await;
+    let _ = stream.read_to_end(&mut answer).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+pub(crate) fn call(method: &str, params: Value) -> String {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+}
+
+/// A short text frame, with a mask of zeros.
+pub(crate) fn frame(text: &str) -> Vec<u8> {
+    assert!(text.len() < 126);
+    [&[0x81, 0x80 | text.len() as u8, 0, 0, 0, 0], text.as_bytes()].concat()
+}
