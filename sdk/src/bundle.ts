@@ -1,0 +1,68 @@
+// Building, naming and signing bundles. None of this needs a connection.
+
+import { concat, hashTypedData, isAddressEqual, slice, toHex, zeroAddress } from 'viem'
+import type { Account, Address, Hex, LocalAccount, Transport, WalletClient, Chain } from 'viem'
+import type { Bundle, NetworkInfo, SignedBundle, Step, StepInput } from './types.js'
+
+/** A key (`privateKeyToAccount`), or a wallet client with an account, such as a browser's. */
+export type Signer = LocalAccount | WalletClient<Transport, Chain | undefined, Account>
+
+export type BuildOptions = {
+  /** For how long the bundle may land: 60 s by default. */
+  lifetimeS?: number
+}
+
+const DEFAULT_LIFETIME_S = 60
+/** The home in the id of a bundle that touches several ledgers. */
+const LINKED = 0xffff
+const UNUSED = { to: zeroAddress, asset: '', amount: 0, price: 0, seat: 0, payment: 0, accepts: [] }
+
+/** A new bundle. Each has a salt of its own, so building twice and sending both pays twice. */
+export function buildBundle({ network }: NetworkInfo, steps: StepInput[], options: BuildOptions = {}): Bundle {
+  const lifetimeS = options.lifetimeS ?? Math.min(DEFAULT_LIFETIME_S, network.maxLifetimeS)
+  return {
+    network: network.name,
+    steps: steps.map((step): Step => ({ ...UNUSED, ...step })),
+    expiresAt: Math.floor(Date.now() / 1000) + lifetimeS,
+    salt: toHex(crypto.getRandomValues(new Uint8Array(8))),
+  }
+}
+
+/** The id that the network will give it: four bytes of expiry, two of home, and 26 of the digest. */
+export function bundleId(info: NetworkInfo, bundle: Bundle): Hex {
+  const digest = hashTypedData({ ...info.typedData, primaryType: 'Bundle', message: bundle })
+  return concat([toHex(bundle.expiresAt, { size: 4 }), toHex(home(info, bundle), { size: 2 }), slice(digest, 6)])
+}
+
+function home({ network }: NetworkInfo, { steps }: Bundle): number {
+  const [ledger, ...others] = new Set(steps.map((step) => step.ledger))
+  if (others.length > 0) return LINKED
+  const place = network.ledgers.findIndex(({ name }) => name === ledger)
+  if (place < 0) throw new Error(`the network ${network.name} has no ledger ${ledger}`)
+  return place
+}
+
+/** Who must sign, in the order of the signatures. */
+export function signersOf({ steps }: Bundle): Address[] {
+  return [...new Set(steps.map((step) => step.from.toLowerCase() as Address))]
+}
+
+/** Has it signed by each account that acts in it. `signers` may come in any order. */
+export async function signBundle(info: NetworkInfo, bundle: Bundle, signers: Signer[]): Promise<SignedBundle> {
+  const signatures: Hex[] = []
+  for (const address of signersOf(bundle)) {
+    const signer = signers.find((it) => isAddressEqual('account' in it ? it.account.address : it.address, address))
+    if (!signer) throw new Error(`${address} must sign this bundle`)
+    signatures.push(await sign(info, signer, 'Bundle', bundle))
+  }
+  return { bundle, signatures }
+}
+
+/** One of a bundle's signers' wish that it should not land. */
+export function signCancellation(info: NetworkInfo, id: Hex, signer: Signer): Promise<Hex> {
+  return sign(info, signer, 'Cancel', { network: info.network.name, id })
+}
+
+function sign({ typedData }: NetworkInfo, signer: Signer, primaryType: string, message: Record<string, unknown>) {
+  return (signer as LocalAccount).signTypedData({ ...typedData, primaryType, message })
+}

@@ -1,0 +1,44 @@
+/** The codes that a client acts on. docs/api.md has them all. */
+export const Code = {
+  expired: 1010,
+  overloaded: 1013,
+  outcomeUnknown: 2001,
+  unavailable: 2002,
+  inDoubt: 2003,
+} as const
+
+/** Why a call has no result. A bundle that fails is an outcome, and not one of these. */
+export class ApiError extends Error {
+  override name = 'ApiError'
+
+  constructor(
+    readonly code: number,
+    message: string,
+    readonly data?: unknown,
+  ) {
+    super(message)
+  }
+
+  /** Whether the same call may well succeed in a moment. */
+  get isTransient(): boolean {
+    return this.code >= Code.overloaded && this.code <= Code.inDoubt
+  }
+
+  /** Whether the same call would have been turned down at any other time too. */
+  get isTimeless(): boolean {
+    return this.code < Code.expired && this.code !== INTERNAL_ERROR
+  }
+
+  /** The pause that an overloaded network asks for. */
+  get retryAfterMs(): number | undefined {
+    return (this.data as Overloaded | undefined)?.refused?.overloaded?.retryAfterMs
+  }
+}
+
+const INTERNAL_ERROR = -32603
+
+type Overloaded = { refused?: { overloaded?: { retryAfterMs: number } } }
+
+export function outcomeUnknown(): ApiError {
+  return new ApiError(Code.outcomeUnknown, 'it may or may not have been saved: send it again, which is safe')
+}

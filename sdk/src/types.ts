@@ -1,0 +1,56 @@
+// The API's JSON, as docs/api.md describes it. Amounts are below 2^53, so numbers hold them exactly.
+
+import type { Address, Hex, TypedDataDomain } from 'viem'
+
+/** One action on one ledger. A field that the action does not use is left at zero. */
+export type Step = {
+  ledger: string
+  action: string
+  /** Who acts, and must sign. */
+  from: Address
+  to: Address
+  /** The event or item. */
+  asset: string
+  amount: number
+  price: number
+  /** The first numbered seat, counting from 1. */
+  seat: number
+  /** The number, counting from 1, of the transfer in this bundle that pays for this step. */
+  payment: number
+  /** The money that a seller takes: ledgers, or families of them. */
+  accepts: string[]
+}
+
+/** A step without the fields that its action does not use. */
+export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & Partial<Step>
+
+/** Steps that take effect together or not at all. */
+export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: Hex }
+
+export type SignedBundle = { bundle: Bundle; signatures: Hex[] }
+
+/** Why a bundle failed. A step counts from 1, and is absent for one that expired or was cancelled. */
+export type Failure = { reason: string; step?: number | null; ledger?: string | null }
+
+/** EIP-5792's codes, and two outside its ranges. */
+export const Status = { unknown: 0, pruned: 1, pending: 100, applied: 200, failed: 400 } as const
+
+/** A bundle's status. */
+export type Report = { id: Hex } & (
+  | { status: typeof Status.unknown | typeof Status.pruned }
+  | { status: typeof Status.pending; waitingFor: 'slot' | 'votes' | 'hold' | { ledger: string } }
+  | { status: typeof Status.applied; slot: number }
+  | ({ status: typeof Status.failed } & Failure)
+)
+
+/** A status that is not pending. */
+export type Outcome = Exclude<Report, { status: typeof Status.pending }>
+
+/** What a bundle would do now: `failure` is null if it would succeed. */
+export type Simulation = { failure: Failure | null; asOf: Record<string, { height: number; sealed: boolean }> }
+
+/** The answer to `sb_getNetwork`. */
+export type NetworkInfo = {
+  network: { name: string; slotMs: number; maxLifetimeS: number; ledgers: { name: string; kind: string }[] }
+  typedData: { domain: TypedDataDomain; types: Record<string, { name: string; type: string }[]> }
+}
