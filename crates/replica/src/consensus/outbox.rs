@@ -58,6 +58,11 @@ impl Consensus {
             self.writer.summarize();
             (self.outbox.ballot, self.outbox.ballot_batch) = (ballot, self.writer.latest());
         }
+        if Bug::AcknowledgeBeforeFsync.is_planted() {
+            let last = self.log().last();
+            self.raft.on_persist_entries(last.index, last.term);
+            self.absorb();
+        }
         for message in mem::take(&mut self.raft.msgs) {
             let until = self.batch_that_bears_out(&message);
             self.election.remember(&message);

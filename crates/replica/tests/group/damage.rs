@@ -130,7 +130,7 @@ fn a_failing_disk_stops_its_node_and_acknowledges_nothing() {
     for_seeds(0..20, |seed| {
         let mut world = World::running(seed, 3);
         world.kill(2);
-        world.node(1).disk.fail_after(seed);
+        world.node(1).disk.fail_after(seed % 20);
         world.run(1_000);
         assert!(matches!(world.node(1).fatal, Some(Fatal::Disk(_))));
 
