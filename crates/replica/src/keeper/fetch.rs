@@ -110,7 +110,9 @@ impl<M: Machine> Keeper<M> {
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
         let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
         // What nobody has may be old history, without which the machine runs all the same.
-        let has_nothing_to_lose = self.checkpoint.is_none() || self.is_damaged;
+        let leader_answers = consensus.leader().is_some_and(|leader| sources.contains(&leader));
+        let has_nothing_to_lose =
+            self.checkpoint.is_none() || self.is_damaged || (consensus.is_stranded() && leader_answers);
         let is_worth_a_try =
             has_given_up && has_nothing_to_lose && unobtainable == left && !sources.is_empty();
 

@@ -173,6 +173,13 @@ fn nothing_is_lost_in_a_storm_and_the_group_recovers() {
 }
 
 #[test]
+fn seeds_that_once_failed() {
+    for seed in [283, 557, 675, 1757, 2306, 3656, 3710, 10_480, 11_170, 11_806, 14_336] {
+        Storm::new(seed).blow();
+    }
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let (first, second) = (Storm::new(7).blow(), Storm::new(7).blow());
     assert_eq!((first.messages, first.turns), (second.messages, second.turns));
