@@ -11,6 +11,7 @@ mod key;
 mod logging;
 mod node;
 mod receipt;
+mod run;
 mod send;
 mod status;
 mod stop;
@@ -44,6 +45,8 @@ enum Command {
     Up(up::Arguments),
     /// Show a bundle's status or, with no id, every group's leader and what is amiss with any node.
     Status(status::Arguments),
+    /// Run a scenario on a network of real processes, check the promises, and report.
+    Run(run::Arguments),
     /// Make a wallet's key.
     #[command(subcommand)]
     Key(key::Arguments),
@@ -75,6 +78,7 @@ pub fn main(extensions: Extensions) -> ExitCode {
         Command::Demo => block_on(demo::run()),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Run(arguments) => run::run(arguments),
         Command::Key(arguments) => key::run(arguments),
         Command::Send(arguments) => block_on(send::run(arguments)),
         Command::Balance(arguments) => block_on(balance::run(arguments)),

@@ -1,5 +1,24 @@
 //! Rehearsals: a network of real processes, the traffic sent to it, and the faults it suffers.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`scenario`] | reads and checks a scenario file |
+//! | [`workload`] | draws its opening state and its transactions from a seed (no I/O) |
+//! | [`local`] | runs a network as processes on this machine |
+//! | [`driver`] | sends the transactions through the public API, and records what comes back |
+//! | `faults`, `meter` | inflict the faults on a local network, and measure its processes |
+//! | `chains` | fetches the chains, and has `sb-audit` check them with the record |
+//! | [`report`] | sums it all up, and holds it against the scenario's bounds (no I/O) |
+//! | [`run`] | does all of that, on one machine |
 
+mod chains;
+pub mod clock;
+pub mod driver;
+mod faults;
 pub mod local;
+mod meter;
+mod progress;
+pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod workload;

@@ -117,10 +117,18 @@ impl<P: Hosted> Core<P> {
                 role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
             }
         }
-        let points = self.host.metrics.points();
+        let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
-        NodeStatus { id: self.id, run: self.run, time_ms, revision: self.file.network.revision, role, points }
+        NodeStatus {
+            id: self.id,
+            run: self.run,
+            time_ms,
+            revision: self.file.network.revision,
+            role,
+            points,
+            measures,
+        }
     }
 
     /// Changes both, or neither.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
 use sb_host::Point;
+use serde::{Deserialize, Serialize};
 
 use crate::admin::{Health, NodeStatus};
 use crate::transport::Traffic;
@@ -20,11 +21,37 @@ pub(crate) struct Metrics {
     measures: BTreeMap<&'static str, Histogram>,
 }
 
-#[derive(Debug, Clone, Default)]
-struct Histogram {
+/// The samples of one measure, such as `seal_ms`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Histogram {
     /// The last is for all beyond the bounds.
     buckets: [u64; BUCKET_BOUNDS.len() + 1],
     sum: u64,
+}
+
+impl Histogram {
+    /// Takes in another's samples.
+    pub fn merge(&mut self, other: &Self) {
+        self.buckets.iter_mut().zip(other.buckets).for_each(|(own, more)| *own += more);
+        self.sum = self.sum.saturating_add(other.sum);
+    }
+
+    /// How many samples there are.
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+
+    /// Their mean.
+    pub fn mean(&self) -> f64 {
+        self.sum as f64 / self.count().max(1) as f64
+    }
+
+    /// The least bound of a bucket that `percent` of the samples do not exceed, if there is one.
+    pub fn bound_of(&self, percent: u64) -> Option<u64> {
+        let within =
+            |place: usize| self.buckets[..=place].iter().sum::<u64>() * 100 >= self.count() * percent;
+        (0..BUCKET_BOUNDS.len()).find(|&place| within(place)).map(|place| BUCKET_BOUNDS[place])
+    }
 }
 
 impl Metrics {
@@ -44,6 +71,10 @@ impl Metrics {
 
     pub(crate) fn points(&self) -> BTreeMap<String, u64> {
         Point::ALL.iter().map(|point| point.name().to_owned()).zip(self.points.iter().copied()).collect()
+    }
+
+    pub(crate) fn measures(&self) -> BTreeMap<String, Histogram> {
+        self.measures.iter().map(|(&name, histogram)| (name.to_owned(), histogram.clone())).collect()
     }
 
     /// The text of `/metrics`.

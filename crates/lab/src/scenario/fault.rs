@@ -1,6 +1,6 @@
 //! The `[[fault]]` tables.
 
-use std::str::FromStr;
+use std::{fmt, str::FromStr};
 
 use sb_protocol::Name;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,12 @@ pub enum Effect {
     Veto,
     /// A builder leader dies when half of a slot's candidates have been handed out.
     CrashMidSlot,
+}
+
+impl fmt::Display for Effect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// The step of a ledger's slot at which a fault strikes.

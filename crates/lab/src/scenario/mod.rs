@@ -32,7 +32,7 @@ pub struct BadScenario {
 }
 
 impl BadScenario {
-    fn new(key: impl ToString, problem: impl ToString) -> Self {
+    pub(crate) fn new(key: impl ToString, problem: impl ToString) -> Self {
         Self { key: key.to_string(), problem: problem.to_string() }
     }
 

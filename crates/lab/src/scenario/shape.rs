@@ -1,5 +1,6 @@
 //! The `[network]` and `[[event]]` tables.
 
+use sb_node::deploy;
 use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind};
 use serde::Deserialize;
 
@@ -69,6 +70,20 @@ impl Shape {
             (kind::TICKETING, self.ticketing),
             (kind::LOYALTY, self.loyalty),
         ]
+    }
+
+    /// `base`, with these groups and this timing.
+    pub fn applied_to(&self, base: deploy::Shape) -> deploy::Shape {
+        let Self { replicas, builder_groups, gateways, slot_ms, delay_ms, .. } = *self;
+        deploy::Shape {
+            ledgers: self.kinds().into(),
+            replicas,
+            builder_groups,
+            gateways,
+            slot_ms,
+            delay_ms,
+            ..base
+        }
     }
 
     /// Each ledger's name and kind, in the network's order.

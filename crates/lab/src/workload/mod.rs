@@ -8,13 +8,13 @@ mod flaw;
 mod ranks;
 mod stream;
 
-use std::{ops::Range, str::FromStr};
+use std::{ops::Range, str::FromStr, sync::Arc};
 
 pub use cast::{genesis, issuer, user};
-pub use flaw::Flaw;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
+use sb_audit::Flaw;
 use sb_protocol::{Bundle, BundleId, Genesis, Hasher, Name, Network, Salt, SignedBundle, eip712};
 use stream::Stream;
 
@@ -73,19 +73,19 @@ pub struct Order {
 }
 
 /// A scenario's traffic.
-pub struct Workload<'a> {
+pub struct Workload {
     seed: u64,
     share: Share,
     network: Name,
-    genesis: &'a Genesis,
+    genesis: Arc<Genesis>,
     streams: Vec<Stream>,
     length_us: u64,
 }
 
-impl<'a> Workload<'a> {
+impl Workload {
     /// One share of the traffic of `scenario`, for the network named `network`, which began with
     /// the [`genesis`] of the same scenario and seed.
-    pub fn new(scenario: &Scenario, seed: u64, share: Share, network: Name, genesis: &'a Genesis) -> Self {
+    pub fn new(scenario: &Scenario, seed: u64, share: Share, network: Name, genesis: Arc<Genesis>) -> Self {
         let streams = scenario.traffic.iter().map(|traffic| Stream::new(traffic, scenario)).collect();
         let length_us = microseconds(scenario.warmup_s + scenario.duration_s);
         Self { seed, share, network, genesis, streams, length_us }
@@ -103,6 +103,12 @@ impl<'a> Workload<'a> {
             self.arrivals_per_us(stream) * span_us.end.saturating_sub(span_us.start) as f64
         };
         self.streams.iter().map(expected).sum()
+    }
+
+    /// The most orders a second that are due at any time, on average.
+    pub fn peak_rate(&self) -> f64 {
+        let windows = (0..self.windows()).map(|window| self.expected_orders(window..window + 1));
+        windows.fold(0.0, f64::max) * 1e6 / WINDOW_US as f64
     }
 
     /// The orders due in one window, earliest first. `start_ms` is the start of warm-up since 1970;
@@ -143,13 +149,13 @@ impl<'a> Workload<'a> {
     fn order(&self, place: usize, due_us: u64, start_ms: u64, rng: &mut ChaCha8Rng) -> Order {
         let stream = &self.streams[place];
         let traffic = &stream.traffic;
-        let (signer, steps) = stream.draw(self.genesis, rng);
+        let (signer, steps) = stream.draw(&self.genesis, rng);
         let due_ms = start_ms + due_us / 1000;
         let latest_s = due_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S) - LIFETIME_MARGIN_S;
         let expires_at = (due_ms + (traffic.expires_s * 1e3) as u64).div_ceil(1000).min(latest_s) as u32;
         let mut bundle = Bundle { network: self.network, steps, expires_at, salt: Salt(rng.random()) };
         let invalid = rng.random_bool(traffic.invalid / (1.0 + traffic.invalid));
-        let flaw = invalid.then(|| Flaw::plant(&mut bundle, due_ms, rng));
+        let flaw = invalid.then(|| flaw::plant(&mut bundle, due_ms, rng));
         let resend_after_us = rng.random_bool(traffic.resend).then(|| rng.random_range(0..=MAX_RESEND_US));
         let watched = rng.random_bool(traffic.watch);
         Order { due_us, stream: place, signer, bundle, flaw, resend_after_us, watched }

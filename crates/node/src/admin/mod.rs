@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+pub use crate::metrics::Histogram;
 use crate::{NetworkFile, Strike, Switches};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
@@ -81,6 +82,8 @@ pub struct NodeStatus {
     pub role: RoleStatus,
     /// How often this process has reached each [`Point`], by name.
     pub points: BTreeMap<String, u64>,
+    /// What this process has measured, by name.
+    pub measures: BTreeMap<String, Histogram>,
 }
 
 impl NodeStatus {

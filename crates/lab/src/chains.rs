@@ -1,0 +1,104 @@
+//! Fetches every ledger's chain through the public API, and has it checked with the record.
+
+use std::{io, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use sb_audit::{Options, Record, SavedChains, Setting, Verdict};
+use sb_client::{
+    ApiError, Client,
+    api::{EncodedBlock, GetEncodedBlock, GetHead, Head},
+};
+use sb_protocol::{Name, Network};
+use tokio::{
+    sync::mpsc,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::clock::Schedule;
+
+/// How many ledgers are fetched at once, and how many blocks of each.
+const LEDGERS_AT_ONCE: usize = 16;
+const BLOCKS_AT_ONCE: usize = 4;
+/// For how long a ledger is given to seal one more block.
+const SEAL_PATIENCE: Duration = Duration::from_secs(10);
+const HEAD_POLL: Duration = Duration::from_millis(50);
+
+/// Saves the chains in `directory`, each beyond any block that had been cut when this was called.
+pub(crate) async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path) -> Result<()> {
+    let patience = SEAL_PATIENCE + 2 * Duration::from_millis(network.slot_ms);
+    let fetch = |place: usize| {
+        // A client of its own, so that the ledgers spread over the gateways.
+        let client = Client::new(
+            gateway_urls.iter().cycle().skip(place % gateway_urls.len()).take(gateway_urls.len()),
+        );
+        let ledger = network.ledgers[place].name;
+        async move {
+            let head = next_head(&client, ledger, patience).await;
+            anyhow::Ok((client, ledger, head.with_context(|| format!("cannot find the head of {ledger}"))?))
+        }
+    };
+    let heads = try_join_all((0..network.ledgers.len()).map(fetch)).await?;
+    let save = |(client, ledger, head)| async move {
+        let saved = save_chain(&client, ledger, head, SavedChains::in_directory(directory)).await;
+        saved.with_context(|| format!("cannot fetch the chain of {ledger}"))
+    };
+    stream::iter(heads).map(save).buffer_unordered(LEDGERS_AT_ONCE).try_collect().await
+}
+
+/// The head once it has moved on, or else as it is.
+async fn next_head(client: &Client, ledger: Name, patience: Duration) -> Result<Head> {
+    let (first, deadline) = (client.call(GetHead { ledger }).await?, Instant::now() + patience);
+    loop {
+        sleep(HEAD_POLL).await;
+        let head = client.call(GetHead { ledger }).await?;
+        if head.height > first.height || Instant::now() > deadline {
+            return Ok(head);
+        }
+    }
+}
+
+async fn save_chain(client: &Client, ledger: Name, head: Head, chains: SavedChains) -> Result<()> {
+    let (fetched, mut to_save) = mpsc::channel::<EncodedBlock>(BLOCKS_AT_ONCE);
+    let saving = spawn_blocking(move || {
+        let blocks = std::iter::from_fn(|| to_save.blocking_recv());
+        chains.save(ledger, blocks.map(|block| block.decode().map_err(io::Error::other)))
+    });
+    let fetch = |height| {
+        let client = client.clone();
+        // A task of its own, because reading a large block takes a core for a while.
+        let fetching = tokio::spawn(async move { client.call(GetEncodedBlock { ledger, height }).await });
+        async move {
+            match fetching.await? {
+                Err(ApiError::Pruned) => Ok(None),
+                fetched => fetched.map(Some).with_context(|| format!("block {height}")),
+            }
+        }
+    };
+    let mut blocks = stream::iter(1..=head.height).map(fetch).buffered(BLOCKS_AT_ONCE);
+    while let Some(block) = blocks.try_next().await? {
+        if let Some(block) = block
+            && fetched.send(block).await.is_err()
+        {
+            break;
+        }
+    }
+    drop(fetched);
+    Ok(saving.await??)
+}
+
+/// Checks the record against the chains in `directory`. The ledgers' figures cover the run from the
+/// start of warm-up until `drained_us`.
+pub(crate) async fn check(
+    (setting, record): (Setting, Arc<Record>),
+    directory: &Path,
+    schedule: Schedule,
+    drained_us: u64,
+) -> Result<Verdict> {
+    let chains = SavedChains::in_directory(directory);
+    let options =
+        Options { window_ms: Some(schedule.start_us / 1000..drained_us / 1000), ..Options::default() };
+    let checked = spawn_blocking(move || sb_audit::check(&setting, &record, &chains, &options));
+    checked.await?.context("cannot check the record")
+}

@@ -1,0 +1,358 @@
+//! One task that sends its share of the orders, and follows each to its end.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use sb_audit::{Answer, Seen, Sent};
+use sb_client::{ApiError, CallError, Item, Report};
+use sb_protocol::BundleId;
+use tokio::{sync::mpsc, time::MissedTickBehavior};
+
+use super::{
+    Effort, Fate, Observations, Sample, Shared,
+    flight::{Flight, Next, Phase},
+    gateways::{Condition, SILENCE},
+    line::{Line, News},
+    recorder::Recorder,
+    supply::{Ready, Supply, decode_signed},
+};
+use crate::clock::now_us;
+
+const TICK: Duration = Duration::from_millis(2);
+const MAX_NEWS_UNREAD: usize = 16_384;
+/// The pause before a second attempt. It doubles with each further one.
+const FIRST_RETRY_US: u64 = 25_000;
+const LONGEST_RETRY_US: u64 = 400_000;
+/// An acknowledgement is overdue after this long, and an outcome after this long and a slot.
+const OVERDUE_US: u64 = 500_000;
+const MAX_PATIENCE_DOUBLINGS: u32 = 3;
+/// A lane goes past a gateway that is slow but alive at most this often, so that overload does not
+/// breed more load.
+const OVERDUE_ASKS_EACH_TICK: u32 = 4;
+const MAX_OVERDUE_ASKS_SAVED_UP: u32 = 1_000;
+
+/// A call that sent bundles, and has no answer yet.
+struct OpenCall {
+    gateway: usize,
+    asked_us: u64,
+    ids: Vec<BundleId>,
+}
+
+/// Why a transaction is looked at again.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Alarm {
+    /// See [`Flight::wake_us`].
+    Wake,
+    Resend,
+}
+
+pub(super) struct Lane {
+    shared: Arc<Shared>,
+    /// The gateway that it uses while it can.
+    home: usize,
+    lines: Vec<Line>,
+    news: mpsc::Receiver<(usize, News)>,
+    /// The gateways that may be asked in this tick, in order.
+    usable: Vec<usize>,
+    flights: HashMap<BundleId, Flight>,
+    /// Bundles that are yet to be sent a second time. They may have ended by then.
+    resends: HashMap<BundleId, Bytes>,
+    alarms: BinaryHeap<Reverse<(u64, Alarm, BundleId)>>,
+    overdue_asks_left: u32,
+    open_calls: HashMap<u64, OpenCall>,
+    calls_made: u64,
+    watched: mpsc::Sender<Sent>,
+    recorder: Recorder,
+    samples: Vec<Sample>,
+    effort: Effort,
+}
+
+impl Lane {
+    pub(super) fn new(shared: Arc<Shared>, home: usize, watched: mpsc::Sender<Sent>) -> Self {
+        let (inbox, news) = mpsc::channel(MAX_NEWS_UNREAD);
+        let line = |gateway| Line::open(shared.clone(), gateway, inbox.clone());
+        Self {
+            lines: (0..shared.gateways.count()).map(line).collect(),
+            recorder: shared.recorder(),
+            shared,
+            home,
+            news,
+            usable: Vec::new(),
+            flights: HashMap::default(),
+            resends: HashMap::default(),
+            alarms: BinaryHeap::new(),
+            overdue_asks_left: 0,
+            open_calls: HashMap::default(),
+            calls_made: 0,
+            watched,
+            samples: Vec::new(),
+            effort: Effort::default(),
+        }
+    }
+
+    pub(super) async fn run(mut self, mut supply: Supply) -> io::Result<Observations> {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while !(self.shared.give_up.load(Relaxed) || supply.has_ended() && self.is_idle()) {
+            ticks.tick().await;
+            // News carries the time of its arrival, so reading it once a tick adds to no wait.
+            while let Ok((gateway, news)) = self.news.try_recv() {
+                self.hear(gateway, news);
+            }
+            let now_us = now_us();
+            self.choose_gateways(now_us);
+            supply.take_due(now_us, |ready, buffer| self.launch(&ready, buffer, now_us));
+            self.ring_alarms(now_us);
+            self.flush(now_us);
+        }
+        self.finish().await
+    }
+
+    fn is_idle(&self) -> bool {
+        self.flights.is_empty() && self.resends.is_empty() && self.open_calls.is_empty()
+    }
+
+    /// Finds the usable gateways, and takes away from the others all that waits on them.
+    fn choose_gateways(&mut self, now_us: u64) {
+        let connected = || (0..self.lines.len()).filter(|&gateway| self.lines[gateway].socket.is_some());
+        let is_fit = |&gateway: &usize| match self.shared.gateways.condition(gateway) {
+            Condition::Fit => true,
+            Condition::Silent => now_us < self.lines[gateway].heard_us + SILENCE.as_micros() as u64,
+            Condition::CutOff => false,
+        };
+        self.usable.clear();
+        self.usable.extend(connected().filter(is_fit));
+        if self.usable.is_empty() {
+            self.usable.extend(connected());
+        }
+        for gateway in 0..self.lines.len() {
+            if self.lines[gateway].is_relied_on && !self.usable.contains(&gateway) {
+                self.abandon(gateway, now_us);
+            }
+        }
+    }
+
+    fn abandon(&mut self, gateway: usize, now_us: u64) {
+        self.lines[gateway].is_relied_on = false;
+        for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.gateway == gateway) {
+            (flight.is_stranded, flight.wake_us) = (true, now_us);
+            self.alarms.push(Reverse((now_us, Alarm::Wake, id)));
+        }
+    }
+
+    /// The first usable gateway from `gateway` on, going round.
+    fn usable_from(&self, gateway: usize) -> Option<usize> {
+        self.usable.iter().find(|&&usable| usable >= gateway).or(self.usable.first()).copied()
+    }
+
+    fn launch(&mut self, ready: &Ready, buffer: &Bytes, now_us: u64) {
+        let sent = ready.to_sent(now_us);
+        self.recorder.sent(&sent);
+        self.shared.counters.sent.fetch_add(1, Relaxed);
+        self.effort.most_late_ms = self.effort.most_late_ms.max((now_us - ready.due_us) / 1000);
+        self.effort.invalid += u64::from(ready.flaw.is_some());
+        if ready.watched && self.watched.try_send(sent.clone()).is_err() {
+            self.effort.unwatched += 1;
+        }
+        let signed = buffer.slice_ref(ready.signed);
+        if let Some(after_us) = ready.resend_after_us {
+            self.resends.insert(ready.id, signed.clone());
+            self.alarms.push(Reverse((ready.due_us + after_us, Alarm::Resend, ready.id)));
+        }
+        let network = &self.shared.assignment.network;
+        let places = sent.signed.bundle.steps.iter().filter_map(|step| network.ledger_place(step.ledger));
+        let (due_us, stream, ledgers) = (ready.due_us, ready.stream, places.map(|at| at as u16).collect());
+        let sample = Sample { due_us, ack_us: None, wait_us: 0, stream, fate: Fate::Lost, ledgers };
+        let mut flight = Flight::new(signed, ready.flaw.is_some(), sample);
+        let gateway = self.usable_from(self.home);
+        if let Some(gateway) = gateway {
+            flight.attempted();
+            self.lines[gateway].fresh.push(ready.id, sent.signed);
+        }
+        self.flights.insert(ready.id, flight);
+        self.await_gateway(ready.id, gateway, now_us);
+    }
+
+    /// Notes that `gateway` was just asked about the flight, or that there was none to ask.
+    fn await_gateway(&mut self, id: BundleId, gateway: Option<usize>, now_us: u64) {
+        let flight = self.flights.get_mut(&id).expect("only flights are asked about");
+        (flight.asked_us, flight.asks, flight.is_stranded) = (now_us, flight.asks + 1, false);
+        let Some(gateway) = gateway else { return self.follow(id, Next::TryAgain, now_us) };
+        (flight.gateway, self.lines[gateway].is_relied_on) = (gateway, true);
+        flight.wake_us = overdue_at_us(flight, &self.shared);
+        self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+    }
+
+    fn ring_alarms(&mut self, now_us: u64) {
+        self.overdue_asks_left =
+            (self.overdue_asks_left + OVERDUE_ASKS_EACH_TICK).min(MAX_OVERDUE_ASKS_SAVED_UP);
+        while self.alarms.peek().is_some_and(|Reverse(alarm)| alarm.0 <= now_us) {
+            match self.alarms.pop().expect("it was just seen").0 {
+                (at_us, Alarm::Wake, id) => self.wake(id, at_us, now_us),
+                (_, Alarm::Resend, id) => self.resend(id),
+            }
+        }
+    }
+
+    fn wake(&mut self, id: BundleId, alarm_us: u64, now_us: u64) {
+        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.wake_us == alarm_us) else {
+            return;
+        };
+        if !flight.is_stranded {
+            let overdue_at_us = overdue_at_us(flight, &self.shared);
+            if now_us < overdue_at_us || self.overdue_asks_left == 0 {
+                flight.wake_us = if now_us < overdue_at_us { overdue_at_us } else { now_us + OVERDUE_US };
+                return self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+            }
+            self.overdue_asks_left -= 1;
+        }
+        self.ask_another(id, now_us);
+    }
+
+    fn ask_another(&mut self, id: BundleId, now_us: u64) {
+        let gateway = self.usable_from(self.flights[&id].gateway + 1);
+        let flight = self.flights.get_mut(&id).expect("it was just seen");
+        if flight.phase == Phase::Sending && id.is_expired_at(now_us / 1000) {
+            flight.phase = Phase::Inquiring(Fate::Unanswered);
+        }
+        match gateway.map(|gateway| &mut self.lines[gateway]) {
+            Some(line) if flight.phase == Phase::Sending => {
+                flight.attempted();
+                line.repeats.push(id, decode_signed(&flight.signed));
+                self.effort.retried += 1;
+            }
+            Some(line) => {
+                line.to_watch.push(id);
+                self.effort.asked_again += 1;
+            }
+            None => {}
+        }
+        self.await_gateway(id, gateway, now_us);
+    }
+
+    fn resend(&mut self, id: BundleId) {
+        let (Some(signed), Some(gateway)) = (self.resends.remove(&id), self.usable_from(self.home + 1))
+        else {
+            return;
+        };
+        if let Some(flight) = self.flights.get_mut(&id) {
+            flight.attempted();
+        }
+        self.lines[gateway].is_relied_on = true;
+        self.lines[gateway].repeats.push(id, decode_signed(&signed));
+        self.effort.resent += 1;
+    }
+
+    fn flush(&mut self, asked_us: u64) {
+        for (gateway, line) in self.lines.iter_mut().enumerate() {
+            line.flush(|ids| {
+                self.calls_made += 1;
+                self.open_calls.insert(self.calls_made, OpenCall { gateway, asked_us, ids });
+                self.calls_made
+            });
+        }
+    }
+
+    fn hear(&mut self, gateway: usize, news: News) {
+        match news {
+            News::Connected(socket) => self.lines[gateway].socket = Some(socket),
+            News::Disconnected => {
+                self.lines[gateway].socket = None;
+                self.abandon(gateway, now_us());
+            }
+            News::Answered { call, answer, at_us } => {
+                let call = self.open_calls.remove(&call).expect("a call is answered once");
+                self.hear_answer(&call, answer, at_us);
+            }
+            News::Outcomes { reports, span_us } => self.hear_outcomes(gateway, reports, span_us),
+        }
+    }
+
+    fn hear_answer(&mut self, call: &OpenCall, answer: Result<Vec<Item<BundleId>>, CallError>, at_us: u64) {
+        if answer.is_ok() {
+            let line = &mut self.lines[call.gateway];
+            (line.heard_us, line.is_relied_on) = (at_us, true);
+        }
+        let mut items = answer.unwrap_or_default().into_iter();
+        for &id in &call.ids {
+            let answer = match items.next() {
+                Some(Item(Ok(given))) => Answer::acknowledged(id, given),
+                Some(Item(Err(ApiError::Refused(refusal)))) => Answer::Refused(refusal),
+                _ => Answer::Unknown,
+            };
+            if let Some(flight) = self.flights.get_mut(&id) {
+                let next = flight.answered(call.gateway, &answer, at_us);
+                self.follow(id, next, at_us);
+            }
+            self.recorder.call(call.gateway, call.asked_us..at_us, Seen::Attempt(id, answer));
+        }
+    }
+
+    fn hear_outcomes(&mut self, gateway: usize, reports: Vec<Report>, span_us: Range<u64>) {
+        self.lines[gateway].heard_us = span_us.end;
+        for Report { id, status } in reports {
+            self.recorder.call(gateway, span_us.clone(), Seen::Status(id, status));
+            if let Some(next) = self.flights.get(&id).map(|flight| flight.reported(status)) {
+                self.follow(id, next, span_us.end);
+            }
+        }
+    }
+
+    fn follow(&mut self, id: BundleId, next: Next, now_us: u64) {
+        match next {
+            Next::Wait => {}
+            Next::TryAgain => {
+                let flight = self.flights.get_mut(&id).expect("only flights are followed");
+                let pause_us = FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1));
+                (flight.is_stranded, flight.wake_us) =
+                    (true, flight.asked_us + pause_us.min(LONGEST_RETRY_US));
+                self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+            }
+            Next::End(fate) => {
+                let flight = self.flights.remove(&id).expect("only flights are followed");
+                let counters = &self.shared.counters;
+                if fate.is_final() {
+                    counters.finals.fetch_add(1, Relaxed);
+                } else {
+                    counters.refused.fetch_add(1, Relaxed);
+                    self.resends.remove(&id);
+                }
+                if !flight.is_flawed {
+                    self.samples.push(flight.end(fate, now_us));
+                }
+            }
+        }
+    }
+
+    async fn finish(mut self) -> io::Result<Observations> {
+        let now_us = now_us();
+        for call in std::mem::take(&mut self.open_calls).values() {
+            self.hear_answer(call, Err(CallError::NoAnswer("the run has ended".into())), now_us);
+        }
+        for flight in self.flights.into_values().filter(|flight| !flight.is_flawed) {
+            let fate = flight.fate_so_far();
+            self.samples.push(flight.end(fate, now_us));
+        }
+        Ok(Observations {
+            record: self.recorder.finish().await?,
+            samples: vec![self.samples],
+            effort: self.effort,
+        })
+    }
+}
+
+/// When the gateway last asked about `flight` has taken too long.
+fn overdue_at_us(flight: &Flight, shared: &Shared) -> u64 {
+    let network = &shared.assignment.network;
+    let (slots, delays) = if flight.phase == Phase::Saved { (1, 14) } else { (0, 4) };
+    let patience_us = OVERDUE_US + (slots * network.slot_ms + delays * network.delay_ms) * 1000;
+    flight.asked_us + (patience_us << (flight.asks - 1).min(MAX_PATIENCE_DOUBLINGS))
+}

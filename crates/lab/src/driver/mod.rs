@@ -1,0 +1,158 @@
+//! The clients of a run. They use the public API alone, and write down all that they send and hear.
+//!
+//! ```text
+//! supply ──signed orders──> lanes ──arrays, every 2 ms──> gateways
+//!                             │  <──acknowledgements and outcomes──┘
+//!                             └─watched orders──> watcher ──reads, through every gateway
+//! ```
+//!
+//! The loop is open: an order is sent when it is due, however slow the answers are, and its wait
+//! counts from then even if the driver itself is late.
+
+mod flight;
+mod gateways;
+mod lane;
+mod line;
+mod recorder;
+mod sample;
+mod sightings;
+mod supply;
+mod watcher;
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gateways::Gateways;
+use lane::Lane;
+use recorder::Recorder;
+pub use sample::{Effort, Fate, Sample};
+use sb_audit::Record;
+use sb_protocol::Network;
+pub(crate) use supply::{signature_check_us, signing_time_us};
+use tokio::{sync::mpsc, task::JoinSet};
+
+use crate::{
+    clock::Schedule,
+    workload::{Share, Workload},
+};
+
+/// For how long acknowledged transactions may take to become final, once all faults have ended.
+pub const DRAIN_LIMIT: Duration = Duration::from_secs(120);
+/// The most orders a second that one lane is given. It could take several times as many.
+const LANE_RATE: f64 = 40_000.0;
+
+/// What a driver is to do.
+pub(crate) struct Assignment {
+    pub(crate) workload: Workload,
+    pub(crate) share: Share,
+    pub(crate) network: Arc<Network>,
+    pub(crate) gateway_urls: Vec<String>,
+    pub(crate) schedule: Schedule,
+    /// Where the record goes as it grows, if it is not to stay in memory.
+    pub(crate) spill_to: Option<PathBuf>,
+}
+
+/// How far a driver has come.
+#[derive(Debug, Default)]
+pub(crate) struct Counters {
+    pub(crate) signed: AtomicU64,
+    pub(crate) sent: AtomicU64,
+    pub(crate) finals: AtomicU64,
+    pub(crate) refused: AtomicU64,
+}
+
+/// What clients saw.
+#[derive(Debug, Default)]
+pub struct Observations {
+    /// For the check.
+    pub record: Record,
+    /// For the report: one for each valid transaction.
+    pub samples: Vec<Vec<Sample>>,
+    /// How hard the driver had to work.
+    pub effort: Effort,
+}
+
+impl Observations {
+    /// Takes in what other clients saw.
+    pub fn merge(&mut self, other: Self) {
+        self.record.merge(other.record);
+        self.samples.extend(other.samples);
+        self.effort.add(&other.effort);
+    }
+}
+
+/// What all of a driver's tasks share.
+struct Shared {
+    assignment: Assignment,
+    gateways: Gateways,
+    counters: Arc<Counters>,
+    /// Tells the lanes to wait no longer.
+    give_up: AtomicBool,
+}
+
+/// A driver at work. Dropping it stops it.
+pub(crate) struct Driver {
+    shared: Arc<Shared>,
+    lanes: JoinSet<io::Result<Observations>>,
+    /// They end when the lanes have.
+    readers: JoinSet<io::Result<Observations>>,
+    _pings: JoinSet<()>,
+}
+
+impl Driver {
+    /// Starts signing at once, and sending when the schedule says.
+    pub(crate) fn start(assignment: Assignment) -> Self {
+        let gateway_count = assignment.gateway_urls.len();
+        let lane_count = (assignment.workload.peak_rate() / LANE_RATE).ceil() as usize;
+        let lane_count = lane_count.max(1).next_multiple_of(gateway_count);
+        let gateways = Gateways::new(&assignment.gateway_urls);
+        let shared =
+            Arc::new(Shared { assignment, gateways, counters: Arc::default(), give_up: false.into() });
+        let (watched, to_watch) = mpsc::channel(watcher::MAX_WATCHED);
+        let supplies = supply::start(shared.clone(), lane_count).into_iter().enumerate();
+        let lane =
+            |(number, supply)| Lane::new(shared.clone(), number % gateway_count, watched.clone()).run(supply);
+        let lanes = supplies.map(lane).collect();
+        let mut readers = JoinSet::new();
+        readers.spawn(watcher::run(shared.clone(), to_watch));
+        readers.spawn(sightings::run(shared.clone()));
+        let pings =
+            (0..gateway_count).map(|gateway| gateways::keep_pinging(shared.clone(), gateway)).collect();
+        Self { shared, lanes, readers, _pings: pings }
+    }
+
+    pub(crate) fn counters(&self) -> Arc<Counters> {
+        self.shared.counters.clone()
+    }
+
+    /// Waits until every transaction has ended, or for [`DRAIN_LIMIT`]. Call it when traffic has ended.
+    pub(crate) async fn drain(mut self) -> io::Result<Observations> {
+        let mut seen = Observations::default();
+        let in_time = tokio::time::timeout(DRAIN_LIMIT, gather(&mut self.lanes, &mut seen)).await;
+        in_time.unwrap_or(Ok(()))?;
+        self.shared.give_up.store(true, Relaxed);
+        gather(&mut self.lanes, &mut seen).await?;
+        gather(&mut self.readers, &mut seen).await?;
+        Ok(seen)
+    }
+}
+
+async fn gather(tasks: &mut JoinSet<io::Result<Observations>>, seen: &mut Observations) -> io::Result<()> {
+    while let Some(ended) = tasks.join_next().await {
+        seen.merge(ended??);
+    }
+    Ok(())
+}
+
+impl Shared {
+    fn recorder(&self) -> Recorder {
+        Recorder::new(self.assignment.spill_to.clone())
+    }
+}

@@ -1,0 +1,167 @@
+//! Signs orders ahead of time, on all cores, and deals them out to the lanes.
+
+use std::{
+    hint::black_box,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Instant,
+};
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use sb_audit::{Flaw, Sent};
+use sb_protocol::{Bundle, BundleId, Name, Network, SignedBundle, Step, Wallet, eip712, wire};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::Shared;
+use crate::{
+    clock::now_us,
+    workload::{Order, WINDOW_US, Workload},
+};
+
+/// The most traffic that is signed ahead. A longer run is signed while it goes on.
+const MAX_AHEAD_WINDOWS: u64 = 120_000_000 / WINDOW_US;
+/// Once traffic runs, signing takes small bites, so as not to take all cores from the nodes at once.
+const WINDOWS_AT_ONCE_WHILE_RUNNING: u64 = 2;
+const MIN_ORDERS_FOR_A_CORE: usize = 128;
+/// How many signatures each core makes to estimate how long signing will take.
+const TRIAL_SIGNATURES: usize = 1_000;
+/// Drawing and encoding, and an estimate's error, come on top of the signatures.
+const SIGNING_MARGIN: f64 = 1.2;
+
+/// A signed order, as compact as it waits in memory.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ready<'a> {
+    pub(super) id: BundleId,
+    pub(super) due_us: u64,
+    pub(super) stream: u32,
+    pub(super) flaw: Option<Flaw>,
+    pub(super) resend_after_us: Option<u64>,
+    pub(super) watched: bool,
+    /// An encoded [`SignedBundle`].
+    pub(super) signed: &'a [u8],
+}
+
+impl Ready<'_> {
+    pub(super) fn to_sent(&self, now_us: u64) -> Sent {
+        Sent { id: self.id, sent_ms: now_us / 1000, flaw: self.flaw, signed: decode_signed(self.signed) }
+    }
+}
+
+pub(super) fn decode_signed(encoded: &[u8]) -> SignedBundle {
+    wire::decode(encoded).expect("the driver encoded it")
+}
+
+/// One lane's orders, earliest first.
+pub(super) struct Supply {
+    windows: mpsc::Receiver<Bytes>,
+    /// What is left of the current window: encoded [`Ready`]s, end to end.
+    rest: Bytes,
+}
+
+impl Supply {
+    /// Passes each order that is due to `take`, with the buffer that it lies in.
+    pub(super) fn take_due(&mut self, now_us: u64, mut take: impl FnMut(Ready<'_>, &Bytes)) {
+        loop {
+            while self.rest.is_empty() {
+                let Ok(window) = self.windows.try_recv() else { return };
+                self.rest = window;
+            }
+            let (ready, after): (Ready, _) = postcard::take_from_bytes(&self.rest).expect("it was encoded");
+            if ready.due_us > now_us {
+                return;
+            }
+            take(ready, &self.rest);
+            self.rest = self.rest.slice_ref(after);
+        }
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.rest.is_empty() && self.windows.is_closed() && self.windows.is_empty()
+    }
+}
+
+/// Starts signing. It stops when all is signed, or the supplies are dropped.
+pub(super) fn start(shared: Arc<Shared>, lane_count: usize) -> Vec<Supply> {
+    let channel = |_| mpsc::channel(MAX_AHEAD_WINDOWS as usize);
+    let (lanes, supplies): (Vec<_>, Vec<_>) = (0..lane_count).map(channel).unzip();
+    thread::spawn(move || sign_all(&shared, &lanes));
+    supplies.into_iter().map(|windows| Supply { windows, rest: Bytes::new() }).collect()
+}
+
+fn sign_all(shared: &Shared, lanes: &[mpsc::Sender<Bytes>]) -> Option<()> {
+    let (mut next, end) = (0, shared.assignment.workload.windows());
+    while next < end {
+        let running = now_us() >= shared.assignment.schedule.start_us;
+        let at_once =
+            if running { WINDOWS_AT_ONCE_WHILE_RUNNING } else { rayon::current_num_threads() as u64 };
+        let windows = next..end.min(next + at_once);
+        next = windows.end;
+        let signed: Vec<_> = windows.into_par_iter().map(|at| sign_window(shared, at, lanes.len())).collect();
+        for (dealt, lane) in signed.into_iter().flatten().zip(lanes.iter().cycle()) {
+            lane.blocking_send(dealt).ok()?;
+        }
+    }
+    Some(())
+}
+
+/// The window's orders, for each lane.
+fn sign_window(shared: &Shared, window: u64, lane_count: usize) -> Vec<Bytes> {
+    let assignment = &shared.assignment;
+    let orders = assignment.workload.orders(window, assignment.schedule.start_us / 1000);
+    let sign = |order: &Order| {
+        let (id, signed) = assignment.workload.sign(order, &assignment.network);
+        let Order { flaw, resend_after_us, watched, .. } = *order;
+        let (due_us, stream) = (assignment.schedule.start_us + order.due_us, order.stream as u32);
+        wire::encode(&Ready {
+            id,
+            due_us,
+            stream,
+            flaw,
+            resend_after_us,
+            watched,
+            signed: &wire::encode(&signed),
+        })
+    };
+    let encoded: Vec<_> = orders.par_iter().with_min_len(MIN_ORDERS_FOR_A_CORE).map(sign).collect();
+    shared.counters.signed.fetch_add(encoded.len() as u64, Relaxed);
+    let deal = |lane| {
+        let first = (lane + window as usize) % lane_count;
+        encoded.iter().skip(first).step_by(lane_count).map(Vec::as_slice).collect::<Vec<_>>().concat().into()
+    };
+    (0..lane_count).map(deal).collect()
+}
+
+/// The windows that are signed before traffic starts.
+fn signed_beforehand(workload: &Workload) -> Range<u64> {
+    0..workload.windows().min(MAX_AHEAD_WINDOWS)
+}
+
+/// How long this machine, as busy as it is now, will take to sign what is signed before the start.
+pub(crate) fn signing_time_us(workload: &Workload, network: &Network) -> u64 {
+    let orders = workload.expected_orders(signed_beforehand(workload));
+    let trials = (TRIAL_SIGNATURES * rayon::current_num_threads()).min(orders as usize + 1);
+    let began = Instant::now();
+    (0..trials).into_par_iter().for_each(|trial| drop(black_box(specimen(network, trial as u64))));
+    (began.elapsed().as_micros() as f64 * orders / trials as f64 * SIGNING_MARGIN) as u64
+}
+
+/// What one signature check costs on this machine: the median of many, digest included.
+pub(crate) fn signature_check_us(network: &Network) -> f64 {
+    let time_ns = |signed: SignedBundle| {
+        let began = Instant::now();
+        black_box(signed.signatures[0].signer(&eip712::bundle_digest(&signed.bundle)));
+        began.elapsed().as_nanos()
+    };
+    let specimens: Vec<_> = (0..TRIAL_SIGNATURES as u64).map(|trial| specimen(network, trial)).collect();
+    let mut times_ns: Vec<_> = specimens.into_iter().map(time_ns).collect();
+    *times_ns.select_nth_unstable(TRIAL_SIGNATURES / 2).1 as f64 / 1e3
+}
+
+fn specimen(network: &Network, trial: u64) -> SignedBundle {
+    let step = Step::transfer(Name::new("specimen"), Default::default(), Default::default(), trial);
+    let bundle = Bundle { network: network.name, steps: vec![step], expires_at: 0, salt: Default::default() };
+    Wallet::derive(0, "specimen", trial).sign(bundle)
+}

@@ -1,0 +1,67 @@
+//! Tells whoever waits how far a run has come, on standard error.
+
+use std::{
+    io::{IsTerminal, stderr},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use crate::{
+    clock::{Schedule, now_us},
+    driver::Counters,
+    report::whole,
+};
+
+/// A terminal's one line is redrawn this often.
+const REDRAW_EVERY: Duration = Duration::from_millis(250);
+/// A file gets a new line this often.
+const LOG_EVERY: Duration = Duration::from_secs(10);
+const ERASE_LINE: &str = "\r\x1b[K";
+
+/// Says something that stays on the screen.
+pub(crate) fn say(what: impl std::fmt::Display) {
+    eprintln!("{}{what}", if stderr().is_terminal() { ERASE_LINE } else { "" });
+}
+
+/// Shows a driver's counters while `work` goes on.
+pub(crate) async fn of_traffic<T>(
+    counters: Arc<Counters>,
+    schedule: Schedule,
+    work: impl Future<Output = T>,
+) -> T {
+    let show = async {
+        loop {
+            let line = describe(&counters, schedule);
+            if stderr().is_terminal() {
+                eprint!("{ERASE_LINE}{line}");
+                tokio::time::sleep(REDRAW_EVERY).await;
+            } else {
+                say(line);
+                tokio::time::sleep(LOG_EVERY).await;
+            }
+        }
+    };
+    tokio::select! {
+        done = work => done,
+        never = show => never,
+    }
+}
+
+fn describe(counters: &Counters, schedule: Schedule) -> String {
+    let [signed, sent, finals, refused] =
+        [&counters.signed, &counters.sent, &counters.finals, &counters.refused]
+            .map(|count| count.load(Relaxed) as f64);
+    let (time_s, duration_s) = (schedule.time_s(now_us()), schedule.duration_s());
+    let stage = match now_us() {
+        now_us if now_us < schedule.start_us => {
+            let left_s = (schedule.start_us - now_us).div_ceil(1_000_000);
+            return format!("signing: {} done, and traffic starts in {left_s} s", whole(signed));
+        }
+        now_us if now_us < schedule.zero_us => "warming up".into(),
+        now_us if now_us < schedule.end_us => format!("{time_s:.0} of {duration_s} s"),
+        _ => "waiting for the last outcomes and recoveries".into(),
+    };
+    let [sent, finals, refused, waiting] =
+        [sent, finals, refused, (sent - finals - refused).max(0.0)].map(whole);
+    format!("{stage}: {sent} sent, {finals} final, {refused} refused, {waiting} waiting")
+}

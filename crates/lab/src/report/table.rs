@@ -1,0 +1,246 @@
+//! The report as text.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Report, Role, Struck, Waits};
+
+/// Of more faults or ledgers than this, only the worst are shown. The JSON has them all.
+const MAX_ROWS: usize = 24;
+
+/// Rows of cells under a heading, for the terminal and for the page alike.
+pub(crate) struct Table {
+    pub(crate) heading: Vec<&'static str>,
+    pub(crate) rows: Vec<Vec<String>>,
+    /// How many columns, from the first, hold words and not figures.
+    pub(crate) word_columns: usize,
+}
+
+impl Display for Table {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let heading: Vec<String> = self.heading.iter().map(ToString::to_string).collect();
+        let lines = || [&heading].into_iter().chain(&self.rows);
+        let width = |column: usize| lines().map(|line| line[column].chars().count()).max().unwrap_or(0);
+        for line in lines() {
+            let cell = |(column, text): (usize, &String)| match width(column) {
+                width if column < self.word_columns => format!("{text:<width$}"),
+                width => format!("{text:>width$}"),
+            };
+            writeln!(f, "{}", line.iter().enumerate().map(cell).collect::<Vec<_>>().join("  ").trim_end())?;
+        }
+        Ok(())
+    }
+}
+
+/// A whole number with commas, or a dash for none.
+pub(crate) fn whole(figure: impl Into<Option<f64>>) -> String {
+    let Some(figure) = figure.into() else { return "-".into() };
+    let digits = format!("{:.0}", figure.abs());
+    let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
+    groups.join(",")
+}
+
+fn count(count: u64) -> String {
+    whole(count as f64)
+}
+
+impl Report {
+    /// Those that have something to say.
+    pub(super) fn tables(&self) -> Vec<Table> {
+        let tables = [
+            self.waits(),
+            self.event_sales(),
+            self.chains(),
+            self.fault_log(),
+            self.measures(),
+            self.costs(),
+            self.bounds(),
+        ];
+        tables.into_iter().filter(|table| !table.rows.is_empty()).collect()
+    }
+
+    fn waits(&self) -> Table {
+        let mut rows = vec![("singles".to_owned(), &self.singles), ("bundles".into(), &self.bundles)];
+        if (self.healthy_singles.sent, self.healthy_bundles.sent) != (self.singles.sent, self.bundles.sent) {
+            rows.push(("healthy singles".into(), &self.healthy_singles));
+            rows.push(("healthy bundles".into(), &self.healthy_bundles));
+        }
+        rows.extend(self.traffic.iter().map(|(name, waits)| (format!("  {name}"), waits)));
+        let row = |(name, waits): (String, &Waits)| {
+            let counts = [waits.sent, waits.refused, waits.applied, waits.failed, waits.lost].map(count);
+            let Waits { p50_ms, p99_ms, p999_ms, max_ms, worst_5s_p99_ms, ack_p99_ms, .. } = *waits;
+            let times = [p50_ms, p99_ms, p999_ms, max_ms, worst_5s_p99_ms, ack_p99_ms].map(whole);
+            [name].into_iter().chain(counts).chain(times).collect()
+        };
+        let heading = "waits in ms,sent,refused,applied,failed,lost,p50,p99,p99.9,max,worst 5 s,ack p99";
+        Table {
+            heading: heading.split(',').collect(),
+            rows: rows.into_iter().map(row).collect(),
+            word_columns: 1,
+        }
+    }
+
+    fn event_sales(&self) -> Table {
+        let rows = self.events.iter().map(|(name, event)| {
+            vec![name.to_string(), count(event.seats), count(event.sold), count(event.paid)]
+        });
+        Table { heading: vec!["event", "seats", "sold", "paid"], rows: rows.collect(), word_columns: 1 }
+    }
+
+    fn chains(&self) -> Table {
+        let mut ledgers: Vec<_> = self.ledgers.iter().collect();
+        let mut heading = vec!["ledger", "blocks", "longest gap ms", "longest open ms"];
+        if ledgers.len() > MAX_ROWS {
+            ledgers.sort_by_key(|(_, chain)| std::cmp::Reverse(chain.longest_gap_ms));
+            ledgers.truncate(MAX_ROWS / 4);
+            heading[0] = "ledgers with the longest gaps";
+        }
+        let rows = ledgers.into_iter().map(|(name, chain)| {
+            vec![
+                name.to_string(),
+                count(chain.blocks),
+                count(chain.longest_gap_ms),
+                count(chain.longest_open_ms),
+            ]
+        });
+        Table { heading, rows: rows.collect(), word_columns: 1 }
+    }
+
+    fn fault_log(&self) -> Table {
+        let slowest_s = |fault: &Struck| {
+            fault
+                .recovered_after_s
+                .values()
+                .map(|after_s| after_s.unwrap_or(f64::INFINITY))
+                .fold(0.0, f64::max)
+        };
+        let mut faults: Vec<_> = self.faults.iter().collect();
+        let mut heading = vec!["fault", "nodes", "at s", "for s", "recovered after s"];
+        if faults.len() > MAX_ROWS {
+            faults.sort_by(|one, other| slowest_s(other).total_cmp(&slowest_s(one)));
+            faults.truncate(MAX_ROWS / 2);
+            heading[0] = "slowest recoveries";
+        }
+        let row = |fault: &Struck| {
+            let times = [fault.at_s, fault.undone_s - fault.at_s, slowest_s(fault)]
+                .map(|time_s| format!("{time_s:.2}"));
+            [fault.effect.to_string(), fault.victims()].into_iter().chain(times).collect()
+        };
+        Table { heading, rows: faults.into_iter().map(row).collect(), word_columns: 2 }
+    }
+
+    fn measures(&self) -> Table {
+        let mut rows = Vec::new();
+        for (role, name) in Role::ALL {
+            for (measure, samples) in self.nodes.get(&role).into_iter().flat_map(|tallies| &tallies.measures)
+            {
+                let words =
+                    [name.into(), measure.clone(), count(samples.count()), format!("{:.1}", samples.mean())];
+                let bounds =
+                    [50, 99, 100].map(|percent| samples.bound_of(percent).map_or("more".into(), count));
+                rows.push(words.into_iter().chain(bounds).collect());
+            }
+        }
+        let heading =
+            vec!["measured by", "measure", "samples", "mean", "p50 within", "p99 within", "all within"];
+        Table { heading, rows, word_columns: 2 }
+    }
+
+    fn costs(&self) -> Table {
+        let row = |(role, name): (Role, &str)| {
+            let (cpu_s, rss_mb, disk_mb) = (self.cpu_s?[role], self.peak_rss_mb?[role], self.disk_mb?[role]);
+            let cores = format!("{:.2}", cpu_s / self.duration_s);
+            Some(vec![name.into(), format!("{cpu_s:.1}"), cores, whole(rss_mb), whole(disk_mb)])
+        };
+        let heading = vec!["role", "CPU s", "cores", "peak RSS MB", "disk MB"];
+        Table { heading, rows: Role::ALL.into_iter().filter_map(row).collect(), word_columns: 1 }
+    }
+
+    fn bounds(&self) -> Table {
+        let rows = self.expect.iter().map(|expected| {
+            let verdict = if expected.held { "ok" } else { "MISSED" };
+            let value = expected.value.map_or("no value".into(), |value| value.to_string());
+            vec![verdict.into(), expected.field.clone(), expected.bound.to_string(), value]
+        });
+        Table { heading: vec!["expect", "field", "bound", "value"], rows: rows.collect(), word_columns: 3 }
+    }
+
+    /// The figures that need no table, one line for each kind.
+    pub(super) fn notes(&self) -> Vec<String> {
+        let mut notes = vec![format!(
+            "{} offered and {} final a second",
+            whole(self.offered_per_s),
+            whole(self.final_per_s)
+        )];
+        if let (Some(cpu_us), Some(floor_us)) = (self.cpu_us_per_tx, self.signature_floor_us) {
+            let times = cpu_us / floor_us;
+            notes.push(format!(
+                "{cpu_us:.0} µs of CPU a transaction: {times:.1} times the signatures' {floor_us:.0} µs"
+            ));
+        }
+        notes.extend(self.ready_s.map(|ready_s| format!("the network was ready in {ready_s:.1} s")));
+        let driver = &self.driver;
+        let efforts = [
+            ("ms late at most", driver.most_late_ms),
+            ("invalid on purpose", driver.invalid),
+            ("resent", driver.resent),
+            ("retried", driver.retried),
+            ("asked for again", driver.asked_again),
+            ("watched", driver.watched),
+            ("not watched for lack of room", driver.unwatched),
+        ];
+        notes.extend(listing("driver", efforts));
+        notes.extend(listing("failures", self.failures.iter().map(|(&reason, &times)| (reason, times))));
+        for (role, name) in Role::ALL {
+            let points = self.nodes.get(&role).into_iter().flat_map(|tallies| &tallies.points);
+            let rare =
+                points.filter(|(point, _)| !(point.starts_with("after_") || point.starts_with("mid_")));
+            notes.extend(listing(&format!("{name}s"), rare.map(|(point, &times)| (point.as_str(), times))));
+        }
+        notes
+    }
+
+    /// What is wrong or doubtful, worst last.
+    pub(super) fn complaints(&self) -> Vec<String> {
+        let warnings = self.warnings.iter().map(|warning| format!("warning: {warning}"));
+        let unchecked = self.unchecked.iter().map(|(what, times)| format!("NOT CHECKED ({times}): {what}"));
+        let violations = self.violations.iter().map(|violation| format!("BROKEN {violation}"));
+        let problems = self.problems.iter().map(|problem| format!("PROBLEM: {problem}"));
+        warnings.chain(unchecked).chain(violations).chain(problems).collect()
+    }
+
+    pub(super) fn conclusion(&self) -> String {
+        let missed = self.expect.iter().filter(|expected| !expected.held).count();
+        format!(
+            "{}: {} transactions checked, {} violations, {missed} of {} bounds missed",
+            if self.ok { "PASSED" } else { "FAILED" },
+            count(self.checked_transactions),
+            count(self.violation_totals.values().sum()),
+            self.expect.len(),
+        )
+    }
+}
+
+impl Struck {
+    pub(super) fn victims(&self) -> String {
+        match self.nodes.len() {
+            0..=3 => self.nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
+            many => format!("{} and {} more", self.nodes[0], many - 1),
+        }
+    }
+}
+
+/// `topic: 3 this, 1 that`, without the counts that are 0.
+fn listing<'a>(topic: &str, counts: impl IntoIterator<Item = (&'a str, u64)>) -> Option<String> {
+    let some = counts.into_iter().filter(|&(_, times)| times > 0);
+    let items: Vec<String> = some.map(|(what, times)| format!("{} {what}", count(times))).collect();
+    (!items.is_empty()).then(|| format!("{topic}: {}", items.join(", ")))
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}: {} s, seed {}\n", self.name, self.duration_s, self.seed)?;
+        self.tables().iter().try_for_each(|table| writeln!(f, "{table}"))?;
+        self.notes().iter().chain(&self.complaints()).try_for_each(|line| writeln!(f, "{line}"))?;
+        write!(f, "\n{}", self.conclusion())
+    }
+}

@@ -1,0 +1,219 @@
+//! One run of a scenario on this machine, from an empty directory to the report.
+
+mod room;
+mod workspace;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+pub(crate) use room::Needs;
+use sb_audit::{Allowances, Record, Setting};
+use sb_protocol::{Genesis, Name, NodeId};
+use tokio::{task::spawn_blocking, time::sleep};
+pub(crate) use workspace::{Keep, Workspace};
+
+use crate::{
+    chains,
+    clock::{Schedule, now_us, sleep_until},
+    driver::{self, Assignment, Driver, Observations},
+    faults::Injector,
+    local::{LocalNetwork, Site},
+    meter::Meter,
+    progress::{self, say},
+    report::{Findings, Report, Struck, whole},
+    scenario::Scenario,
+    workload::{self, Share, Workload},
+};
+
+const READY_PATIENCE: Duration = Duration::from_secs(300);
+const CRASH_POLL: Duration = Duration::from_millis(500);
+/// Between the end of signing and the start of traffic, for connections to open and cores to cool.
+const LEAD_US: u64 = 500_000;
+/// How far a group's time may be from the clients' when no fault touches its clocks.
+pub(crate) const GROUP_CLOCK_ERROR_MS: u64 = 500;
+
+/// How to make a run.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The `superbuilder` command, which runs the nodes.
+    pub binary: PathBuf,
+    /// An empty directory to work in, where the nodes' logs, the record and the chains then stay.
+    /// Without one, the run works among the temporary files, and leaves them only if it finds a defect.
+    pub keep: Option<PathBuf>,
+}
+
+/// Starts the scenario's network, drives it through its faults, checks it and stops it.
+///
+/// An error means that the run could not be made. Dropping the future stops the nodes and tidies up.
+pub async fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
+    Report::check_bounds(scenario)?;
+    let mut workspace = Workspace::create(options.keep.as_deref())?;
+    Needs::of(scenario).check(workspace.root())?;
+    scenario.warnings().iter().for_each(|warning| say(format_args!("warning: {warning}")));
+    let seed = scenario.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let report = Run { scenario, seed, workspace: &mut workspace }.make(options).await;
+    if report.is_err() {
+        workspace.keep_at_least(Keep::Logs);
+    }
+    report
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    seed: u64,
+    workspace: &'a mut Workspace,
+}
+
+impl Run<'_> {
+    async fn make(mut self, options: &Options) -> Result<Report> {
+        let began = Instant::now();
+        let (local, genesis) = self.start_network(options).await?;
+        let network = Arc::new(local.network().clone());
+        let mut findings = Findings {
+            ready_s: Some(began.elapsed().as_secs_f64()),
+            signature_check_us: driver::signature_check_us(&network),
+            warnings: self.scenario.warnings(),
+            ..Findings::default()
+        };
+        let (schedule, record) = self.drive(&local, genesis.clone(), &mut findings).await?;
+        let drained_us = now_us();
+
+        say("fetching the chains");
+        let directory = self.workspace.record();
+        let fetched = chains::fetch(&local.gateway_urls(), &network, &directory).await;
+        findings.problems.extend(local.crashed().iter().map(crash));
+        drop(local);
+        self.workspace.remove_node_data();
+
+        let setting = Setting { network, genesis, allowances: self.allowances(&findings.struck) };
+        let record = Arc::new(record);
+        match fetched {
+            Ok(()) => {
+                say("checking the promises");
+                findings.verdict =
+                    chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us)
+                        .await?;
+            }
+            Err(error) => findings.problems.push(format!("nothing was checked: {error:#}")),
+        }
+        let report = Report::new(self.scenario, self.seed, schedule, findings);
+        conclude(self.workspace, &report, &setting, record)?;
+        Ok(report)
+    }
+
+    async fn start_network(&mut self, options: &Options) -> Result<(LocalNetwork, Arc<Genesis>)> {
+        let (scenario, seed, shape) = (self.scenario.clone(), self.seed, &self.scenario.network);
+        let accounts = whole((shape.accounts_per_ledger() * shape.ledger_count()) as f64);
+        say(format_args!(
+            "starting {} ledgers with {accounts} accounts, from seed {seed}",
+            shape.ledger_count()
+        ));
+        let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
+        let site = Site::new(self.workspace.network(), &options.binary);
+        let local = LocalNetwork::create(site, &shape.applied_to(Default::default()), &genesis)?;
+        self.workspace.data = local.nodes().map(|node| local.data_directory(node)).collect();
+        local.ready(READY_PATIENCE).await.context("the network did not start")?;
+        Ok((local, Arc::new(genesis)))
+    }
+
+    /// Sends the traffic and inflicts the faults, until all has ended and recovered.
+    async fn drive(
+        &self,
+        local: &LocalNetwork,
+        genesis: Arc<Genesis>,
+        findings: &mut Findings,
+    ) -> Result<(Schedule, Record)> {
+        let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
+        let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
+        let signing_us = driver::signing_time_us(&workload, &network);
+        let schedule = Schedule::not_before(now_us() + signing_us + LEAD_US, self.scenario);
+        let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());
+        let driver = Driver::start(Assignment {
+            workload,
+            share,
+            network,
+            gateway_urls: local.gateway_urls(),
+            schedule,
+            spill_to,
+        });
+        let (meter, counters) = (Meter::default(), driver.counters());
+        let injector = Injector::new(local, &meter, schedule, self.workspace.disk_copies());
+        let traffic = async {
+            meter.run(local, schedule).await;
+            sleep_until(schedule.end_us).await;
+            driver.drain().await.context("cannot write the record")
+        };
+        let both = async { tokio::try_join!(traffic, injector.run(self.scenario, self.seed)) };
+        let (Observations { record, samples, effort }, injuries) = tokio::select! {
+            ended = progress::of_traffic(counters, schedule, both) => ended?,
+            never = report_crashes(local, &mut findings.problems) => never,
+        };
+        (findings.samples, findings.effort, findings.struck) = (samples, effort, injuries.struck);
+        findings.warnings.extend(injuries.warnings);
+        findings.costs = Some(meter.finish(local, &self.workspace.record()).await);
+        Ok((schedule, record))
+    }
+
+    /// A group's time is the median of its clocks, so it takes half of them to move it.
+    fn allowances(&self, struck: &[Struck]) -> Allowances {
+        let mut skewed: BTreeMap<Name, (BTreeSet<u16>, u64)> = BTreeMap::new();
+        for (fault, skew_ms) in struck.iter().filter_map(|fault| Some((fault, fault.skew_ms?))) {
+            for node in fault.nodes.iter().filter(|node| !node.is_gateway()) {
+                let (replicas, most_ms) = skewed.entry(node.group).or_default();
+                replicas.insert(node.number);
+                *most_ms = skew_ms.unsigned_abs().max(*most_ms);
+            }
+        }
+        let moved = skewed
+            .values()
+            .filter(|(replicas, _)| 2 * replicas.len() >= self.scenario.network.replicas.into());
+        let skew_ms = moved.map(|&(_, most_ms)| most_ms).max().unwrap_or(0);
+        Allowances {
+            group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms + skew_ms,
+            ..Allowances::default()
+        }
+    }
+}
+
+/// Leaves the record where `superbuilder check` can take it, if it is wanted or shows a defect.
+pub(crate) fn conclude(
+    workspace: &mut Workspace,
+    report: &Report,
+    setting: &Setting,
+    record: Arc<Record>,
+) -> Result<()> {
+    if report.shows_a_defect() {
+        workspace.keep_at_least(Keep::LogsAndRecord);
+    }
+    if workspace.keeps_record() {
+        setting.save(&workspace.record())?;
+        Arc::unwrap_or_clone(record).save(&workspace.record())?;
+    }
+    Ok(())
+}
+
+/// Reports each node that ends by itself, and starts it again so that the run can go on to its check.
+async fn report_crashes<T>(local: &LocalNetwork, problems: &mut Vec<String>) -> T {
+    let mut reported = BTreeSet::new();
+    loop {
+        // A node that walks into a trap is dead a moment before the fault takes the blame.
+        let suspects = local.crashed();
+        sleep(CRASH_POLL).await;
+        for crashed in local.crashed().into_iter().filter(|crashed| suspects.contains(crashed)) {
+            if reported.insert(crashed.0) {
+                say(format_args!("PROBLEM: {}", crash(&crashed)));
+                problems.push(crash(&crashed));
+                problems.extend(local.restart(crashed.0).err().map(|error| format!("{error:#}")));
+            }
+        }
+    }
+}
+
+fn crash((node, how): &(NodeId, String)) -> String {
+    format!("{node} stopped by itself: {how}")
+}
