@@ -3,7 +3,9 @@
 mod admin;
 mod balance;
 mod block;
+mod capacity;
 mod demo;
+mod drive;
 mod gateways;
 mod host;
 mod init;
@@ -11,6 +13,7 @@ mod key;
 mod logging;
 mod node;
 mod receipt;
+mod report;
 mod run;
 mod send;
 mod status;
@@ -47,6 +50,12 @@ enum Command {
     Status(status::Arguments),
     /// Run a scenario on a network of real processes, check the promises, and report.
     Run(run::Arguments),
+    /// Search for the highest rate at which a scenario's traffic passes, and draw wait against load.
+    Capacity(capacity::Arguments),
+    /// Send a scenario's traffic, or one share of it, to a network that is already running.
+    Drive(drive::Arguments),
+    /// Check the records of all of a run's drivers against the chains, and make one report.
+    Report(report::Arguments),
     /// Make a wallet's key.
     #[command(subcommand)]
     Key(key::Arguments),
@@ -79,6 +88,9 @@ pub fn main(extensions: Extensions) -> ExitCode {
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Run(arguments) => run::run(arguments),
+        Command::Capacity(arguments) => capacity::run(arguments),
+        Command::Drive(arguments) => drive::run(arguments),
+        Command::Report(arguments) => report::run(arguments),
         Command::Key(arguments) => key::run(arguments),
         Command::Send(arguments) => block_on(send::run(arguments)),
         Command::Balance(arguments) => block_on(balance::run(arguments)),

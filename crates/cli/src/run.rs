@@ -50,17 +50,23 @@ pub(crate) struct OutputArguments {
     /// Write the report as JSON too.
     #[arg(long, value_name = "OUT.json")]
     report: Option<PathBuf>,
+    /// Write it as a page too, with the waits over time and the faults marked.
+    #[arg(long, value_name = "OUT.html")]
+    html: Option<PathBuf>,
 }
 
 impl OutputArguments {
     /// Finds out before a long run, and not after it, that its report cannot be written.
     pub(crate) fn check(&self) -> Result<()> {
-        self.report.iter().try_for_each(|path| check_writable(path))
+        self.report.iter().chain(&self.html).try_for_each(|path| check_writable(path))
     }
 
     pub(crate) fn publish(&self, report: &Report) -> Result<ExitCode> {
         if let Some(path) = &self.report {
             write(path, serde_json::to_string_pretty(report)? + "\n")?;
+        }
+        if let Some(path) = &self.html {
+            write(path, report.html().to_string())?;
         }
         println!("{report}");
         Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })

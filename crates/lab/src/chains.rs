@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::clock::Schedule;
+use crate::{clock::Schedule, progress::say};
 
 /// How many ledgers are fetched at once, and how many blocks of each.
 const LEDGERS_AT_ONCE: usize = 16;
@@ -27,6 +27,7 @@ const HEAD_POLL: Duration = Duration::from_millis(50);
 
 /// Saves the chains in `directory`, each beyond any block that had been cut when this was called.
 pub(crate) async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path) -> Result<()> {
+    say("fetching the chains");
     let patience = SEAL_PATIENCE + 2 * Duration::from_millis(network.slot_ms);
     let fetch = |place: usize| {
         // A client of its own, so that the ledgers spread over the gateways.
@@ -96,6 +97,7 @@ pub(crate) async fn check(
     schedule: Schedule,
     drained_us: u64,
 ) -> Result<Verdict> {
+    say("checking the promises");
     let chains = SavedChains::in_directory(directory);
     let options =
         Options { window_ms: Some(schedule.start_us / 1000..drained_us / 1000), ..Options::default() };

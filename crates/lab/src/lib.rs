@@ -10,9 +10,13 @@
 //! | `chains` | fetches the chains, and has `sb-audit` check them with the record |
 //! | [`report`] | sums it all up, and holds it against the scenario's bounds (no I/O) |
 //! | [`run`] | does all of that, on one machine |
+//! | [`capacity`] | repeats runs to find the highest rate that passes |
+//! | [`drive`] | sends the traffic to a deployed network from many machines, and merges their records |
 
+pub mod capacity;
 mod chains;
 pub mod clock;
+pub mod drive;
 pub mod driver;
 mod faults;
 pub mod local;

@@ -1,6 +1,7 @@
 //! Tells whoever waits how far a run has come, on standard error.
 
 use std::{
+    fmt,
     io::{IsTerminal, stderr},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -19,7 +20,7 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 const ERASE_LINE: &str = "\r\x1b[K";
 
 /// Says something that stays on the screen.
-pub(crate) fn say(what: impl std::fmt::Display) {
+pub(crate) fn say(what: impl fmt::Display) {
     eprintln!("{}{what}", if stderr().is_terminal() { ERASE_LINE } else { "" });
 }
 
@@ -48,20 +49,27 @@ pub(crate) async fn of_traffic<T>(
 }
 
 fn describe(counters: &Counters, schedule: Schedule) -> String {
-    let [signed, sent, finals, refused] =
-        [&counters.signed, &counters.sent, &counters.finals, &counters.refused]
-            .map(|count| count.load(Relaxed) as f64);
-    let (time_s, duration_s) = (schedule.time_s(now_us()), schedule.duration_s());
-    let stage = match now_us() {
+    match now_us() {
         now_us if now_us < schedule.start_us => {
+            let signed = whole(counters.signed.load(Relaxed) as f64);
             let left_s = (schedule.start_us - now_us).div_ceil(1_000_000);
-            return format!("signing: {} done, and traffic starts in {left_s} s", whole(signed));
+            format!("signing: {signed} done, and traffic starts in {left_s} s")
         }
-        now_us if now_us < schedule.zero_us => "warming up".into(),
-        now_us if now_us < schedule.end_us => format!("{time_s:.0} of {duration_s} s"),
-        _ => "waiting for the last outcomes and recoveries".into(),
-    };
-    let [sent, finals, refused, waiting] =
-        [sent, finals, refused, (sent - finals - refused).max(0.0)].map(whole);
-    format!("{stage}: {sent} sent, {finals} final, {refused} refused, {waiting} waiting")
+        now_us if now_us < schedule.zero_us => format!("warming up: {counters}"),
+        now_us if now_us < schedule.end_us => {
+            format!("{:.0} of {} s: {counters}", schedule.time_s(now_us), schedule.duration_s())
+        }
+        _ => format!("waiting for the last outcomes and recoveries: {counters}"),
+    }
+}
+
+impl fmt::Display for Counters {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [finals, refused, sent] =
+            [&self.finals, &self.refused, &self.sent].map(|count| count.load(Relaxed));
+        let waiting = sent.saturating_sub(finals + refused);
+        let [sent, finals, refused, waiting] =
+            [sent, finals, refused, waiting].map(|count| whole(count as f64));
+        write!(f, "{sent} sent, {finals} final, {refused} refused, {waiting} waiting")
+    }
 }

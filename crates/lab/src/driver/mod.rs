@@ -35,7 +35,7 @@ use recorder::Recorder;
 pub use sample::{Effort, Fate, Sample};
 use sb_audit::Record;
 use sb_protocol::Network;
-pub(crate) use supply::{signature_check_us, signing_time_us};
+pub(crate) use supply::{earliest_start_us, signature_check_us};
 use tokio::{sync::mpsc, task::JoinSet};
 
 use crate::{

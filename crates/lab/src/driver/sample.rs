@@ -63,7 +63,7 @@ pub struct Effort {
 }
 
 impl Effort {
-    pub(super) fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         self.most_late_ms = self.most_late_ms.max(other.most_late_ms);
         self.invalid += other.invalid;
         self.resent += other.resent;

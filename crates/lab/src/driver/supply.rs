@@ -30,6 +30,8 @@ const MIN_ORDERS_FOR_A_CORE: usize = 128;
 const TRIAL_SIGNATURES: usize = 1_000;
 /// Drawing and encoding, and an estimate's error, come on top of the signatures.
 const SIGNING_MARGIN: f64 = 1.2;
+/// Between the end of signing and the start of traffic, for connections to open.
+const LEAD_US: u64 = 500_000;
 
 /// A signed order, as compact as it waits in memory.
 #[derive(Serialize, Deserialize)]
@@ -139,13 +141,14 @@ fn signed_beforehand(workload: &Workload) -> Range<u64> {
     0..workload.windows().min(MAX_AHEAD_WINDOWS)
 }
 
-/// How long this machine, as busy as it is now, will take to sign what is signed before the start.
-pub(crate) fn signing_time_us(workload: &Workload, network: &Network) -> u64 {
+/// When this machine, as busy as it is now, would be done with what is signed before the start.
+pub(crate) fn earliest_start_us(workload: &Workload, network: &Network) -> u64 {
     let orders = workload.expected_orders(signed_beforehand(workload));
     let trials = (TRIAL_SIGNATURES * rayon::current_num_threads()).min(orders as usize + 1);
     let began = Instant::now();
     (0..trials).into_par_iter().for_each(|trial| drop(black_box(specimen(network, trial as u64))));
-    (began.elapsed().as_micros() as f64 * orders / trials as f64 * SIGNING_MARGIN) as u64
+    let signing_us = began.elapsed().as_micros() as f64 * orders / trials as f64 * SIGNING_MARGIN;
+    now_us() + signing_us as u64 + LEAD_US
 }
 
 /// What one signature check costs on this machine: the median of many, digest included.

@@ -1,13 +1,16 @@
 //! What a run showed: for programs as JSON, and for people as a table or a page. No I/O.
 
+mod chart;
 mod costs;
 mod expect;
 mod health;
+mod page;
 mod table;
 mod waits;
 
 use std::collections::BTreeMap;
 
+pub(crate) use chart::{Chart, Line};
 pub use costs::{ByRole, Costs, Footprint, Role, Tallies};
 pub use expect::Expected;
 use health::Health;
@@ -17,7 +20,7 @@ use sb_audit::{EventFigures, LedgerFigures, Promise, Verdict, Violation};
 use sb_host::Point;
 use sb_protocol::{Name, Reason};
 use serde::Serialize;
-pub(crate) use table::whole;
+pub(crate) use table::{Table, whole};
 pub use waits::{Second, Waits};
 
 use crate::{

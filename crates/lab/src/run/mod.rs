@@ -15,7 +15,8 @@ pub(crate) use room::Needs;
 use sb_audit::{Allowances, Record, Setting};
 use sb_protocol::{Genesis, Name, NodeId};
 use tokio::{task::spawn_blocking, time::sleep};
-pub(crate) use workspace::{Keep, Workspace};
+use workspace::Keep;
+pub(crate) use workspace::Workspace;
 
 use crate::{
     chains,
@@ -32,8 +33,6 @@ use crate::{
 
 const READY_PATIENCE: Duration = Duration::from_secs(300);
 const CRASH_POLL: Duration = Duration::from_millis(500);
-/// Between the end of signing and the start of traffic, for connections to open and cores to cool.
-const LEAD_US: u64 = 500_000;
 /// How far a group's time may be from the clients' when no fault touches its clocks.
 pub(crate) const GROUP_CLOCK_ERROR_MS: u64 = 500;
 
@@ -83,7 +82,6 @@ impl Run<'_> {
         let (schedule, record) = self.drive(&local, genesis.clone(), &mut findings).await?;
         let drained_us = now_us();
 
-        say("fetching the chains");
         let directory = self.workspace.record();
         let fetched = chains::fetch(&local.gateway_urls(), &network, &directory).await;
         findings.problems.extend(local.crashed().iter().map(crash));
@@ -94,7 +92,6 @@ impl Run<'_> {
         let record = Arc::new(record);
         match fetched {
             Ok(()) => {
-                say("checking the promises");
                 findings.verdict =
                     chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us)
                         .await?;
@@ -102,7 +99,7 @@ impl Run<'_> {
             Err(error) => findings.problems.push(format!("nothing was checked: {error:#}")),
         }
         let report = Report::new(self.scenario, self.seed, schedule, findings);
-        conclude(self.workspace, &report, &setting, record)?;
+        self.workspace.conclude(&report, &setting, record)?;
         Ok(report)
     }
 
@@ -130,8 +127,7 @@ impl Run<'_> {
     ) -> Result<(Schedule, Record)> {
         let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
         let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
-        let signing_us = driver::signing_time_us(&workload, &network);
-        let schedule = Schedule::not_before(now_us() + signing_us + LEAD_US, self.scenario);
+        let schedule = Schedule::not_before(driver::earliest_start_us(&workload, &network), self.scenario);
         let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());
         let driver = Driver::start(Assignment {
             workload,
@@ -178,23 +174,6 @@ impl Run<'_> {
             ..Allowances::default()
         }
     }
-}
-
-/// Leaves the record where `superbuilder check` can take it, if it is wanted or shows a defect.
-pub(crate) fn conclude(
-    workspace: &mut Workspace,
-    report: &Report,
-    setting: &Setting,
-    record: Arc<Record>,
-) -> Result<()> {
-    if report.shows_a_defect() {
-        workspace.keep_at_least(Keep::LogsAndRecord);
-    }
-    if workspace.keeps_record() {
-        setting.save(&workspace.record())?;
-        Arc::unwrap_or_clone(record).save(&workspace.record())?;
-    }
-    Ok(())
 }
 
 /// Reports each node that ends by itself, and starts it again so that the run can go on to its check.

@@ -3,15 +3,17 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use sb_audit::{Record, Setting};
 
-use crate::progress::say;
+use crate::{progress::say, report::Report};
 
 /// How much of a run's files outlives it. The nodes' data never does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Keep {
+pub(super) enum Keep {
     Nothing,
     Logs,
     /// With the chains, for `superbuilder check`.
@@ -41,12 +43,20 @@ impl Workspace {
         })
     }
 
-    pub(crate) fn keep_at_least(&mut self, keep: Keep) {
+    pub(super) fn keep_at_least(&mut self, keep: Keep) {
         self.keep = self.keep.max(keep);
     }
 
-    pub(crate) fn keeps_record(&self) -> bool {
-        self.keep == Keep::LogsAndRecord
+    /// Leaves the record where `superbuilder check` can take it, if it is wanted or shows a defect.
+    pub(crate) fn conclude(&mut self, report: &Report, setting: &Setting, record: Arc<Record>) -> Result<()> {
+        if report.shows_a_defect() {
+            self.keep_at_least(Keep::LogsAndRecord);
+        }
+        if self.keep == Keep::LogsAndRecord {
+            setting.save(&self.record())?;
+            Arc::unwrap_or_clone(record).save(&self.record())?;
+        }
+        Ok(())
     }
 
     pub(super) fn root(&self) -> &Path {

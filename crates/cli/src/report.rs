@@ -1,0 +1,59 @@
+//! `superbuilder report`.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use sb_lab::{
+    drive::{self, Sources},
+    report::Outage,
+};
+
+use crate::run::{OutputArguments, ScenarioArguments, on_all_cores};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    scenario: ScenarioArguments,
+    /// The gateways to fetch the chains from.
+    #[arg(long = "gateway", value_name = "URL", required = true, num_args = 1.., value_delimiter = ',')]
+    gateway_urls: Vec<String>,
+    /// What drivers wrote on this machine, or was copied here.
+    #[arg(long = "record", value_name = "DIR", num_args = 1..)]
+    directories: Vec<PathBuf>,
+    /// Drivers that serve their records. Those still at work are waited for.
+    #[arg(long = "from", value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',')]
+    addresses: Vec<String>,
+    /// How far any two machines' clocks may differ.
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    clock_error_ms: u64,
+    /// Others have used the network too, or an earlier run has.
+    #[arg(long)]
+    other_clients: bool,
+    /// A time in which a ledger had no sound majority, which `healthy_*` then leaves out.
+    #[arg(long = "outage", value_name = "LEDGER:FROM_S:UNTIL_S")]
+    outages: Vec<Outage>,
+    #[command(flatten)]
+    output: OutputArguments,
+    /// Work in this empty directory, and leave the merged record and the chains there.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+    let Arguments {
+        scenario,
+        gateway_urls,
+        directories,
+        addresses,
+        clock_error_ms,
+        other_clients,
+        outages,
+        output,
+        keep,
+    } = arguments;
+    let scenario = scenario.load()?;
+    output.check()?;
+    let sources =
+        Sources { directories, addresses, gateway_urls, clock_error_ms, other_clients, outages, keep };
+    output.publish(&on_all_cores(drive::report(&scenario, &sources))?)
+}

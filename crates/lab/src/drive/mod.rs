@@ -1,0 +1,136 @@
+//! A scenario's traffic against a network that is already running, from one machine or many.
+//!
+//! Each machine [`drive`]s one share, and leaves what it saw in a directory:
+//!
+//! | | |
+//! | --- | --- |
+//! | `sent/`, `calls/` | its record, as `sb-audit` keeps it |
+//! | `shares/` | its [`Summary`] |
+//!
+//! No two files have the same name, so directories merge by copying, or through [`handover`]. One
+//! machine then makes the [`report`] of them all. Faults are for whoever owns the machines to inflict.
+
+pub mod handover;
+mod merge;
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+pub use merge::{Sources, report};
+use sb_client::{Client, api::GetNetwork};
+use sb_protocol::{Genesis, Network};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+use crate::{
+    clock::{Schedule, now_us, sleep_until},
+    driver::{self, Assignment, Driver, Effort, Observations, Sample},
+    progress::{self, say},
+    run::Needs,
+    scenario::Scenario,
+    workload::{self, Share, Workload},
+};
+
+const SHARES_FOLDER: &str = "shares";
+
+/// How one machine takes part.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// The gateways that it uses.
+    pub gateway_urls: Vec<String>,
+    /// Its share of the traffic.
+    pub share: Share,
+    /// No traffic is sent before this second since 1970. All shares must be given the same.
+    /// Without it, a lone driver starts as soon as it has signed.
+    pub start_at_s: Option<u64>,
+    /// Where it leaves what it saw.
+    pub directory: PathBuf,
+}
+
+/// What the report needs of one driver, beside its record.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    share: Share,
+    seed: u64,
+    schedule: Schedule,
+    /// When its last transaction ended.
+    drained_us: u64,
+    signature_check_us: f64,
+    effort: Effort,
+    samples: Vec<Vec<Sample>>,
+}
+
+/// Sends one share of the scenario's traffic, and waits for its outcomes.
+pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
+    let Options { gateway_urls, share, start_at_s, directory } = options.clone();
+    ensure!(share.count == 1 || start_at_s.is_some(), "--start-at: several shares must start together");
+    let summaries = directory.join(SHARES_FOLDER);
+    ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
+    let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
+    let workload = Workload::new(scenario, seed, share, network.name, genesis);
+    let signature_check_us = driver::signature_check_us(&network);
+    let signed_us = driver::earliest_start_us(&workload, &network);
+    let schedule = Schedule::not_before(start_at_s.map_or(signed_us, |time_s| time_s * 1_000_000), scenario);
+    ensure!(schedule.start_us > now_us(), "--start-at: that time has passed");
+    if signed_us > schedule.start_us {
+        let over_s = (signed_us - schedule.start_us).div_ceil(1_000_000);
+        say(format_args!("warning: signing will go on for about {over_s} s after traffic has started"));
+    }
+    fs::create_dir_all(&summaries).with_context(|| format!("cannot create {}", summaries.display()))?;
+
+    let own_traffic = scenario.clone().with_rates_times(1.0 / f64::from(share.count));
+    let spill_to = Needs::of(&own_traffic).record_spills().then(|| directory.clone());
+    let driver = Driver::start(Assignment { workload, share, network, gateway_urls, schedule, spill_to });
+    let counters = driver.counters();
+    let traffic = async {
+        sleep_until(schedule.end_us).await;
+        driver.drain().await
+    };
+    let Observations { mut record, samples, effort } =
+        progress::of_traffic(counters.clone(), schedule, traffic).await?;
+    let summary =
+        Summary { share, seed, schedule, drained_us: now_us(), signature_check_us, effort, samples };
+    say(format_args!("{counters}, and at most {} ms late", summary.effort.most_late_ms));
+    record.save(&directory)?;
+    summary.save(&summaries).with_context(|| format!("cannot write in {}", summaries.display()))
+}
+
+/// The seed, description and opening state of the running network, if it is the scenario's.
+async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<Network>, Arc<Genesis>)> {
+    let seed =
+        scenario.seed.context("seed: give the one that the network was made with, as in --set seed=1")?;
+    ensure!(!gateway_urls.is_empty(), "--gateway: give at least one");
+    let network = Client::new(gateway_urls).call(GetNetwork {}).await.context("no gateway answers")?.network;
+    let ledgers: Vec<_> = network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind)).collect();
+    ensure!(ledgers.starts_with(&scenario.network.ledgers()), "network: the running one has other ledgers");
+    ensure!(
+        network.slot_ms == scenario.network.slot_ms,
+        "network.slot_ms: the running one has {}",
+        network.slot_ms
+    );
+    let scenario = scenario.clone();
+    let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
+    Ok((seed, Arc::new(network), Arc::new(genesis)))
+}
+
+impl Summary {
+    fn save(&self, folder: &Path) -> Result<()> {
+        let Share { index, count } = self.share;
+        let file = BufWriter::new(File::create(folder.join(format!("{index}-of-{count}")))?);
+        Ok(postcard::to_io(self, file)?.flush()?)
+    }
+
+    /// All that are in a driver's `directory`.
+    fn load_all(directory: &Path) -> Result<Vec<Self>> {
+        let load = |file: std::io::Result<fs::DirEntry>| Ok(postcard::from_bytes(&fs::read(file?.path())?)?);
+        let loaded: Result<_> = fs::read_dir(directory.join(SHARES_FOLDER))
+            .map_err(Into::into)
+            .and_then(|files| files.map(load).collect());
+        loaded.with_context(|| format!("{} holds no driver's record", directory.display()))
+    }
+}
