@@ -79,7 +79,7 @@ impl Senders {
     pub(crate) fn admit_cancellation(&mut self, origin: Origin) -> Result<(), Refusal> {
         self.admit(origin)?;
         self.note_answered(origin);
-        self.update(origin, |record| record.verdicts.add(false));
+        self.note_verdict(origin, false);
         Ok(())
     }
 
@@ -94,14 +94,10 @@ impl Senders {
         }
     }
 
-    /// Notes what a leader made of a bundle.
-    pub(crate) fn note_verdict(&mut self, origin: Origin, verdict: Result<&Status, &Refusal>) {
-        match verdict {
-            Ok(Status::Pending(_)) => self.update(origin, |record| record.verdicts.add(true)),
-            // Neither is the sender's fault: a client resends all it had on a gateway that died.
-            Ok(_) | Err(Refusal::Overloaded { .. }) => {}
-            Err(_) => self.update(origin, |record| record.verdicts.add(false)),
-        }
+    /// Notes whether a leader's check of a bundle was of use: it was not if the bundle was refused, or
+    /// was a repeat. Honest clients repeat few, and a flood can repeat one for ever.
+    pub(crate) fn note_verdict(&mut self, origin: Origin, is_useful: bool) {
+        self.update(origin, |record| record.verdicts.add(is_useful));
     }
 
     /// Notes how a bundle ended.

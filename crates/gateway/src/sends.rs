@@ -155,7 +155,10 @@ impl Gateway {
         match response {
             Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
-                    self.senders.note_verdict(slip.origin, verdict.as_ref().map(|(_, status)| status));
+                    if !matches!(verdict, Err(Refusal::Overloaded { .. })) {
+                        let is_new = matches!(verdict, Ok((id, Status::Pending(_))) if !self.groups[&home].watches.was_sent(&id));
+                        self.senders.note_verdict(slip.origin, is_new);
+                    }
                     let item = match verdict {
                         Ok((id, status)) => Ok(self.follow(home, &slip, Report { id, status })),
                         Err(refusal) if unsure && !refusal.is_timeless() => Err(ApiError::OutcomeUnknown),

@@ -66,6 +66,11 @@ impl Watches {
         self.watchers.max(self.unasked.len()) < MAX_WATCHERS
     }
 
+    /// Whether the bundle is pending, and came through this gateway.
+    pub(crate) fn was_sent(&self, id: &BundleId) -> bool {
+        self.by_id.get(id).is_some_and(|watch| watch.sender.is_some())
+    }
+
     /// Adds a bundle that the leader has just saved, and so watches. Returns whether `watcher` is new.
     pub(crate) fn add_saved(&mut self, id: BundleId, sender: Origin, watcher: Option<Watcher>) -> bool {
         let watch = self.by_id.entry(id).or_default();

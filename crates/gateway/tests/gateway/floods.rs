@@ -13,6 +13,7 @@ enum Fate {
     WronglySigned,
     Unfunded,
     SoldOut,
+    LandedBefore,
 }
 
 /// Who sends, how many a second, and the fate of its bundle with each number.
@@ -48,6 +49,9 @@ fn judge(
 ) -> Result<(BundleId, Status), Refusal> {
     let mut id = BundleId::default();
     id.0[24..].copy_from_slice(&signed.bundle.salt.0);
+    if signed.bundle.salt.0[0] == Fate::LandedBefore as u8 {
+        return Ok((id, APPLIED));
+    }
     let failed = |reason| Status::Failed(Failure::at(1, MONEY, reason));
     let fates = [
         Ok(APPLIED),
@@ -61,7 +65,7 @@ fn judge(
 
 #[test]
 fn a_flood_is_cut_to_a_trickle_and_an_honest_client_at_its_address_loses_nothing() {
-    let floods: [fn(u64) -> Fate; 2] = [|_| Fate::WronglySigned, |_| Fate::Unfunded];
+    let floods: [fn(u64) -> Fate; 3] = [|_| Fate::LandedBefore, |_| Fate::WronglySigned, |_| Fate::Unfunded];
     for fate in floods {
         let admitted = play(&[
             (client(1, 1), 500, |_| Fate::Lands),

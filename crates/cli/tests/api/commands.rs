@@ -1,0 +1,64 @@
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+
+use serde_json::{Value, json};
+
+use crate::network::*;
+
+/// Runs the command with `--json` in the network's folder. Returns its exit status and what it printed.
+fn run(running: &Running, arguments: &[&str]) -> (i32, Value) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_superbuilder"));
+    command.current_dir(&running.folder).env("SUPERBUILDER_GATEWAY", running.local.gateway_urls().join(","));
+    let output = command.args(arguments).arg("--json").output().unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+fn succeed(running: &Running, arguments: &[&str]) -> Value {
+    let (status, printed) = run(running, arguments);
+    assert_eq!(status, 0, "{arguments:?}: {printed}");
+    printed
+}
+
+#[tokio::test]
+async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
+    let running = Running::start(1).await;
+    let carol = succeed(&running, &["key", "new", "carol.key"])["address"].as_str().unwrap().to_owned();
+    assert_eq!(
+        fs::metadata(running.folder.path().join("carol.key")).unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+    assert_eq!(run(&running, &["key", "new", "carol.key"]).0, 2, "a key is never overwritten");
+
+    let pay = format!("payments-0 transfer to={} amount={PRICE}", merchant().address());
+    let buy =
+        ["send", "--key", "carol.key", &pay, "ticketing-0 buy-ticket asset=final amount=1 seat=2 payment=1"];
+    let (status, report) = run(&running, &buy);
+    assert_eq!(
+        (status, &report["status"], &report["reason"]),
+        (1, &json!(400), &json!("insufficient_funds"))
+    );
+
+    let gift = format!("payments-0 transfer to={carol} amount=200");
+    succeed(&running, &["send", "--key", &const_hex::encode_prefixed(alice().secret()), &gift]);
+    assert_eq!(succeed(&running, &[&buy[..], &["--simulate"]].concat())["failure"], Value::Null);
+    let report = succeed(&running, &buy);
+    let id = report["id"].as_str().unwrap();
+    assert_eq!(succeed(&running, &["status", id]), report);
+    assert_eq!(succeed(&running, &["balance", "payments-0", &carol])["value"], 80);
+    assert_eq!(succeed(&running, &["balance", "ticketing-0", &carol, "final"])["value"], 1);
+    let block = succeed(&running, &["block", "ticketing-0", "--slot", &report["slot"].to_string()]);
+    assert_eq!(block["linked"][0]["committed"][0]["id"], id);
+
+    let mut receipt = succeed(&running, &["receipt", id]);
+    for node in running.local.nodes() {
+        running.local.kill(node).await;
+    }
+    let verify = |receipt: &Value| {
+        fs::write(running.folder.path().join("receipt.json"), receipt.to_string()).unwrap();
+        let (status, verdict) =
+            run(&running, &["verify", "receipt.json", "--network", "operator/network.toml"]);
+        (status, verdict["valid"].clone())
+    };
+    assert_eq!(verify(&receipt), (0, json!(true)));
+    receipt["bundle"]["steps"][1]["seat"] = 1.into();
+    assert_eq!(verify(&receipt), (1, json!(false)));
+}
