@@ -1,0 +1,36 @@
+# Bugs that tests and simulations found
+
+## A leader that committed its own removal panicked
+
+- **Symptom:** a panic inside `raft` at the leader's next fsync.
+- **Cause:** a leader refuses to propose its own removal, but it may be elected while its predecessor's proposal is still uncommitted.
+- **Found by:** the replica's random fault test.
+- **Fix:** a replica steps aside when it commits its own retirement, and peers learn of commits from answers to pings too.
+
+## A group of five, just grown, could not survive losing two
+
+- **Symptom:** no election after two of five were killed right after the fifth became a voter.
+- **Cause:** followers would have heard of the commit only with the next heartbeat, and still needed three of the old four.
+- **Found by:** the replica's test of growing a group.
+- **Fix:** a leader announces a committed membership at once.
+
+## Damage in old history lay unseen until the last copy was gone
+
+- **Symptom:** a wiped replica fetched for ever.
+- **Cause:** loading does not read old history. Two replicas had been damaged in the same frame, at different times, and neither knew.
+- **Found by:** the replica's random fault test.
+- **Fix:** each load is followed by a slow read of the whole checkpoint, and what that finds is mended in place.
+
+## One lost frame of history kept replicas out for ever
+
+- **Symptom:** a group stopped although one member ran well, because the others could not finish fetching.
+- **Cause:** a checkpoint was installed only when whole, even if the missing frame was history that no load reads.
+- **Found by:** the replica's random fault test, in about one seed of a thousand.
+- **Fix:** a replica with no usable checkpoint of its own installs what there is once every peer has refused the rest, and goes on asking for it.
+
+## A fetch onto a slow disk queued a job for every range
+
+- **Symptom:** a replica was still fetching 20 s after its disk had recovered.
+- **Cause:** up to 64 small writes waited in line, each paying the disk's delay.
+- **Found by:** the replica's random fault test.
+- **Fix:** one job writes all the answers that have arrived.
