@@ -4,6 +4,7 @@ mod admin;
 mod balance;
 mod block;
 mod capacity;
+mod check;
 mod demo;
 mod drive;
 mod gateways;
@@ -56,6 +57,8 @@ enum Command {
     Drive(drive::Arguments),
     /// Check the records of all of a run's drivers against the chains, and make one report.
     Report(report::Arguments),
+    /// Check a saved record of what clients sent and got back, and the chains, against the promises.
+    Check(check::Arguments),
     /// Make a wallet's key.
     #[command(subcommand)]
     Key(key::Arguments),
@@ -91,6 +94,7 @@ pub fn main(extensions: Extensions) -> ExitCode {
         Command::Capacity(arguments) => capacity::run(arguments),
         Command::Drive(arguments) => drive::run(arguments),
         Command::Report(arguments) => report::run(arguments),
+        Command::Check(arguments) => check::run(arguments),
         Command::Key(arguments) => key::run(arguments),
         Command::Send(arguments) => block_on(send::run(arguments)),
         Command::Balance(arguments) => block_on(balance::run(arguments)),

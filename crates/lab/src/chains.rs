@@ -26,7 +26,7 @@ const SEAL_PATIENCE: Duration = Duration::from_secs(10);
 const HEAD_POLL: Duration = Duration::from_millis(50);
 
 /// Saves the chains in `directory`, each beyond any block that had been cut when this was called.
-pub(crate) async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path) -> Result<()> {
+pub async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path) -> Result<()> {
     say("fetching the chains");
     let patience = SEAL_PATIENCE + 2 * Duration::from_millis(network.slot_ms);
     let fetch = |place: usize| {

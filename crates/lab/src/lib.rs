@@ -7,14 +7,14 @@
 //! | [`local`] | runs a network as processes on this machine |
 //! | [`driver`] | sends the transactions through the public API, and records what comes back |
 //! | `faults`, `meter` | inflict the faults on a local network, and measure its processes |
-//! | `chains` | fetches the chains, and has `sb-audit` check them with the record |
+//! | [`chains`] | fetches the chains, and has `sb-audit` check them with the record |
 //! | [`report`] | sums it all up, and holds it against the scenario's bounds (no I/O) |
 //! | [`run`] | does all of that, on one machine |
 //! | [`capacity`] | repeats runs to find the highest rate that passes |
 //! | [`drive`] | sends the traffic to a deployed network from many machines, and merges their records |
 
 pub mod capacity;
-mod chains;
+pub mod chains;
 pub mod clock;
 pub mod drive;
 pub mod driver;
