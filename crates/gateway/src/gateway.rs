@@ -20,6 +20,7 @@ use crate::{
     plans,
     senders::Senders,
     sends::{Sending, Slip},
+    wait_counts::WaitCounts,
     watches::Question,
 };
 
@@ -54,9 +55,10 @@ pub struct Gateway {
     pub(crate) feeds: Feeds,
     pub(crate) senders: Senders,
     pub(crate) counts: Counts,
+    pub(crate) wait_counts: WaitCounts,
     outputs: Vec<Output>,
     seed: Seed,
-    advanced_ms: u64,
+    pub(crate) advanced_ms: u64,
 }
 
 impl Gateway {
@@ -75,6 +77,7 @@ impl Gateway {
             feeds: Feeds::default(),
             senders: Senders::new(&seed, now_ms),
             counts: Counts::default(),
+            wait_counts: WaitCounts::default(),
             outputs: Vec::new(),
             seed,
             advanced_ms: now_ms,
@@ -146,6 +149,7 @@ impl Gateway {
             Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, &it)?,
             Request::WaitForHeight(it) => self.wait_for_height(host, call, &it)?,
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
+            Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
                 let network = Network::clone(&self.config.network);

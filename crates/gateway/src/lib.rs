@@ -24,6 +24,7 @@ mod plans;
 mod senders;
 mod sends;
 mod status;
+mod wait_counts;
 mod watches;
 
 use std::net::{IpAddr, Ipv6Addr};

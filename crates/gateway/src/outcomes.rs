@@ -90,7 +90,8 @@ impl Gateway {
         let Some(home) = self.config.network.home(&id) else { return };
         let Some(watch) = self.group(home).watches.remove(&id) else { return };
         self.counts.end(&status);
-        if let Some(sender) = watch.sender {
+        if let Some((sender, arrived_ms)) = watch.sender {
+            self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
             self.senders.note_outcome(sender, &status);
         }
         for watcher in watch.watchers {

@@ -48,6 +48,7 @@ pub(crate) struct Slip {
     index: usize,
     origin: Origin,
     feed: Option<FeedId>,
+    arrived_ms: u64,
 }
 
 /// Bundles on their way to one group.
@@ -69,8 +70,9 @@ impl Gateway {
         feed: Option<FeedId>,
     ) {
         sending.items.reserve_exact(submissions.len());
+        let arrived_ms = host.uptime_ms();
         for (index, submission) in submissions.into_iter().enumerate() {
-            let slip = Slip { call: sending.call, index, origin, feed };
+            let slip = Slip { call: sending.call, index, origin, feed, arrived_ms };
             let error = match self.enqueue(host, submission, slip) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -182,7 +184,8 @@ impl Gateway {
         self.counts.saved += 1;
         if let Status::Pending(_) = report.status {
             let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
-            let is_new = watches.add_saved(report.id, slip.origin, slip.feed.map(Watcher::Feed));
+            let is_new =
+                watches.add_saved(report.id, (slip.origin, slip.arrived_ms), slip.feed.map(Watcher::Feed));
             slip.feed.filter(|_| is_new).inspect(|&feed| self.feeds.expect(feed));
         } else if let Some(feed) = slip.feed {
             self.feeds.expect(feed);

@@ -1,6 +1,6 @@
 //! What a gateway shows of itself and of the network.
 
-use sb_client::api::{GroupHealth, Health, Pulse};
+use sb_client::api::{GroupHealth, Health, Pulse, Traffic};
 use sb_host::Host;
 use sb_protocol::{Name, Refusal, Status};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,11 @@ impl Gateway {
             feeds: self.feeds.len(),
             suspect_connections: self.senders.suspect_connections(),
         }
+    }
+
+    pub(crate) fn traffic(&self) -> Traffic {
+        let Counts { overloaded, refused, applied, failed, .. } = self.counts;
+        Traffic { refused: overloaded + refused, applied, failed, waits_ms: self.wait_counts.to_vec() }
     }
 
     pub(crate) fn health(&self, host: &dyn Host) -> Health {

@@ -22,6 +22,7 @@ mod refusal;
 pub mod sabotage;
 mod schema;
 mod status;
+mod summary;
 mod wallet;
 pub mod wire;
 
@@ -39,4 +40,5 @@ pub use network::{BuilderInfo, LedgerInfo, Network, Timing};
 pub use receipt::{CommitProof, Forgery, PartProof, Receipt};
 pub use refusal::Refusal;
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
+pub use summary::{BlockSummary, LinkSummary};
 pub use wallet::{Address, Signature, Wallet};

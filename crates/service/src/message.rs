@@ -6,8 +6,8 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, Network, NodeId,
-    PartProof, PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name,
+    Network, NodeId, PartProof, PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,8 @@ pub enum Request {
     Header(Option<BlockAt>),
     /// Gateway to a ledger: a whole block. Waits briefly for one that is cut but not sealed or settled.
     Block(BlockAt),
+    /// Gateway to a ledger: the summaries that it has of its last blocks, from this height on.
+    Summaries { from_height: u64 },
     /// Gateway to a ledger: its share of a receipt.
     PartProof(BundleId),
 
@@ -162,6 +164,8 @@ pub enum Response {
     Header(Box<SignedHeader>),
     /// To `Block`: the [`wire`] encoding of a [`sb_protocol::Block`], straight from the disk.
     Block(Bytes),
+    /// To `Summaries`.
+    Summaries(Vec<BlockSummary>),
     /// To `PartProof`, with the bundle's body.
     PartProof(Box<(Bundle, PartProof)>),
     /// To `Certificate`.

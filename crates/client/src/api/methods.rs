@@ -1,14 +1,15 @@
 //! The table of all methods and subscriptions.
 
 use sb_protocol::{
-    Address, Block, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt, SignedHeader,
+    Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt,
+    SignedHeader,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
     EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Simulation,
-    Submission, Subscription, Value, bounded,
+    Submission, Subscription, Traffic, Value, bounded,
 };
 
 macro_rules! parameters {
@@ -265,6 +266,15 @@ methods! {
         slot: u64,
     } -> Block;
 
+    /// How much each of a ledger's last blocks holds, oldest first. Its leader remembers 128 at most, and
+    /// fewer after a restart. This is cheap however full the blocks are.
+    "sb_getSummaries": GetSummaries {
+        /// The ledger.
+        ledger: Name,
+        /// The lowest height that is wanted.
+        from_height: u64,
+    } -> Vec<BlockSummary>;
+
     /// A builder group's decisions on what it offered one ledger in one slot.
     "sb_getCertificate": GetCertificate {
         /// The builder group.
@@ -286,6 +296,9 @@ methods! {
 
     /// Each group's leader and pulse, as this gateway last heard them.
     "sb_getHealth": GetHealth {} -> Health;
+
+    /// What has become of the bundles sent through this gateway since it started, and how long they waited.
+    "sb_getTraffic": GetTraffic {} -> Traffic;
 
     /// The gateway's time in milliseconds since 1970. An answer shows that it is not frozen.
     "sb_ping": Ping {} -> u64;

@@ -161,6 +161,20 @@ pub struct Pulse {
     pub healthy: Vec<u16>,
 }
 
+/// One gateway's counts of bundles. They only rise, so the difference of two tells of the time between.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct Traffic {
+    /// How many it refused, for overload or any other reason.
+    pub refused: u64,
+    /// How many it saw applied.
+    pub applied: u64,
+    /// How many it saw fail.
+    pub failed: u64,
+    /// From a bundle's arrival to its outcome's: each wait, rounded up by 3% at most, and how many had it.
+    pub waits_ms: Vec<(u64, u64)>,
+}
+
 /// The value of a raw key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(untagged)]

@@ -2,7 +2,7 @@
 
 use sb_client::{
     ApiError,
-    api::{EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, Head, Reply},
+    api::{EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSummaries, Head, Reply},
 };
 use sb_protocol::{Block, Name, Network, wire};
 use sb_service::{BlockAt, Request, Response};
@@ -66,6 +66,15 @@ pub(super) fn encoded_block(network: &Network, call: &GetEncodedBlock) -> Result
     ask_ledger(network, call.ledger, Request::Block(BlockAt::Height(call.height)), |heard| match heard? {
         Response::Block(bytes) => reply(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))),
         _ => Err(MISFIT),
+    })
+}
+
+pub(super) fn summaries(network: &Network, call: &GetSummaries) -> Result<Plan, ApiError> {
+    ask_ledger(network, call.ledger, Request::Summaries { from_height: call.from_height }, |heard| {
+        match heard? {
+            Response::Summaries(summaries) => reply(Reply::GetSummaries(summaries)),
+            _ => Err(MISFIT),
+        }
     })
 }
 

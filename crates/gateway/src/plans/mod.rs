@@ -73,6 +73,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
             chain::block(network, it.ledger, BlockAt::Slot(it.slot), Reply::GetBlockBySlot)
         }
         Call::GetEncodedBlock(it) => chain::encoded_block(network, &it),
+        Call::GetSummaries(it) => chain::summaries(network, &it),
         Call::GetCertificate(it) => chain::certificate(network, &it),
         Call::SendBundle(_)
         | Call::SendBundles(_)
@@ -81,6 +82,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         | Call::WaitForHeight(_)
         | Call::GetNetwork(_)
         | Call::GetHealth(_)
+        | Call::GetTraffic(_)
         | Call::Ping(_) => unreachable!("the gateway answers these itself"),
     }
 }

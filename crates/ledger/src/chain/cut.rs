@@ -50,6 +50,7 @@ impl Chain {
         });
         self.head.singles = singles;
 
+        self.recent.note_cut(slot, own.len());
         self.history.put_own(change.store, slot, &own);
         let own = root(own.iter().map(|single| single.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();

@@ -2,6 +2,7 @@
 
 mod cut;
 mod history;
+mod recent;
 mod seal;
 mod settle;
 mod state;
@@ -22,6 +23,7 @@ pub use settle::BadCertificate;
 
 use self::{
     history::History,
+    recent::Recent,
     state::{HeldState, Values},
 };
 use crate::GenesisSource;
@@ -162,6 +164,7 @@ pub struct Chain {
     state: HeldState,
     open_parts: HashSet<BundleId>,
     history: History,
+    pub(crate) recent: Recent,
 }
 
 impl Core for Chain {
@@ -194,6 +197,7 @@ impl Core for Chain {
             state: HeldState { values, holds },
             open_parts,
             history,
+            recent: Recent::default(),
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::{Verdict, run};
 use sb_protocol::{
-    BundleId, Decision, Header, LinkId, Name, SealedLink, Share, SignedHeader, Veto, Vote, root,
+    BundleId, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader, Veto, Vote, root,
     sabotage::Bug,
 };
 use sb_service::Change;
@@ -59,12 +59,14 @@ impl Chain {
             settled: root(self.head.settled.drain(..)),
             effects: std::mem::take(&mut self.head.effects),
         };
+        let summaries = sections.iter().map(Section::summary_at_seal).collect();
         if !sections.is_empty() {
             self.head.unsettled.insert(slot, Unsettled { height: header.height, sections });
         }
         let hash = header.hash();
         let seal = SignedHeader { header, hash, signature: self.key.sign(&hash) };
         self.history.put_header(change.store, &seal);
+        self.recent.note_seal(&seal, summaries);
         self.head.tip = Some(seal);
     }
 
@@ -108,5 +110,11 @@ impl Chain {
             }
         }
         shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect()
+    }
+}
+
+impl Section {
+    fn summary_at_seal(&self) -> LinkSummary {
+        LinkSummary { group: self.group, open: self.parts.len() as u32, ..LinkSummary::default() }
     }
 }

@@ -1,6 +1,8 @@
 //! Settling: checks a certificate, and lands or drops the open parts that it decides.
 
-use sb_protocol::{Certificate, Decision, Hash, LinkId, LinkedSection, Network, Status, sabotage::Bug};
+use sb_protocol::{
+    Certificate, Decision, Hash, LinkId, LinkSummary, LinkedSection, Network, Status, sabotage::Bug,
+};
 use sb_service::Change;
 
 use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section};
@@ -67,9 +69,9 @@ impl Chain {
         link: LinkId,
         decide: impl Fn(u32) -> Decision,
     ) -> ChainEvent {
-        let (mut void, mut open) = (0, 0);
+        let mut settled = LinkSummary::default();
         let Some(block) = self.head.unsettled.get_mut(&link.slot) else {
-            return ChainEvent::Settled { link, void, open };
+            return ChainEvent::Settled { link, void: 0, open: 0 };
         };
         for section in block.sections.iter_mut().filter(|section| section.group == link.group) {
             for part in section.parts.iter_mut().filter(|part| part.decision == Decision::Open) {
@@ -77,11 +79,13 @@ impl Chain {
                 part.decision = decide(part.index);
                 match part.decision {
                     Decision::Open => {
-                        open += 1;
+                        settled.open += 1;
                         continue;
                     }
-                    Decision::Void => void += 1,
+                    Decision::Void => settled.void += 1,
                     Decision::Committed => {
+                        settled.committed += 1;
+                        settled.first += u32::from(part.bundle.bundle.steps[0].ledger == self.ledger);
                         self.state.values.apply(change.store, &part.effects);
                         self.head.staged.swap_remove(&id);
                         change.remember(id, Status::Applied { slot: link.slot });
@@ -90,7 +94,7 @@ impl Chain {
                 self.state.holds.release(&part.effects);
                 self.open_parts.remove(&id);
             }
-            if open == 0 {
+            if settled.open == 0 {
                 section.settled_at_ms.get_or_insert(change.time_ms);
             }
         }
@@ -99,7 +103,8 @@ impl Chain {
             self.head.unsettled.remove(&link.slot);
             self.history.put_linked(change.store, link.slot, &sections);
         }
-        ChainEvent::Settled { link, void, open }
+        self.recent.note_settled(link, settled);
+        ChainEvent::Settled { link, void: settled.void as usize, open: settled.open as usize }
     }
 }
 

@@ -91,6 +91,9 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
         Request::Header(Some(at)) => {
             from_history(cx, call, move |history| Ok(Response::Header(history.header(at)?.into())))
         }
+        Request::Summaries { from_height } => {
+            cx.answer(call, Response::Summaries(chain.recent.since(from_height)))
+        }
         Request::Block(at) => from_history(cx, call, move |history| Ok(Response::Block(history.block(at)?))),
         Request::Part(id) => match cx.statuses().in_memory(&id) {
             Some(status) => cx.answer(call, part_status(status)),

@@ -1,0 +1,56 @@
+//! Summaries of the last blocks, for the live page.
+//!
+//! No checkpoint holds them and no command reads them, so replicas may differ in how far back they go.
+
+use std::collections::VecDeque;
+
+use sb_protocol::{BlockSummary, LinkId, LinkSummary, SignedHeader};
+
+const MAX_BLOCKS: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Recent {
+    /// The slot of the last cut, and the singles in it.
+    cut: (u64, u32),
+    blocks: VecDeque<BlockSummary>,
+}
+
+impl Recent {
+    pub(super) fn note_cut(&mut self, slot: u64, singles: usize) {
+        self.cut = (slot, singles as u32);
+    }
+
+    /// Leaves out a block whose cut came before the checkpoint that this replica started from.
+    pub(super) fn note_seal(&mut self, seal: &SignedHeader, links: Vec<LinkSummary>) {
+        let (slot, singles) = self.cut;
+        if slot != seal.header.slot {
+            return;
+        }
+        if self.blocks.len() == MAX_BLOCKS {
+            self.blocks.pop_front();
+        }
+        self.blocks.push_back(BlockSummary {
+            height: seal.header.height,
+            slot,
+            hash: seal.hash,
+            singles,
+            links,
+        });
+    }
+
+    pub(super) fn note_settled(&mut self, link: LinkId, settled: LinkSummary) {
+        let block = self.blocks.iter_mut().rfind(|block| block.slot == link.slot);
+        for summary in block.into_iter().flat_map(|block| &mut block.links) {
+            if summary.group == link.group {
+                summary.open = settled.open;
+                summary.void += settled.void;
+                summary.committed += settled.committed;
+                summary.first += settled.first;
+            }
+        }
+    }
+
+    pub(crate) fn since(&self, height: u64) -> Vec<BlockSummary> {
+        self.blocks.iter().filter(|block| block.height >= height).cloned().collect()
+    }
+}
