@@ -95,6 +95,17 @@ enum Change {
     Finish,
 }
 
+impl Change {
+    /// The one group that it is about, so that it need not wait for others which may be down.
+    fn group(&self) -> Option<Name> {
+        match *self {
+            Self::Grow { group, .. } | Self::Override { node: NodeId { group, .. }, .. } => Some(group),
+            Self::AddLedger { name, .. } | Self::AddBuilderGroup { name, .. } => Some(name),
+            Self::ReplaceHost { .. } | Self::AddHost { .. } | Self::Finish => None,
+        }
+    }
+}
+
 #[derive(clap::Args)]
 struct Replicas {
     /// How many replicas it is to have in all.
@@ -138,6 +149,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 async fn make(change: Change, mut deployment: Deployment, patience: Duration) -> Result<()> {
+    let group = change.group();
     match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address, patience).await?,
         Change::AddHost { host: name, address, site } => {
@@ -161,7 +173,7 @@ async fn make(change: Change, mut deployment: Deployment, patience: Duration) ->
         }
         Change::Finish => {}
     }
-    for id in deployment.finish(patience).await? {
+    for id in deployment.finish(group, patience).await? {
         eprintln!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
     }
     Ok(())

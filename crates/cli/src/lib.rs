@@ -37,6 +37,9 @@ const COULD_NOT_RUN: u8 = 2;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// End with the process that has this id, and that has started this one.
+    #[arg(long, global = true, hide = true)]
+    parent: Option<u32>,
     #[command(flatten)]
     logging: logging::Arguments,
 }
@@ -84,9 +87,16 @@ enum Command {
 
 /// Runs the command line of this process. Every node that it starts is this same program, with `extensions`.
 pub fn main(extensions: Extensions) -> ExitCode {
-    let Cli { command, logging } = Cli::parse();
+    run(Cli::parse(), extensions).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(COULD_NOT_RUN)
+    })
+}
+
+fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<ExitCode> {
+    parent.map(sb_node::die_with).transpose()?;
     logging.start();
-    let outcome = match command {
+    match command {
         Command::Demo => block_on(demo::run()),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
@@ -105,11 +115,7 @@ pub fn main(extensions: Extensions) -> ExitCode {
         Command::Init(arguments) => init::run(arguments),
         Command::Host(arguments) => block_on(host::run(arguments)),
         Command::Admin(arguments) => block_on(admin::run(arguments)),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(COULD_NOT_RUN)
-    })
+    }
 }
 
 fn block_on(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {

@@ -11,15 +11,9 @@ pub(crate) struct Arguments {
     /// The node's config file.
     #[arg(long)]
     config: PathBuf,
-    /// Ends with the process that has this id and has started it.
-    #[arg(long, hide = true)]
-    parent: Option<u32>,
 }
 
 pub(crate) fn run(arguments: Arguments, extensions: Extensions) -> Result<ExitCode> {
-    if let Some(parent) = arguments.parent {
-        sb_node::die_with(parent)?;
-    }
     stop_at_any_panic();
     let Err(stop) = Node::open(&arguments.config)?.run_role(extensions);
     Err(stop.into())

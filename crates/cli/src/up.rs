@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
     /// Where its keys, logs and data are kept. Remove it to start afresh.
     #[arg(long, default_value = DEFAULT_DIRECTORY)]
     directory: PathBuf,
-    /// The first gateway's port, if that is free.
+    /// The first gateway's port, if that is free. 0 draws one.
     #[arg(long, default_value_t = 8545)]
     port: u16,
     /// How many ledgers of each kind a new network has.
@@ -54,7 +54,8 @@ fn kind_and_count(text: &str) -> Result<(Name, u16)> {
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     until_stopped(async {
         let Arguments { directory, port, ledgers, replicas, builder_groups, gateways, slot_ms } = arguments;
-        let site = Site { rpc_port: Some(port), ..Site::new(&directory, std::env::current_exe()?) };
+        let site =
+            Site { rpc_port: (port != 0).then_some(port), ..Site::new(&directory, std::env::current_exe()?) };
         let network = if site.holds_network() {
             println!("Carrying on with the network in {} ...", directory.display());
             LocalNetwork::reopen(site)?

@@ -67,8 +67,8 @@ impl Deployment {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         let key = self.operator.group_key(name)?;
         self.file.network.ledgers.push(LedgerInfo { name, kind, key, members: Vec::new() });
-        self.file.founding.insert(name);
         self.grow(name, replicas.into(), hosts)?;
+        self.file.founding.insert(name);
         self.save_revision()
     }
 
@@ -95,14 +95,18 @@ impl Deployment {
             (now_ms.div_ceil(1000) + notice.as_secs()) as u32 + self.file.network.max_lifetime_s;
         let key = self.operator.group_key(name)?;
         self.file.network.builders.push(BuilderInfo { name, key, members: Vec::new(), from_expiry_s });
-        self.file.founding.insert(name);
         self.grow(name, replicas.into(), hosts)?;
+        self.file.founding.insert(name);
         self.save_revision()?;
 
         let (mut uninformed, admin) = (running, admin.with_patience(notice / 8));
         let informed = persist(notice / 4, async || {
-            uninformed = self.publish(&admin, uninformed.clone()).await;
-            Ok(uninformed.first().map(|id| format!("{id} to take the new revision")))
+            let failures = self.publish(&admin, uninformed.clone()).await;
+            uninformed.retain(|id| failures.contains_key(id));
+            Ok(failures
+                .values()
+                .next()
+                .map(|error| format!("every node to take the new revision, but {error}")))
         });
         if let Err(error) = informed.await {
             tracing::warn!(
@@ -139,8 +143,9 @@ impl Deployment {
             statuses.keys().for_each(|&other| self.retire(other));
             self.save_revision()?;
         }
-        let uninformed = self.publish(&admin, self.file.members()).await;
-        ensure!(!uninformed.contains(&survivor), "{survivor} has not taken the new revision: try again");
+        if let Some(error) = self.publish(&admin, self.file.members()).await.remove(&survivor) {
+            return Err(error.into());
+        }
         Ok(admin.operate(survivor, Operation::Override).await?)
     }
 

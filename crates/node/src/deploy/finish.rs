@@ -1,6 +1,6 @@
 //! Making the running nodes match the operator's network file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,22 +8,22 @@ use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
 use super::{Deployment, ask, persist};
-use crate::admin::{Admin, NodeStatus, Operation};
+use crate::admin::{Admin, AdminError, NodeStatus, Operation};
 
 /// A dead machine costs this much in every round.
 const ROUND_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Deployment {
-    /// Gives every node that answers the newest revision, and every group the members that it names.
-    /// It waits for new nodes to be started. Returns the nodes that did not answer in the end.
-    pub async fn finish(&mut self, patience: Duration) -> Result<Vec<NodeId>> {
+    /// Gives every node that answers the newest revision, and `group` (by default each) the members
+    /// that it names. It waits for new nodes to be started. Returns the nodes that did not answer in the end.
+    pub async fn finish(&mut self, group: Option<Name>, patience: Duration) -> Result<Vec<NodeId>> {
         self.write_folders()?;
         let admin = self.operator.admin()?.with_patience(ROUND_PATIENCE);
         let mut silent = Vec::new();
         let finished = persist(patience, async || {
             let statuses = admin.statuses(self.file.members()).await;
             silent = statuses.iter().filter(|(_, status)| status.is_err()).map(|(&id, _)| id).collect();
-            self.take_step(&admin, &statuses.into_values().flatten().collect::<Vec<_>>()).await
+            self.take_step(&admin, group, &statuses.into_values().flatten().collect::<Vec<_>>()).await
         });
         finished
             .await
@@ -33,31 +33,34 @@ impl Deployment {
 
     /// Sends the file to `nodes`, and returns those that did not take it. Gateways come last, so that
     /// clients are offered nothing that the groups do not know of.
-    pub(super) async fn publish(&self, admin: &Admin, nodes: Vec<NodeId>) -> Vec<NodeId> {
+    pub(super) async fn publish(&self, admin: &Admin, nodes: Vec<NodeId>) -> BTreeMap<NodeId, AdminError> {
         let (gateways, replicas): (Vec<_>, Vec<_>) = nodes.into_iter().partition(NodeId::is_gateway);
-        let mut uninformed = Vec::new();
+        let mut uninformed = BTreeMap::new();
         for wave in [replicas, gateways] {
             let mut calls = JoinSet::new();
             for id in wave {
                 let (admin, file) = (admin.clone(), self.file.clone());
                 calls.spawn(async move { admin.publish(id, &file).await.err().map(|error| (id, error)) });
             }
-            for (id, error) in calls.join_all().await.into_iter().flatten() {
-                tracing::warn!("{error}");
-                uninformed.push(id);
-            }
+            uninformed.extend(calls.join_all().await.into_iter().flatten());
         }
         uninformed
     }
 
     /// Returns what there is still to wait for.
-    async fn take_step(&mut self, admin: &Admin, answers: &[NodeStatus]) -> Result<Option<String>> {
+    async fn take_step(
+        &mut self,
+        admin: &Admin,
+        only: Option<Name>,
+        answers: &[NodeStatus],
+    ) -> Result<Option<String>> {
         let revision = self.file.network.revision;
         let behind: Vec<NodeId> =
             answers.iter().filter(|status| status.revision != revision).map(|status| status.id).collect();
         if !behind.is_empty() {
-            self.publish(admin, behind).await;
-            return Ok(Some(format!("the nodes to take revision {revision}")));
+            let hitch =
+                self.publish(admin, behind).await.pop_first().map(|(_, error)| format!(", but {error}"));
+            return Ok(Some(format!("the nodes to take revision {revision}{}", hitch.unwrap_or_default())));
         }
 
         let is_ready = |id: &NodeId| answers.iter().any(|status| status.id == *id && status.role.ready);
@@ -72,7 +75,7 @@ impl Deployment {
         }
 
         let mut awaited = None;
-        for group in self.file.network.groups() {
+        for group in self.file.network.groups().filter(|&group| only.is_none_or(|only| only == group)) {
             awaited = awaited.or(self.change_members(admin, group, answers).await);
         }
         Ok(awaited)

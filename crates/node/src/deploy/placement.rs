@@ -28,6 +28,7 @@ impl Deployment {
     /// Gives `group` `count` more nodes: on `hosts`, or if there are none, wherever there is most room.
     pub(super) fn grow(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<()> {
         ensure!(hosts.is_empty() || hosts.len() == count, "{group} needs {count} hosts, not {}", hosts.len());
+        ensure!(!self.file.founding.contains(&group), "{group} is still being founded: finish that first");
         let role = self.role(group)?;
         for place in 0..count {
             let host = match hosts.get(place) {

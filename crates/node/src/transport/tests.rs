@@ -208,6 +208,31 @@ fn a_node_that_is_revoked_or_suspended_is_cut_off_at_once() {
 }
 
 #[test]
+fn another_version_of_the_wire_format_is_refused_in_so_many_words() {
+    let bench = Bench::new();
+    let authority = bench.issuer.1.path().join("authority.pem");
+    let credentials =
+        Credentials::load(NETWORK, &authority, &bench.issuer.identity_file("gateway/0")).unwrap();
+    let builder = rustls::ClientConfig::builder_with_provider(crate::tls::provider().into());
+    let roots = rustls::RootCertStore::empty();
+    let mut newer = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    newer.alpn_protocols = vec![b"superbuilder/999/service".to_vec()];
+    let error = bench.side.block_on(async {
+        let port = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let socket = tokio::net::TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(
+            tokio_rustls::TlsConnector::from(Arc::new(newer)).connect("node".try_into().unwrap(), socket),
+        );
+        credentials.accept(port.accept().await.unwrap().0).await.unwrap_err()
+    });
+    assert!(is_refusal(&error) && error.to_string().contains("superbuilder/999/service"), "{error}");
+}
+
+#[test]
 fn noise_and_idle_callers_do_not_keep_peers_out() {
     let bench = Bench::new();
     let (mut sender, mut receiver) = (bench.start("gateway/0"), bench.start("payments-0/0"));

@@ -1,0 +1,184 @@
+//! A deployment whose hosts are loopback addresses, each with a `superbuilder host` on its own copy of its folder.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use sb_client::Client;
+use sb_node::admin::{Admin, NodeStatus};
+use sb_node::{NetworkFile, OperatorFolder};
+use sb_protocol::{Name, NodeId};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::load::{LIFETIME_S, SEED, USERS};
+use crate::{BINARY, GIVE_UP, eventually};
+
+pub(crate) struct Fleet {
+    /// By host number. Killing one kills its nodes, as if the machine had died.
+    running: BTreeMap<u8, Child>,
+    /// Drawn, so that fleets do not meet although they use the same ports.
+    subnet: [u8; 2],
+    directory: TempDir,
+}
+
+impl Fleet {
+    /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
+    pub(crate) async fn init(hosts: u8) -> Self {
+        let subnet = [rand::random_range(1..255), rand::random()];
+        let fleet = Self { running: BTreeMap::new(), subnet, directory: tempfile::tempdir().unwrap() };
+        let mut description =
+            format!("network.max_lifetime_s = {}\nhosts.expose = ['rpc', 'monitor']\n", LIFETIME_S + 2);
+        description.extend(
+            (0..hosts)
+                .map(|host| format!("[[host]]\nname = 'h{host}'\naddress = '{}'\n", fleet.address(host))),
+        );
+        fs::write(fleet.path("hosts.toml"), description).unwrap();
+        let network = format!("payments = 1, ticketing = 1, gateways = 2, accounts = 20000, users = {USERS}");
+        fs::write(
+            fleet.path("scenario.toml"),
+            format!("seed = {SEED}\nduration_s = 1\nnetwork = {{ {network} }}"),
+        )
+        .unwrap();
+        fleet.run("init hosts.toml --out . --scenario scenario.toml").await.unwrap();
+        fleet
+    }
+
+    /// The same, founded and ready.
+    pub(crate) async fn found(hosts: u8) -> Self {
+        let mut fleet = Self::init(hosts).await;
+        (0..hosts).for_each(|host| fleet.start(host, "--found"));
+        fleet.all_is_well().await;
+        fleet
+    }
+
+    pub(crate) fn address(&self, host: u8) -> String {
+        format!("127.{}.{}.{}", self.subnet[0], self.subnet[1], host + 1)
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Copies the host's folder over what the machine has.
+    pub(crate) fn ship(&self, host: u8) {
+        let mut copy = std::process::Command::new("cp");
+        copy.args(["-an", &format!("hosts/h{host}/."), &format!("machine-{host}")])
+            .current_dir(self.path(""));
+        copy.status().unwrap();
+    }
+
+    pub(crate) fn start(&mut self, host: u8, flags: &str) {
+        self.ship(host);
+        let mut command =
+            self.command(&format!("host machine-{host} {flags} --parent {}", std::process::id()));
+        self.running.insert(host, command.stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    pub(crate) async fn stop(&mut self, host: u8) {
+        self.running.remove(&host).unwrap().kill().await.unwrap();
+        let (admin, nodes) = (self.admin(), self.nodes_on(host));
+        let all_gone =
+            async || admin.statuses(nodes.clone()).await.values().all(Result::is_err).then_some(());
+        eventually("a host's nodes have died with it", all_gone).await;
+    }
+
+    pub(crate) async fn destroy(&mut self, host: u8) {
+        self.stop(host).await;
+        fs::remove_dir_all(self.path(&format!("machine-{host}"))).unwrap();
+    }
+
+    /// Runs `superbuilder`, and returns all that it printed, as an error if it failed.
+    pub(crate) fn run(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
+        let running = self.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        async {
+            let output = running.wait_with_output().await.unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            if output.status.success() { Ok(text) } else { Err(text) }
+        }
+    }
+
+    pub(crate) fn run_admin(&self, arguments: &str) -> impl Future<Output = Result<String, String>> + use<> {
+        self.run(&format!("admin {arguments} --patience-s {}", GIVE_UP.as_secs()))
+    }
+
+    /// Makes a change that adds nodes, playing the operator who brings them to their hosts meanwhile.
+    pub(crate) async fn change(&mut self, arguments: &str) {
+        let before = self.file().nodes;
+        let mut changing = tokio::spawn(self.run_admin(arguments));
+        let written = eventually("the new nodes are written", async || {
+            let mut added = self.file().nodes;
+            added.retain(|id, _| !before.contains_key(id));
+            let folder = |id: NodeId| {
+                format!("hosts/h{}/nodes/{}.{}/node.toml", self.host_of(id), id.group, id.number)
+            };
+            let is_written = !added.is_empty() && added.keys().all(|&id| self.path(&folder(id)).exists());
+            (is_written || changing.is_finished()).then_some(added)
+        });
+        for id in written.await.into_keys() {
+            let host = self.host_of(id);
+            if self.running.contains_key(&host) { self.ship(host) } else { self.start(host, "") }
+        }
+        (&mut changing).await.unwrap().unwrap_or_else(|output| panic!("{arguments}: {output}"));
+    }
+
+    /// Waits until `superbuilder status` finds nothing amiss, bringing latecomers up to date.
+    pub(crate) async fn all_is_well(&self) {
+        let revision = self.file().network.revision;
+        eventually("all is well", async || {
+            if self.statuses().await.iter().any(|status| status.revision < revision) {
+                self.run_admin("finish").await.unwrap();
+            }
+            self.run("status").await.ok()
+        })
+        .await;
+    }
+
+    pub(crate) fn file(&self) -> NetworkFile {
+        NetworkFile::load(&self.path("operator/network.toml")).unwrap()
+    }
+
+    pub(crate) fn admin(&self) -> Admin {
+        OperatorFolder::open(&self.path("operator")).unwrap().admin().unwrap()
+    }
+
+    pub(crate) fn client(&self) -> Client {
+        Client::new(self.file().gateway_urls()).with_patience(GIVE_UP)
+    }
+
+    /// Those of the nodes that answer.
+    pub(crate) async fn statuses(&self) -> Vec<NodeStatus> {
+        self.admin().statuses(self.file().members()).await.into_values().flatten().collect()
+    }
+
+    pub(crate) async fn leader(&self, group: Name) -> NodeStatus {
+        let leader = async || {
+            let statuses = self.statuses().await;
+            NodeStatus::leader(statuses.iter().filter(|status| status.id.group == group)).cloned()
+        };
+        eventually("the group has a leader", leader).await
+    }
+
+    /// The voters, as the group's own log has them.
+    pub(crate) async fn voters(&self, group: Name) -> Vec<u16> {
+        let members = self.leader(group).await.role.replica.unwrap().members;
+        members.iter().filter(|member| member.voter).map(|member| member.number).collect()
+    }
+
+    /// A host's number is the end of its address, modulo 100.
+    pub(crate) fn host_of(&self, id: NodeId) -> u8 {
+        (self.file().nodes[&id].address.rsplit('.').next().unwrap().parse::<u8>().unwrap() - 1) % 100
+    }
+
+    pub(crate) fn nodes_on(&self, host: u8) -> Vec<NodeId> {
+        self.file().members().into_iter().filter(|&id| self.host_of(id) == host).collect()
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split_whitespace()).env("SUPERBUILDER_OPERATOR", "operator");
+        command.current_dir(self.directory.path()).kill_on_drop(true);
+        command
+    }
+}

@@ -1,0 +1,200 @@
+//! One node's ports, files and fault switches.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use sb_host::Point;
+use sb_lab::local::{LocalNetwork, Shape, Site};
+use sb_lab::scenario::{Overrides, Scenario};
+use sb_node::admin::{Admin, AdminError};
+use sb_node::{Credentials, HostFolder, NodeConfig, OperatorFolder, Peers, Strike, Switches};
+use sb_protocol::action::kind;
+use sb_protocol::{NodeId, PartStatus, Reason, Status};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::fleet::Fleet;
+use crate::load::{Load, SEED, USERS, transaction};
+use crate::{BINARY, BUILDER, GIVE_UP, PAYMENTS, TICKETING, eventually, id};
+
+struct Lab {
+    local: LocalNetwork,
+    client: sb_client::Client,
+    directory: TempDir,
+}
+
+impl Lab {
+    async fn start() -> Self {
+        let scenario = format!("duration_s = 1\nnetwork = {{ payments = 1, accounts = 1, users = {USERS} }}");
+        let genesis =
+            sb_lab::workload::genesis(&Scenario::parse(&scenario, &Overrides::default()).unwrap(), SEED);
+        let shape = Shape { ledgers: vec![(kind::PAYMENTS, 1), (kind::TICKETING, 1)], ..Shape::default() };
+        let directory = tempfile::tempdir().unwrap();
+        let local = LocalNetwork::create(Site::new(directory.path(), BINARY), &shape, &genesis).unwrap();
+        local.ready(GIVE_UP).await.unwrap();
+        Self { client: sb_client::Client::new(local.gateway_urls()).with_patience(GIVE_UP), local, directory }
+    }
+
+    fn host(&self) -> HostFolder {
+        HostFolder::at(&self.directory.path().join("host"))
+    }
+
+    async fn leader(&self, group: sb_protocol::Name) -> NodeId {
+        eventually("there is a leader", async || self.local.leader(group).await).await
+    }
+
+    async fn get(&self, node: NodeId, path: &str) -> (u16, String) {
+        let mut socket =
+            tokio::net::TcpStream::connect(("127.0.0.1", self.local.endpoint(node).monitor_port))
+                .await
+                .unwrap();
+        socket.write_all(format!("GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+    }
+
+    async fn await_health(&self, node: NodeId, code: u16) -> String {
+        eventually("the health changes", async || {
+            Some(self.get(node, "/healthz").await).filter(|got| got.0 == code)
+        })
+        .await
+        .1
+    }
+}
+
+#[tokio::test]
+async fn health_tells_good_from_degraded_from_down() {
+    let lab = Lab::start().await;
+    let leader = lab.leader(PAYMENTS).await;
+    lab.await_health(leader, 200).await;
+    assert_eq!(lab.get(leader, "/readyz").await.0, 200);
+    let metrics = lab.get(leader, "/metrics").await.1;
+    assert!(metrics.contains(&format!("superbuilder_leading{{group=\"payments-0\",node=\"{leader}\"}} 1\n")));
+
+    let followers: Vec<_> = lab.local.nodes().filter(|&id| id.group == PAYMENTS && id != leader).collect();
+    lab.local.kill(followers[0]).await;
+    assert!(lab.await_health(leader, 206).await.contains(&format!("replica {}", followers[0].number)));
+    lab.local
+        .set_switches(followers[1], Switches { cut_to: Peers::Everybody, ..Switches::default() })
+        .await
+        .unwrap();
+    assert!(lab.await_health(leader, 503).await.contains("a leader"));
+    assert_eq!(lab.get(leader, "/readyz").await.0, 503);
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_a_node_and_loses_nothing() {
+    let lab = Lab::start().await;
+    let load = Load::start(lab.client.clone()).await;
+    for group in [PAYMENTS, BUILDER] {
+        let leader = lab.leader(group).await;
+        // The node may stop before it has answered.
+        let _ = lab.local.admin().switch(leader, Switches { full_disk: true, ..Switches::default() }).await;
+        let (_, last_words) =
+            eventually("it stops", async || lab.local.crashed().into_iter().find(|crash| crash.0 == leader))
+                .await;
+        assert!(
+            last_words.contains("the disk failed") && last_words.contains("No space left"),
+            "{last_words}"
+        );
+    }
+    load.flows().await;
+    load.check().await;
+}
+
+#[tokio::test]
+async fn only_the_operator_may_administer_a_node() {
+    let lab = Lab::start().await;
+    let (node, name, authority) =
+        (id("payments-0/0"), lab.local.network().name, lab.host().path().join("authority.pem"));
+    let elsewhere = lab.directory.path().join("elsewhere");
+    OperatorFolder::create(&elsewhere, name).unwrap();
+    let run = lab.local.status(node).await.unwrap().run;
+    for holder in [elsewhere, lab.host().node_folder(id("builder-0/0")), lab.host().node_folder(node)] {
+        let credentials = Credentials::load(name, &authority, &holder.join("identity.pem")).unwrap();
+        let intruder = Admin::new(credentials, [(node, lab.local.endpoint(node).clone())].into());
+        assert!(matches!(intruder.status(node).await, Err(AdminError::Unreachable(..))));
+        assert!(intruder.exit(node).await.is_err());
+    }
+    assert_eq!(lab.local.status(node).await.unwrap().run, run);
+}
+
+#[tokio::test]
+async fn a_production_node_has_no_fault_switches() {
+    let fleet = Fleet::found(3).await;
+    let (admin, node) = (fleet.admin(), id("payments-0/0"));
+    assert!(matches!(admin.switch(node, Switches::default()).await, Err(AdminError::Refused(..))));
+    assert!(matches!(admin.trap(node, Point::AfterCut, Strike::Die).await, Err(AdminError::Refused(..))));
+}
+
+#[tokio::test]
+async fn a_trap_strikes_between_two_steps_of_the_slot() {
+    let lab = Lab::start().await;
+    let ticketing = || lab.local.nodes().filter(|id| id.group == TICKETING);
+    let load = Load::start(lab.client.clone()).await;
+    for (point, strike) in [(Point::AfterSeal, Strike::Freeze), (Point::AfterVote, Strike::Die)] {
+        let struck = lab.local.trap(point, ticketing().map(|id| (id, strike.clone()))).await.unwrap();
+        assert!(lab.local.admin().with_patience(GIVE_UP / 100).status(struck).await.is_err());
+        assert_eq!(lab.local.pid(struck).is_some(), strike == Strike::Freeze);
+        load.flows().await;
+        lab.local.resume(struck).await.unwrap();
+        lab.local.restart(struck).unwrap();
+        lab.local.ready(GIVE_UP).await.unwrap();
+    }
+    load.check().await;
+}
+
+#[tokio::test]
+async fn a_policy_is_reloaded_while_the_node_runs() {
+    let lab = Lab::start().await;
+    let set_policy = async |node, text: &str| {
+        NodeConfig::edit(&lab.host().config_file(node), |config| config.policy = text.parse().unwrap())
+            .unwrap();
+        lab.local.admin().reload(node).await
+    };
+    let misspelt = set_policy(id("ticketing-0/0"), "deny_asets = []").await;
+    assert!(misspelt.unwrap_err().to_string().contains("deny_asets"));
+    for node in lab.local.nodes().filter(|id| id.group == TICKETING) {
+        set_policy(node, "deny_assets = ['merchant-0']").await.unwrap();
+    }
+    let report =
+        lab.client.send_and_wait(transaction(lab.local.network().name, PAYMENTS, true)).await.unwrap();
+    assert!(matches!(report.status, Status::Failed(failure) if failure.reason == Reason::Vetoed));
+    let payment = lab.client.call(sb_client::api::GetPart { ledger: PAYMENTS, id: report.id }).await;
+    assert_eq!(payment, Ok(PartStatus::Absent));
+}
+
+#[tokio::test]
+async fn a_node_with_a_bad_setup_says_what_is_wrong() {
+    let lab = Lab::start().await;
+    let (node, host) = (id("payments-0/0"), lab.host());
+    let refusal = || {
+        let output =
+            Command::new(BINARY).arg("node").arg("--config").arg(host.config_file(node)).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal().contains("another process is using this data directory"));
+    lab.local.kill(node).await;
+
+    let config = fs::read_to_string(host.config_file(node)).unwrap();
+    for (right, wrong, complaint) in [
+        ("data =", "date =", "unknown field `date`"),
+        (
+            "\"identity.pem\"",
+            "\"../builder-0.0/identity.pem\"",
+            "`identity` is the certificate of builder-0/0",
+        ),
+        ("\"group.key\"", "\"../builder-0.0/group.key\"", "not the key of payments-0"),
+        ("\"payments-0/0\"", "\"payments-0/7\"", "`id`: payments-0/7 is not in the network file"),
+    ] {
+        fs::write(host.config_file(node), config.replace(right, wrong)).unwrap();
+        assert!(refusal().contains(complaint), "{complaint}");
+    }
+    fs::write(host.config_file(node), config).unwrap();
+    fs::set_permissions(host.node_folder(node).join("group.key"), fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(refusal().contains("must be private"));
+}
