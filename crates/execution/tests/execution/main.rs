@@ -1,0 +1,9 @@
+//! The rules of the four kinds as tables, and rule 2 as a property.
+
+mod books;
+mod marketplace;
+mod money;
+mod refusals;
+mod rule_two;
+mod steps;
+mod ticketing;

@@ -1,0 +1,245 @@
+//! Rule 2: only what succeeds whichever way the open parts go is admitted.
+//!
+//! Singles, parts and settlements come in any order, over very few keys. After each, the chain is
+//! replayed from its start, with no holds, once for every way that the open parts can go.
+
+use std::{cell::RefCell, collections::BTreeSet};
+
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::{Index, select},
+    test_runner::TestRunner,
+};
+use sb_execution::{
+    Effects, Key, Scratch, State, Verdict, View,
+    kinds::{Marketplace, Money, Ticketing},
+    run,
+};
+use sb_protocol::{Address, MAX_AMOUNT, Name, Step};
+
+use crate::{books::Books, steps::*};
+
+/// Each doubles the replays.
+const MAX_OPEN: usize = 5;
+
+#[derive(Debug, Clone)]
+enum Move {
+    Single(Vec<Step>),
+    Part(Vec<Step>),
+    Settle { which: Index, committed: bool },
+}
+
+/// Something admitted, at its place in the order of replay.
+struct Admitted {
+    steps: Vec<Step>,
+    effects: Effects,
+    open: bool,
+}
+
+/// How often each case came up while a part was open.
+#[derive(Debug, Default)]
+struct Tally {
+    yes: usize,
+    no: usize,
+    depends: usize,
+    settled_out_of_order: usize,
+}
+
+struct History {
+    opening: Books,
+    now: Books,
+    chain: Vec<Admitted>,
+    /// The final state of each way that the open parts can go.
+    futures: Vec<Books>,
+    keys: Vec<Key>,
+    /// A builder's copy, read when the state last changed and kept up with the parts admitted since.
+    copy: Scratch,
+}
+
+fn copy_of(books: &Books, keys: &[Key]) -> Scratch {
+    Scratch::new(keys, keys.iter().map(|key| books.view(key)).collect()).expect("a view for each key")
+}
+
+impl History {
+    fn new(opening: &Books, moves: &[Move]) -> Self {
+        let touched = moves.iter().flat_map(|it| match it {
+            Move::Single(steps) | Move::Part(steps) => opening.keys(steps),
+            Move::Settle { .. } => Vec::new(),
+        });
+        let keys: Vec<_> = touched.collect::<BTreeSet<_>>().into_iter().collect();
+        let (copy, now, futures) = (copy_of(opening, &keys), opening.clone(), vec![opening.clone()]);
+        Self { opening: opening.clone(), now, chain: Vec::new(), futures, keys, copy }
+    }
+
+    fn open_places(&self) -> Vec<usize> {
+        (0..self.chain.len()).filter(|&place| self.chain[place].open).collect()
+    }
+
+    fn play(&mut self, next: Move, tally: &mut Tally) {
+        let open = self.open_places();
+        match next {
+            Move::Single(steps) => self.offer(steps, false, tally),
+            Move::Part(steps) => self.offer(steps, open.len() < MAX_OPEN, tally),
+            Move::Settle { .. } if open.is_empty() => {}
+            Move::Settle { which, committed } => {
+                tally.settled_out_of_order += usize::from(which.index(open.len()) > 0);
+                self.settle(*which.get(&open), committed);
+            }
+        }
+    }
+
+    fn offer(&mut self, steps: Vec<Step>, open: bool, tally: &mut Tally) {
+        let verdict = self.now.run(&steps);
+        assert_eq!(run(&*self.now.rules, &bundle(&steps), self.now.ledger, &self.copy), verdict);
+        let under_holds = usize::from(self.futures.len() > 1);
+        match verdict {
+            Verdict::No(_) => {
+                tally.no += under_holds;
+                self.futures.iter().for_each(|future| assert_eq!(future.run(&steps), verdict));
+            }
+            Verdict::Depends(_) => {
+                tally.depends += 1;
+                let keys = self.now.keys(&steps);
+                let mut held = self.chain.iter().filter(|it| it.open).flat_map(|it| &it.effects);
+                assert!(held.any(|(key, _)| keys.contains(key)), "it depends on nothing that is open");
+            }
+            Verdict::Yes(effects) => {
+                tally.yes += under_holds;
+                if open {
+                    self.now.holds.hold(&effects);
+                    self.copy.hold(&effects);
+                } else {
+                    self.now.apply(&effects);
+                    self.copy = copy_of(&self.now, &self.keys);
+                }
+                self.chain.push(Admitted { steps, effects, open });
+                self.replay();
+            }
+        }
+    }
+
+    fn settle(&mut self, place: usize, committed: bool) {
+        self.now.holds.release(&self.chain[place].effects);
+        if committed {
+            self.now.apply(&self.chain[place].effects);
+            self.chain[place].open = false;
+        } else {
+            self.chain.remove(place);
+        }
+        self.copy = copy_of(&self.now, &self.keys);
+        self.replay();
+    }
+
+    fn replay(&mut self) {
+        let open = self.open_places();
+        let subset = |bits: usize| -> Vec<usize> {
+            (0..open.len()).filter(|bit| bits & (1 << bit) != 0).map(|bit| open[bit]).collect()
+        };
+        self.futures = (0..1 << open.len()).map(|bits| self.replay_with(&subset(bits))).collect();
+        self.keys.iter().for_each(|key| self.check_view(key));
+        assert!(!open.is_empty() || self.now.holds.keys_held() == 0, "a hold outlived its part");
+    }
+
+    /// Runs the chain again with the open parts at `committed`, and compares with the recorded effects.
+    fn replay_with(&self, committed: &[usize]) -> Books {
+        let landing =
+            self.chain.iter().enumerate().filter(|(place, it)| !it.open || committed.contains(place));
+        let replayed = landing.fold(self.opening.clone(), |books, (_, it)| books.after(&it.steps));
+        let mut settled = self.now.clone();
+        committed.iter().rev().for_each(|&place| settled.apply(&self.chain[place].effects));
+        assert_eq!((&replayed.counters, &replayed.cells), (&settled.counters, &settled.cells));
+        replayed
+    }
+
+    /// A view spans exactly the values that the key may come to have.
+    fn check_view(&self, key: &Key) {
+        let view = self.now.view(key);
+        assert_eq!(self.copy.view(key), view);
+        let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
+        assert_eq!(view.is_certain(), agreed, "{view:?}");
+        if let View::Counter(range) = view {
+            let values = || self.futures.iter().map(|future| future.counter(key).low);
+            assert_eq!((values().min(), values().max()), (Some(range.low), Some(range.high)));
+        }
+    }
+}
+
+/// Checks histories of parts that are each one or two of `action`.
+fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
+    let part = vec(action, 1..=2).prop_map(joined).boxed();
+    let next = prop_oneof![
+        2 => part.clone().prop_map(Move::Single),
+        4 => part.prop_map(Move::Part),
+        1 => any::<(Index, bool)>().prop_map(|(which, committed)| Move::Settle { which, committed }),
+    ];
+    let tally = RefCell::new(Tally::default());
+    let outcome = TestRunner::default().run(&vec(next, 1..60), |moves| {
+        let mut history = History::new(opening, &moves);
+        moves.into_iter().for_each(|next| history.play(next, &mut tally.borrow_mut()));
+        Ok(())
+    });
+    outcome.unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = tally.into_inner();
+    let rarest = tally.yes.min(tally.no).min(tally.depends).min(tally.settled_out_of_order);
+    assert!(rarest >= 20, "the histories are too tame: {tally:?}");
+}
+
+/// One bundle's steps, with each payment's number moved to where the payment now is.
+fn joined(actions: Vec<Vec<Step>>) -> Vec<Step> {
+    actions.into_iter().fold(Vec::new(), |mut steps, action| {
+        let before = steps.len() as u8;
+        let moved = |step: Step| Step { payment: if step.payment == 0 { 0 } else { before + 1 }, ..step };
+        steps.extend(action.into_iter().map(moved));
+        steps
+    })
+}
+
+fn person() -> impl Strategy<Value = Address> {
+    select(&[ALICE, BOB][..])
+}
+
+#[test]
+fn money() {
+    let on_points = |step| Step { ledger: POINTS, ..step };
+    let amount = || select(&[1, 30, 60, 100, MAX_AMOUNT - 150][..]);
+    let action = prop_oneof![
+        4 => (person(), person(), amount()).prop_map(move |(from, to, sum)| vec![on_points(pay(from, to, sum))]),
+        1 => (person(), amount()).prop_map(move |(to, sum)| vec![on_points(issue(ISSUER, to, sum))]),
+        1 => (person(), 1..=2u64).prop_map(|(merchant, points)| vec![run_programme(merchant, points, 1)]),
+        2 => (person(), person(), amount()).prop_map(|(from, to, sum)| vec![pay(from, to, sum), earn(from)]),
+    ];
+    check(&Books::open(POINTS, Money::Points), action);
+}
+
+#[test]
+fn ticketing() {
+    let [gig, opera, play] = ["gig", "opera", "play"].map(Name::new);
+    let seats = || (select(vec![(gig, 0), (play, 0), (opera, 1), (opera, 2), (opera, 3)]), 1..=2u64);
+    let action = prop_oneof![
+        1 => (1..=3u64).prop_map(move |count| vec![create_event(SHOP, play, count, 1)]),
+        4 => (person(), seats()).prop_map(|(buyer, ((event, seat), count))| {
+            vec![pay(buyer, SHOP, count), at_seat(seat, buy(buyer, event, count))]
+        }),
+        4 => (person(), person(), seats())
+            .prop_map(|(from, to, ((event, seat), count))| vec![at_seat(seat, give(from, to, event, count))]),
+    ];
+    let events = [create_event(SHOP, gig, 5, 1), create_numbered(SHOP, opera, 4, 1)];
+    check(&Books::open(TICKETS, Ticketing).after(&events), action);
+}
+
+#[test]
+fn marketplace() {
+    const HAT: Name = Name::new("hat");
+    const CAP: Name = Name::new("cap");
+    let goods = || (person(), select(&[HAT, HAT, HAT, CAP][..]), 1..=2u64);
+    let action = prop_oneof![
+        1 => goods().prop_map(|(creator, item, count)| vec![create_item(creator, item, count)]),
+        3 => (goods(), 1..=2u64).prop_map(|((seller, item, count), price)| vec![list(seller, item, count, price)]),
+        2 => goods().prop_map(|(seller, item, count)| vec![delist(seller, item, count)]),
+        4 => (goods(), person(), 1..=2u64).prop_map(|((seller, item, count), buyer, price)| {
+            vec![pay(buyer, seller, count * price), buy_item(buyer, seller, item, count)]
+        }),
+    ];
+    check(&Books::open(MARKET, Marketplace).after(&[create_item(BOB, HAT, 6), list(BOB, HAT, 3, 1)]), action);
+}
