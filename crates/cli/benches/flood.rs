@@ -27,7 +27,7 @@ const FLOOD_PER_S: u32 = 200_000;
 const FLOOD_CALL_BUNDLES: usize = 250;
 /// A flood goes round these. They are more than a leader can check before the first of them fail.
 const FLOOD_BUNDLES: usize = 400_000;
-/// Honest clients start this long before the flood, and go on this long after it.
+/// Honest clients start at least this long before the flood, and go on after it.
 const MARGIN: Duration = Duration::from_secs(2);
 const FLOOD_TIME: Duration = Duration::from_secs(10);
 
@@ -113,7 +113,9 @@ async fn pour(url: &str, calls: Vec<SendBundles>) -> Result<[u64; 2]> {
     }
     let (counts, mut sending) = (Arc::new([0, 0].map(AtomicU64::new)), JoinSet::new());
     let calls: Vec<_> = calls.into_iter().map(Arc::new).collect();
-    tokio::time::sleep(MARGIN).await;
+    // At a slot's start, it has longest until its first bundles fail.
+    let into_slot = Duration::from_nanos(SystemTime::UNIX_EPOCH.elapsed()?.subsec_nanos().into());
+    tokio::time::sleep(MARGIN + Duration::from_secs(1) - into_slot).await;
     let mut ticks = interval(Duration::from_secs(1) * FLOOD_CALL_BUNDLES as u32 / FLOOD_PER_S);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
     let end = Instant::now() + FLOOD_TIME;

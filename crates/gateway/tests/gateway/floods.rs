@@ -20,9 +20,10 @@ enum Fate {
 type Sender = (Origin, u64, fn(u64) -> Fate);
 
 /// Plays six seconds of traffic. Returns how many of each sender's bundles were admitted in each.
-fn play(senders: &[Sender]) -> Vec<[u64; 6]> {
-    let (mut stage, mut admitted, mut salt) = (Stage::new(), vec![[0; 6]; senders.len()], 0);
-    for second in 0..6 {
+fn play(senders: &[Sender]) -> Vec<Vec<u64>> {
+    let (mut stage, mut admitted, mut salt) = (Stage::new(), vec![Vec::new(); senders.len()], 0);
+    for _ in 0..6 {
+        admitted.iter_mut().for_each(|seconds| seconds.push(0));
         let mut outcomes = Vec::new();
         for _ in 0..TICKS_PER_S {
             for (index, &(origin, rate, fate)) in senders.iter().enumerate() {
@@ -32,7 +33,7 @@ fn play(senders: &[Sender]) -> Vec<[u64; 6]> {
                 stage.send(salts.map(|salt| payment(((fate(salt) as u64) << 56) + salt)), None);
                 stage.pass(1000 / TICKS_PER_S / senders.len() as u64);
                 for asked in stage.all_asked(MONEY) {
-                    admitted[index][second] += asked.bundles().len() as u64;
+                    *admitted[index].last_mut().unwrap() += asked.bundles().len() as u64;
                     let verdicts = asked.bundles().iter().map(|it| judge(it, &mut outcomes)).collect();
                     stage.respond(&asked, Response::Saved(verdicts));
                 }

@@ -67,7 +67,9 @@ fn with_several_builder_groups_a_bundle_goes_to_the_home_of_its_id() {
 #[test]
 fn the_first_bundle_goes_at_once_and_those_close_behind_it_go_together() {
     let mut stage = Stage::new();
-    (0..3).for_each(|salt| drop(stage.send([payment(salt)], None)));
+    for salt in 0..3 {
+        stage.send([payment(salt)], None);
+    }
     assert_eq!(stage.asked(MONEY).bundles(), [payment(0)]);
     stage.pass(2);
     assert_eq!(stage.asked(MONEY).bundles(), [payment(1), payment(2)]);
