@@ -17,6 +17,7 @@ mod receipt;
 mod report;
 mod run;
 mod send;
+mod sim;
 mod status;
 mod stop;
 mod up;
@@ -75,6 +76,8 @@ enum Command {
     Receipt(receipt::Arguments),
     /// Check a receipt offline, from the network's public keys alone.
     Verify(verify::Arguments),
+    /// Run whole networks under faults in simulated time, one for each seed, and check the promises.
+    Sim(sim::Arguments),
     /// Run one node from its config file.
     Node(node::Arguments),
     /// Turn a description of hosts and groups into each host's configs, keys and certificates.
@@ -111,6 +114,7 @@ fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<
         Command::Block(arguments) => block_on(block::run(arguments)),
         Command::Receipt(arguments) => block_on(receipt::run(arguments)),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Sim(arguments) => sim::run(arguments),
         Command::Node(arguments) => node::run(arguments, extensions),
         Command::Init(arguments) => init::run(arguments),
         Command::Host(arguments) => block_on(host::run(arguments)),

@@ -1,0 +1,50 @@
+//! `superbuilder sim`: whole networks under faults, in simulated time.
+
+use std::{num::NonZero, process::ExitCode, thread};
+
+use anyhow::Result;
+use sb_sim::{Outcome, Tally};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Run this one seed.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 100)]
+    seeds: u64,
+    /// The first of them. The default is drawn afresh.
+    #[arg(long)]
+    from: Option<u64>,
+    /// How many to run at once. The default is one for each core.
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+    /// Log the seed's faults. `--log debug` adds what nodes reach and clients see, `--log trace` each message.
+    #[arg(long, requires = "seed")]
+    verbose: bool,
+}
+
+pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose }: Arguments) -> Result<ExitCode> {
+    let first = seed.or(from).unwrap_or_else(|| rand::random::<u32>().into());
+    let seeds = first..first.saturating_add(seed.map_or(seeds, |_| 1));
+    let (mut tally, mut failed) = (Tally::default(), Vec::new());
+    let mut take = |outcome: Outcome| {
+        print!("{outcome}");
+        failed.extend((!outcome.breaches.is_empty()).then_some(outcome.seed));
+        tally.add(outcome.tally);
+    };
+    println!("running seeds {seeds:?}");
+    if verbose {
+        take(sb_sim::run(first));
+    } else {
+        sb_sim::run_many(seeds, jobs.map_or_else(thread::available_parallelism, Ok)?.get(), take);
+    }
+    println!("{tally}");
+    failed.sort_unstable();
+    let Some(seed) = failed.first() else {
+        println!("all passed");
+        return Ok(ExitCode::SUCCESS);
+    };
+    println!("{} FAILED: {failed:?}\nto replay one: superbuilder sim --seed {seed} --verbose", failed.len());
+    Ok(ExitCode::FAILURE)
+}

@@ -1,0 +1,54 @@
+//! Fetches the ledgers' chains for the check, a block at a time.
+
+use sb_client::{
+    ApiError,
+    api::{GetBlock, Reply, Request},
+};
+use sb_protocol::{Block, Name};
+
+use super::{Clients, Errand, RETRY_MS};
+use crate::world::World;
+
+/// One ledger's chain, as far as it has been fetched.
+#[derive(Default)]
+pub(crate) struct Fetch {
+    /// Without a gap: those before a block that was pruned unseen are dropped.
+    pub(crate) blocks: Vec<Block>,
+    height: u64,
+}
+
+impl Fetch {
+    pub(super) fn request(&self, ledger: Name) -> Request {
+        GetBlock { ledger, height: self.height + 1 }.into()
+    }
+
+    pub(crate) fn reaches(&self, height: u64) -> bool {
+        self.height >= height
+    }
+}
+
+impl Clients {
+    /// Begins to follow each chain that is not yet followed.
+    pub(crate) fn follow_chains(&mut self, world: &World) {
+        for ledger in &world.network.ledgers {
+            if !self.chains.contains_key(&ledger.name) {
+                self.chains.insert(ledger.name, Fetch::default());
+                self.put_off(world.now_ms, Errand::Fetch(ledger.name));
+            }
+        }
+    }
+
+    pub(super) fn fetched(&mut self, world: &World, ledger: Name, answer: Result<Reply, ApiError>) {
+        let fetch = self.chains.get_mut(&ledger).expect("it is followed");
+        match answer {
+            Ok(Reply::GetBlock(block)) => fetch.blocks.push(block),
+            Err(ApiError::Pruned) => fetch.blocks.clear(),
+            _ => {
+                return self
+                    .put_off(world.now_ms + RETRY_MS.max(world.network.slot_ms / 2), Errand::Fetch(ledger));
+            }
+        }
+        fetch.height += 1;
+        self.put_off(world.now_ms, Errand::Fetch(ledger));
+    }
+}

@@ -1,0 +1,167 @@
+//! Clients, which know the network through the gateways' API alone, and write down all that they see.
+
+mod chains;
+mod reads;
+mod sends;
+mod workload;
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr},
+    sync::Arc,
+};
+
+pub(crate) use chains::Fetch;
+use sb_audit::{Call, Record, Seen};
+use sb_client::{
+    ApiError,
+    api::{Reply, Request},
+};
+use sb_gateway::{CallId, Origin, Output};
+use sb_protocol::{BundleId, Name, NodeId};
+pub(crate) use sends::Transaction;
+
+use self::workload::Workload;
+use crate::{
+    Plan,
+    dice::Dice,
+    world::{EPOCH_MS, News, World},
+};
+
+/// The pause before a call that came to nothing is made again.
+const RETRY_MS: u64 = 40;
+
+/// What a call is for.
+#[derive(Debug, Clone)]
+enum Errand {
+    /// To send a transaction, and with `notify` to hear its outcome on a subscription.
+    Send { id: BundleId, notify: bool },
+    /// To wait for a saved transaction's outcome.
+    Wait(BundleId),
+    /// To fetch a ledger's next block.
+    Fetch(Name),
+    /// To write down the answer, if there is one.
+    Read(Box<Request>),
+}
+
+struct OpenCall {
+    errand: Errand,
+    gateway: u16,
+    asked_ms: u64,
+}
+
+pub(crate) struct Clients {
+    pub(crate) record: Record,
+    pub(crate) transactions: BTreeMap<BundleId, Transaction>,
+    pub(crate) chains: BTreeMap<Name, Fetch>,
+    /// How often a transaction's status was *pruned*.
+    pub(crate) pruned_statuses: u64,
+    /// In the order in which they were first sent.
+    sent: Vec<BundleId>,
+    open: BTreeMap<CallId, OpenCall>,
+    /// By when they are due, and the order in which they were put off.
+    agenda: BTreeMap<(u64, u64), Errand>,
+    /// The transactions whose outcomes are to come on a gateway's subscription.
+    subscribed: Vec<(u16, BundleId)>,
+    counter: u64,
+    workload: Workload,
+    dice: Dice,
+}
+
+impl Clients {
+    pub(crate) fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            record: Record::default(),
+            transactions: BTreeMap::new(),
+            chains: BTreeMap::new(),
+            pruned_statuses: 0,
+            sent: Vec::new(),
+            open: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            subscribed: Vec::new(),
+            counter: 0,
+            dice: Dice::new(plan.seed, "clients"),
+            workload: Workload::new(plan),
+        }
+    }
+
+    /// Takes in what the gateways have said, and makes the calls that are due.
+    pub(crate) fn tick(&mut self, world: &mut World) {
+        for (gateway, news) in std::mem::take(&mut world.news) {
+            match news {
+                News::Output(Output::Answer(call, answer)) => {
+                    let call = self.open.remove(&call).expect("a gateway answers a call once");
+                    self.answered(world, call, answer);
+                }
+                News::Output(Output::Outcomes(_, reports)) => {
+                    reports.into_iter().for_each(|report| self.notified(world, gateway, report));
+                }
+                News::HungUp => self.hung_up(world, gateway),
+            }
+        }
+        while let Some(due) = self.agenda.first_entry().filter(|due| due.key().0 <= world.now_ms) {
+            let errand = due.remove();
+            self.run(world, errand);
+        }
+    }
+
+    /// What they still wait for, if anything.
+    pub(crate) fn unfinished(&self) -> Option<String> {
+        let errands = self.open.values().map(|call| &call.errand).chain(self.agenda.values());
+        let errand = errands.into_iter().find(|errand| !matches!(errand, Errand::Fetch(_)));
+        let untold =
+            || self.subscribed.first().map(|(gateway, id)| format!("gateway {gateway} to tell of {id}"));
+        errand.map(|errand| format!("an answer to {errand:?}")).or_else(untold)
+    }
+
+    fn put_off(&mut self, until_ms: u64, errand: Errand) {
+        self.counter += 1;
+        self.agenda.insert((until_ms, self.counter), errand);
+    }
+
+    /// Makes the call through any gateway that runs, and says which.
+    fn run(&mut self, world: &mut World, errand: Errand) -> Option<u16> {
+        let mut gateways = world.members(NodeId::GATEWAYS);
+        gateways.retain(|&id| world.node(id).role().is_some());
+        if gateways.is_empty() {
+            self.put_off(world.now_ms + RETRY_MS, errand);
+            return None;
+        }
+        let gateway = self.dice.pick(&gateways).number;
+        let request = match &errand {
+            &Errand::Send { id, notify } => self.request_to_send(id, notify),
+            &Errand::Wait(id) => self.request_to_wait(id),
+            Errand::Fetch(ledger) => self.chains[ledger].request(*ledger),
+            Errand::Read(request) => (**request).clone(),
+        };
+        self.counter += 1;
+        let origin = Origin::new(self.dice.below(4), IpAddr::V4(Ipv4Addr::LOCALHOST));
+        world.call(gateway, CallId(self.counter), origin, request);
+        self.open.insert(CallId(self.counter), OpenCall { errand, gateway, asked_ms: world.now_ms });
+        Some(gateway)
+    }
+
+    fn answered(&mut self, world: &mut World, call: OpenCall, answer: Result<Reply, ApiError>) {
+        match &call.errand {
+            &Errand::Send { id, notify } => self.attempted(world, &call, (id, notify), answer),
+            &Errand::Wait(id) => self.waited(world, &call, id, answer),
+            &Errand::Fetch(ledger) => self.fetched(world, ledger, answer),
+            Errand::Read(request) => self.read(world, &call, request, answer),
+        }
+    }
+
+    fn hung_up(&mut self, world: &mut World, gateway: u16) {
+        for (_, call) in self.open.extract_if(.., |_, call| call.gateway == gateway).collect::<Vec<_>>() {
+            self.answered(world, call, Err(ApiError::OutcomeUnknown));
+        }
+        for (_, id) in self.subscribed.extract_if(.., |(at, _)| *at == gateway).collect::<Vec<_>>() {
+            self.put_off(world.now_ms, Errand::Wait(id));
+        }
+    }
+
+    fn note(&mut self, world: &World, &OpenCall { gateway, asked_ms, .. }: &OpenCall, seen: Seen) {
+        tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
+        let (asked_ms, answered_ms) = (EPOCH_MS + asked_ms, EPOCH_MS + world.now_ms);
+        self.record.call(&Call { gateway, asked_ms, answered_ms, seen });
+    }
+}

@@ -1,0 +1,163 @@
+//! A transaction's life: sent, sent again, perhaps cancelled, and waited for.
+
+use sb_audit::{Answer, Flaw, Seen, Sent};
+use sb_client::{
+    ApiError, Report,
+    api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
+};
+use sb_protocol::{BundleId, SignedBundle, Status};
+
+use super::{Clients, Errand, OpenCall, RETRY_MS};
+use crate::world::{EPOCH_MS, World};
+
+/// What its client knows of a transaction.
+pub(crate) struct Transaction {
+    pub(crate) signed: SignedBundle,
+    pub(crate) sent_ms: u64,
+    /// The gateway of its first attempt, unless none was running.
+    pub(crate) gateway: Option<u16>,
+    pub(crate) outcome: Option<Status>,
+    pub(crate) was_refused: bool,
+}
+
+impl Clients {
+    /// Sends the transactions that are due in this millisecond, and returns their ids.
+    pub(crate) fn send_traffic(&mut self, world: &mut World) -> Vec<BundleId> {
+        let dice = &mut self.workload.dice;
+        if dice.below(1250) >= world.plan.transactions_per_s {
+            return Vec::new();
+        }
+        let burst = if dice.percent(3) { 9 } else { 1 };
+        (0..burst).map(|_| self.send_one(world)).collect()
+    }
+
+    fn send_one(&mut self, world: &mut World) -> BundleId {
+        // Clients learn of a new ledger from a gateway, and then use any: all must know of it.
+        let gateways = world.members(sb_protocol::NodeId::GATEWAYS).into_iter();
+        let known = gateways.map(|id| &world.node(id).network).min_by_key(|network| network.revision);
+        let (signed, flaw) = self.workload.next(known.expect("there is a gateway"), EPOCH_MS + world.now_ms);
+        let signer = self.dice.pick(&signed.bundle.signers());
+        let id = self.send(world, signed, flaw);
+        if self.dice.percent(12) {
+            let (again_ms, notify) = (world.now_ms + self.dice.mostly_small(12_000), self.dice.percent(50));
+            self.put_off(again_ms, Errand::Send { id, notify });
+        }
+        if self.dice.percent(6) {
+            let cancellation = self.workload.wallet(signer).cancel(world.network.name, id);
+            let cancel_ms = world.now_ms + self.dice.within(0..=2 * world.network.slot_ms);
+            self.put_off(cancel_ms, Errand::Read(Box::new(Cancel { cancellation }.into())));
+        }
+        id
+    }
+
+    /// Sends a bundle that nothing but a fault can keep from landing.
+    pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
+        let signed = self.workload.sure_to_land(&world.network, EPOCH_MS + world.now_ms);
+        self.send(world, signed, None)
+    }
+
+    fn send(&mut self, world: &mut World, signed: SignedBundle, flaw: Option<Flaw>) -> BundleId {
+        let (id, sent_ms) = (Sent::id_of(&signed.bundle, &world.network), world.now_ms);
+        tracing::debug!("{sent_ms} ms: {id} for {:?} is {:?}", world.network.home(&id), signed.bundle);
+        self.record.sent(&Sent { id, sent_ms: EPOCH_MS + sent_ms, flaw, signed: signed.clone() });
+        self.transactions
+            .insert(id, Transaction { signed, sent_ms, gateway: None, outcome: None, was_refused: false });
+        self.sent.push(id);
+        let notify = self.dice.percent(50);
+        self.transaction(id).gateway = self.run(world, Errand::Send { id, notify });
+        id
+    }
+
+    fn transaction(&mut self, id: BundleId) -> &mut Transaction {
+        self.transactions.get_mut(&id).expect("it was sent")
+    }
+
+    pub(super) fn request_to_send(&self, id: BundleId, notify: bool) -> Request {
+        let bundle = self.transactions[&id].signed.clone().into();
+        if notify {
+            SendBundles { bundles: vec![bundle], notify: Some(0) }.into()
+        } else {
+            SendBundle { bundle }.into()
+        }
+    }
+
+    /// Most waits never run out, so that an outcome which a gateway fails to pass on is missed.
+    pub(super) fn request_to_wait(&mut self, id: BundleId) -> Request {
+        WaitForOutcome { id, timeout_ms: self.dice.percent(15).then(|| self.dice.below(1000)) }.into()
+    }
+
+    pub(super) fn attempted(
+        &mut self,
+        world: &World,
+        call: &OpenCall,
+        (id, notify): (BundleId, bool),
+        answer: Result<Reply, ApiError>,
+    ) {
+        let given = answer.and_then(|reply| match reply {
+            Reply::SendBundle(given) => Ok(given),
+            Reply::SendBundles(mut items) => items.pop().expect("an item for each bundle").0,
+            other => panic!("{other:?} answers a send"),
+        });
+        let answer = match given {
+            Ok(given) => {
+                if notify {
+                    self.subscribed.push((call.gateway, id));
+                } else {
+                    self.put_off(world.now_ms, Errand::Wait(id));
+                }
+                Answer::acknowledged(id, given)
+            }
+            Err(ApiError::Refused(refusal)) => {
+                self.transaction(id).was_refused = true;
+                Answer::Refused(refusal)
+            }
+            Err(error) => {
+                self.put_off(world.now_ms + RETRY_MS, Errand::Send { id, notify });
+                match error {
+                    // It promises that nothing was changed, which no entry is needed to allow for.
+                    ApiError::Unavailable => return,
+                    ApiError::OutcomeUnknown => Answer::Unknown,
+                    other => panic!("{other:?} answers a send"),
+                }
+            }
+        };
+        self.note(world, call, Seen::Attempt(id, answer));
+    }
+
+    pub(super) fn waited(
+        &mut self,
+        world: &World,
+        call: &OpenCall,
+        id: BundleId,
+        answer: Result<Reply, ApiError>,
+    ) {
+        match answer {
+            Ok(Reply::WaitForOutcome(report)) => {
+                self.told(world, call, report);
+                if matches!(report.status, Status::Pending(_)) {
+                    self.put_off(world.now_ms, Errand::Wait(id));
+                }
+            }
+            _ => self.put_off(world.now_ms + RETRY_MS, Errand::Wait(id)),
+        }
+    }
+
+    pub(super) fn notified(&mut self, world: &World, gateway: u16, report: Report) {
+        self.subscribed.retain(|&watched| watched != (gateway, report.id));
+        let call = OpenCall {
+            errand: Errand::Wait(report.id),
+            gateway,
+            asked_ms: self.transactions[&report.id].sent_ms,
+        };
+        self.told(world, &call, report);
+    }
+
+    pub(super) fn told(&mut self, world: &World, call: &OpenCall, Report { id, status }: Report) {
+        self.note(world, call, Seen::Status(id, status));
+        self.pruned_statuses += u64::from(status == Status::Pruned);
+        if status.is_final() && self.transactions[&id].outcome.is_none() {
+            self.transaction(id).outcome = Some(status);
+            self.look_for_halves(world, id);
+        }
+    }
+}

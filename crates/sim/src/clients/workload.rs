@@ -1,0 +1,208 @@
+//! What clients send: every action, among so few accounts, seats and items that they contend.
+
+use std::sync::Arc;
+
+use sb_audit::Flaw;
+use sb_protocol::{
+    Address, Bundle, Genesis, LedgerInfo, MAX_AMOUNT, Name, Network, Salt, SignedBundle, Step, Wallet,
+    action::{self, kind},
+    eip712,
+};
+
+use crate::{Plan, dice::Dice};
+
+/// How many events, and how many items, users may create.
+const CREATABLE: u64 = 3;
+
+/// Something for sale, on the terms that everyone expects.
+#[derive(Clone, Copy)]
+pub(super) struct Ware {
+    pub(super) asset: Name,
+    pub(super) seller: Address,
+    price: u64,
+    /// 0 unless they are numbered.
+    pub(super) seats: u64,
+}
+
+pub(super) struct Workload {
+    plan: Arc<Plan>,
+    /// Of the plan's wallets.
+    addresses: Vec<Address>,
+    pub(super) dice: Dice,
+}
+
+impl Workload {
+    pub(super) fn new(plan: Arc<Plan>) -> Self {
+        let Genesis { issuer, users, merchants, .. } = &*plan.genesis;
+        let addresses = [&[*issuer], &users[..], merchants].concat();
+        Self { addresses, dice: Dice::new(plan.seed, "workload"), plan }
+    }
+
+    pub(super) fn wallet(&self, address: Address) -> &Wallet {
+        &self.plan.wallets[self.addresses.iter().position(|&own| own == address).expect("one of the cast")]
+    }
+
+    /// The next transaction, and what is wrong with it on purpose.
+    pub(super) fn next(&mut self, network: &Network, wall_ms: u64) -> (SignedBundle, Option<Flaw>) {
+        let mut steps = Vec::new();
+        let only = self.dice.percent(self.plan.singles_percent).then(|| self.dice.pick(&network.ledgers));
+        let mut actor = self.user();
+        for _ in 0..self.dice.pick(&[1, 1, 1, 2, 2, 4]) {
+            let ledger = only.clone().unwrap_or_else(|| self.dice.pick(&network.ledgers));
+            if only.is_some() || self.dice.percent(30) {
+                self.act_alone(&ledger, actor, &mut steps);
+            } else {
+                self.trade(network, &ledger, actor, &mut steps);
+            }
+            if self.dice.percent(30) {
+                actor = self.user();
+            }
+        }
+        let lifetime_s = self.dice.within(1..=u64::from(network.max_lifetime_s) - 1);
+        let mut bundle = self.bundle(network, steps, wall_ms / 1000 + lifetime_s);
+        let flaw = self.dice.percent(4).then(|| self.spoil(&mut bundle)).flatten();
+        let mut signed = self.sign(bundle);
+        if flaw == Some(Flaw::BadSignature) {
+            signed.signatures[0].0[7] ^= 1;
+        }
+        (signed, flaw)
+    }
+
+    /// A bundle with a part on every ledger, which no state and no policy can stop.
+    pub(super) fn sure_to_land(&mut self, network: &Network, wall_ms: u64) -> SignedBundle {
+        let (issuer, asset) = (self.plan.genesis.issuer, Name::new(&format!("new-{:x}", self.dice.roll())));
+        let step = |ledger: &LedgerInfo| {
+            let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
+            match ledger.kind {
+                kind::MARKETPLACE => Step { asset, ..step(action::CREATE_ITEM) },
+                kind::TICKETING => {
+                    Step { asset, price: 1, accepts: vec![kind::PAYMENTS], ..step(action::CREATE_EVENT) }
+                }
+                _ => Step { to: issuer, ..step(action::ISSUE) },
+            }
+        };
+        let expiry_s = wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1;
+        let bundle = self.bundle(network, network.ledgers.iter().map(step).collect(), expiry_s);
+        self.sign(bundle)
+    }
+
+    fn bundle(&mut self, network: &Network, steps: Vec<Step>, expiry_s: u64) -> Bundle {
+        let salt = Salt(self.dice.roll().to_be_bytes());
+        Bundle { network: network.name, steps, expires_at: expiry_s as u32, salt }
+    }
+
+    fn sign(&self, bundle: Bundle) -> SignedBundle {
+        let digest = eip712::bundle_digest(&bundle);
+        let signatures = bundle.signers().iter().map(|&who| self.wallet(who).sign_digest(&digest)).collect();
+        SignedBundle { bundle, signatures }
+    }
+
+    fn spoil(&mut self, bundle: &mut Bundle) -> Option<Flaw> {
+        let flaw =
+            self.dice.pick(&[Flaw::BadSignature, Flaw::Expired, Flaw::Malformed, Flaw::Unpaid, Flaw::Unpaid]);
+        match flaw {
+            Flaw::Expired => bundle.expires_at -= 100,
+            Flaw::Malformed => bundle.steps[0].amount = 0,
+            Flaw::Unpaid => {
+                let purchase = bundle.steps.iter().find(|step| step.payment != 0)?.clone();
+                bundle.steps.push(Step {
+                    payment: self.dice.pick(&[0, purchase.payment, purchase.payment]),
+                    ..purchase
+                });
+            }
+            Flaw::BadSignature | Flaw::Underpaid => {}
+        }
+        Some(flaw)
+    }
+
+    /// Adds a step that needs no payment.
+    fn act_alone(&mut self, ledger: &LedgerInfo, actor: Address, steps: &mut Vec<Step>) {
+        let ware @ Ware { asset, seller, price, seats } = self.ware(ledger.kind);
+        let (to, amount) = (self.user(), self.dice.within(1..=3));
+        let step = |action, from| Step { asset, amount, ..Step::new(ledger.name, action, from) };
+        let families =
+            [kind::PAYMENTS, kind::PAYMENTS, kind::PAYMENTS, Name::new("payments-1"), kind::LOYALTY];
+        let accepts = vec![self.dice.pick(&families)];
+        let owner = if self.dice.percent(85) { seller } else { actor };
+        steps.push(match (ledger.kind, self.dice.below(10)) {
+            (kind::TICKETING, 0..=2) => {
+                let action = if seats > 0 { action::CREATE_NUMBERED_EVENT } else { action::CREATE_EVENT };
+                Step { price, accepts, amount: seats.max(amount), ..step(action, owner) }
+            }
+            (kind::TICKETING, _) => Step { to, seat: self.seat(ware), ..step(action::GIVE_TICKET, actor) },
+            (kind::MARKETPLACE, 0..=1) => Step { amount: 2 * amount, ..step(action::CREATE_ITEM, owner) },
+            (kind::MARKETPLACE, 2..=6) => Step { price, accepts, ..step(action::LIST, owner) },
+            (kind::MARKETPLACE, _) => step(action::DELIST, owner),
+            (_, 0) => Step {
+                asset: Name::default(),
+                price: amount + 1,
+                accepts,
+                ..step(action::RUN_PROGRAMME, owner)
+            },
+            (_, 1) => {
+                let issuer = if self.dice.percent(90) { self.plan.genesis.issuer } else { actor };
+                let amount = if self.dice.percent(8) { MAX_AMOUNT / 2 } else { self.sum() };
+                Step { to, amount, ..Step::new(ledger.name, action::ISSUE, issuer) }
+            }
+            _ => Step::transfer(ledger.name, actor, to, self.sum()),
+        });
+    }
+
+    /// Adds a payment, and on `ledger` what it pays for.
+    fn trade(&mut self, network: &Network, ledger: &LedgerInfo, buyer: Address, steps: &mut Vec<Step>) {
+        let ware @ Ware { asset, seller, price, .. } = self.ware(ledger.kind);
+        let amount = self.dice.pick(&[1, 1, 2, 3]);
+        let is_money =
+            |it: &&LedgerInfo| it.kind == kind::PAYMENTS || (it.kind == kind::LOYALTY && amount == 3);
+        let money = self.dice.pick(&network.ledgers.iter().filter(is_money).collect::<Vec<_>>()).name;
+        let payee = if self.dice.percent(3) { self.user() } else { seller };
+        steps.push(Step::transfer(money, buyer, payee, price * amount + u64::from(self.dice.percent(3))));
+        let payment = steps.len() as u8;
+        let step = |action| Step { payment, ..Step::new(ledger.name, action, buyer) };
+        steps.push(match ledger.kind {
+            kind::TICKETING => Step { asset, amount, seat: self.seat(ware), ..step(action::BUY_TICKET) },
+            kind::MARKETPLACE => Step { asset, amount, to: seller, ..step(action::BUY_ITEM) },
+            kind::LOYALTY => step(action::EARN),
+            _ => Step::transfer(ledger.name, self.user(), buyer, self.sum()),
+        });
+    }
+
+    /// Something that a ledger of this kind sells, or may come to sell.
+    pub(super) fn ware(&mut self, kind: Name) -> Ware {
+        let genesis = &self.plan.genesis;
+        let (merchant, number) = (self.dice.below(2) as usize, self.dice.below(CREATABLE));
+        let (seller, is_ticketing) = (genesis.users[number as usize], kind == kind::TICKETING);
+        match self.dice.below(10) {
+            0..=3 if is_ticketing => {
+                let event = self.dice.pick(&genesis.events);
+                let seats = if event.numbered { event.seats } else { 0 };
+                Ware { asset: event.name, seller: event.organizer, price: event.price, seats }
+            }
+            0..=4 => {
+                let (asset, seller) = (Genesis::merchant_asset(merchant), genesis.merchants[merchant]);
+                Ware { asset, seller, price: Genesis::MERCHANT_PRICE, seats: 0 }
+            }
+            5 => {
+                let asset = if is_ticketing { Genesis::SEASON_PASS } else { Genesis::COLLECTIBLE };
+                Ware { asset, seller, price: 2, seats: 0 }
+            }
+            _ => {
+                let seats = if is_ticketing { 4 * number } else { 0 };
+                Ware { asset: Name::new(&format!("made-{number}")), seller, price: 3 + number, seats }
+            }
+        }
+    }
+
+    fn seat(&mut self, ware: Ware) -> u32 {
+        (self.dice.within(ware.seats.min(1)..=ware.seats) + u64::from(self.dice.percent(2))) as u32
+    }
+
+    pub(super) fn user(&mut self) -> Address {
+        self.dice.pick(&self.plan.genesis.users)
+    }
+
+    /// So much money that a user can spend it only a few times.
+    fn sum(&mut self) -> u64 {
+        self.dice.within(1..=self.plan.genesis.balance * 2 / 3)
+    }
+}

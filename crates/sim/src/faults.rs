@@ -1,0 +1,301 @@
+//! Strikes at random, and undoes each fault a while later.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_host::{MemoryDisk, Point};
+use sb_protocol::{Name, NodeId};
+
+use crate::{
+    dice::Dice,
+    world::{Conditions, World},
+};
+
+/// The furthest that a clock jumps.
+pub(crate) const MAX_SKEW_MS: u64 = 3000;
+const MAX_LOSS_PERCENT: u64 = 30;
+const LONGEST_FAULT_MS: u64 = 7000;
+/// Between two copies of a disk, to which it may later be rolled back.
+const BACKUP_GAP_MS: u64 = 400;
+
+/// A kind of fault. Each seed draws some of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Kill,
+    /// A kill at the moment at which some node next reaches a [`Point`].
+    CrashAtPoint,
+    /// A kill that drops or tears what was not synced.
+    PowerLoss,
+    Pause,
+    Cut,
+    /// Loss, repeats, delay and reordering of what some nodes send.
+    BadLink,
+    /// The same for all nodes.
+    BadWeather,
+    SlowDisk,
+    SlowChecks,
+    /// Writes begin to fail, which stops the node.
+    FullDisk,
+    Wipe,
+    RollBack,
+    Corrupt,
+    ClockJump,
+    Veto,
+}
+
+impl Kind {
+    pub(crate) const ALL: [Self; 15] = [
+        Self::Kill,
+        Self::CrashAtPoint,
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Cut,
+        Self::BadLink,
+        Self::BadWeather,
+        Self::SlowDisk,
+        Self::SlowChecks,
+        Self::FullDisk,
+        Self::Wipe,
+        Self::RollBack,
+        Self::Corrupt,
+        Self::ClockJump,
+        Self::Veto,
+    ];
+}
+
+/// What a fault does to its nodes for as long as it lasts.
+#[derive(Debug, Clone)]
+enum Ailment {
+    Down,
+    Paused,
+    FailingDisk,
+    /// Loses what they send to the `others` if `outward`, and what the others send them if `inward`.
+    Cut {
+        others: Vec<NodeId>,
+        outward: bool,
+        inward: bool,
+    },
+    Link {
+        loss_percent: u64,
+        repeat_percent: u64,
+        delay_ms: u64,
+        jitter_ms: u64,
+    },
+    SlowDisk {
+        ms: u64,
+    },
+    SlowChecks {
+        ms: u64,
+    },
+    Skew {
+        ms: i64,
+    },
+    Veto {
+        percent: u8,
+    },
+}
+
+struct Fault {
+    nodes: Vec<NodeId>,
+    ailment: Ailment,
+    until_ms: u64,
+}
+
+pub(crate) struct Faults {
+    active: Vec<Fault>,
+    next_ms: u64,
+    /// The replicas whose disks have been harmed, and that are not yet back in good standing.
+    harmed: BTreeSet<NodeId>,
+    backups: BTreeMap<NodeId, MemoryDisk>,
+    dice: Dice,
+}
+
+impl Faults {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed, "faults");
+        // Some strike while the groups are still being founded.
+        let next_ms = dice.within(1..=4500);
+        Self { active: Vec::new(), next_ms, harmed: BTreeSet::new(), backups: BTreeMap::new(), dice }
+    }
+
+    pub(crate) fn tick(&mut self, world: &mut World) {
+        if let Some(id) = world.trapped.take() {
+            self.stop(world, vec![id], world.plan.faults.contains(&Kind::PowerLoss));
+        }
+        if self.active.extract_if(.., |fault| fault.until_ms <= world.now_ms).count() > 0 {
+            self.impose(world);
+        }
+        if world.now_ms.is_multiple_of(BACKUP_GAP_MS) && world.plan.faults.contains(&Kind::RollBack) {
+            let id = self.dice.pick(&world.ids());
+            self.backups.insert(id, world.node(id).disk.copy());
+        }
+        if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
+            self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
+            let kind = self.dice.pick(&world.plan.faults);
+            self.strike(world, kind);
+        }
+    }
+
+    /// Ends every fault.
+    pub(crate) fn heal(mut self, world: &mut World) {
+        tracing::info!("{} ms: healing", world.now_ms);
+        self.active.clear();
+        world.trap = None;
+        self.impose(world);
+    }
+
+    fn strike(&mut self, world: &mut World, kind: Kind) {
+        let mut nodes = self.draw_target(world);
+        let dice = &mut self.dice;
+        let ailment = match kind {
+            Kind::Kill | Kind::PowerLoss => return self.stop(world, nodes, kind == Kind::PowerLoss),
+            Kind::Wipe | Kind::RollBack | Kind::Corrupt => return self.harm_disk(world, nodes, kind),
+            Kind::CrashAtPoint => {
+                world.trap = Some(dice.pick(Point::ALL));
+                return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
+            }
+            Kind::Pause => Ailment::Paused,
+            Kind::FullDisk => {
+                nodes.retain(|id| !id.is_gateway() && !world.spared.contains(&id.group));
+                Ailment::FailingDisk
+            }
+            Kind::Cut => {
+                let (outward, inward) =
+                    dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+                let mut others = if dice.percent(60) { world.ids() } else { self.draw_target(world) };
+                others.retain(|other| !nodes.contains(other));
+                Ailment::Cut { others, outward, inward }
+            }
+            Kind::BadLink | Kind::BadWeather => {
+                if kind == Kind::BadWeather {
+                    nodes = world.ids();
+                }
+                let mut maybe = |most| if dice.percent(60) { dice.within(0..=most) } else { 0 };
+                let (loss_percent, repeat_percent) = (maybe(MAX_LOSS_PERCENT), maybe(30));
+                let (delay_ms, jitter_ms) = (maybe(22).pow(2), maybe(30).pow(2));
+                Ailment::Link { loss_percent, repeat_percent, delay_ms, jitter_ms }
+            }
+            Kind::SlowDisk => Ailment::SlowDisk { ms: dice.mostly_small(600) },
+            Kind::SlowChecks => Ailment::SlowChecks { ms: dice.mostly_small(600) },
+            Kind::ClockJump => {
+                Ailment::Skew { ms: dice.mostly_small(MAX_SKEW_MS) as i64 * dice.pick(&[-1, 1]) }
+            }
+            Kind::Veto => {
+                nodes = world.members(dice.pick(&world.network.ledgers).name);
+                Ailment::Veto { percent: dice.within(10..=100) as u8 }
+            }
+        };
+        self.begin(world, nodes, ailment);
+    }
+
+    /// A gateway; or the leader, any one, a majority or all of a group; or the leader or all of each.
+    fn draw_target(&mut self, world: &World) -> Vec<NodeId> {
+        let groups: Vec<Name> = world.network.groups().collect();
+        let group = self.dice.pick(&groups);
+        let mut members = world.members(group);
+        let any = self.dice.pick(&members);
+        let leader = world.leader(group).unwrap_or(any);
+        match self.dice.below(40) {
+            0..=3 => vec![self.dice.pick(&world.members(NodeId::GATEWAYS))],
+            4..=20 => vec![leader],
+            21..=29 => vec![any],
+            30..=32 => {
+                members.sort_by_key(|&id| (id != leader, id != any));
+                members.truncate(members.len() / 2 + 1);
+                members
+            }
+            33..=36 => members,
+            37..=38 => groups.into_iter().filter_map(|group| world.leader(group)).collect(),
+            _ => world.ids(),
+        }
+    }
+
+    fn stop(&mut self, world: &mut World, mut nodes: Vec<NodeId>, loses_power: bool) {
+        nodes.retain(|id| !world.spared.contains(&id.group));
+        for &id in &nodes {
+            world.stop(id);
+            if loses_power {
+                tracing::info!("{} ms: {id} loses power", world.now_ms);
+                world.node(id).disk.power_loss(&mut || self.dice.roll());
+            }
+        }
+        self.begin(world, nodes, Ailment::Down);
+    }
+
+    /// Kills `nodes`, and harms the disks of as many as their groups can do without.
+    fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: Kind) {
+        self.harmed.retain(|&id| !world.is_in_good_standing(id));
+        nodes.retain(|id| !id.is_gateway() && !world.changing.contains(&id.group));
+        nodes.iter().for_each(|&id| world.stop(id));
+        for &id in &nodes {
+            let others = self.harmed.iter().filter(|other| other.group == id.group && **other != id).count();
+            let disk = &world.node(id).disk;
+            if 2 * (others + 1) >= world.members(id.group).len() || world.node(id).conditions.is_disk_failing
+            {
+                continue;
+            }
+            tracing::info!("{} ms: {kind:?} the disk of {id}", world.now_ms);
+            self.harmed.insert(id);
+            match (kind, self.backups.get(&id)) {
+                (Kind::Corrupt, _) => {
+                    let count = self.dice.within(1..=6) as usize;
+                    let flipped = disk.flip_bytes(count, &mut || self.dice.roll());
+                    tracing::info!("{} ms: flipped {flipped:?}", world.now_ms);
+                }
+                (Kind::RollBack, Some(backup)) => {
+                    disk.roll_back_to(backup);
+                    disk.stop_failing();
+                }
+                _ => disk.wipe(),
+            }
+        }
+        self.begin(world, nodes, Ailment::Down);
+    }
+
+    fn begin(&mut self, world: &mut World, nodes: Vec<NodeId>, ailment: Ailment) {
+        let until_ms = world.now_ms + 1 + self.dice.mostly_small(LONGEST_FAULT_MS);
+        tracing::info!("{} ms: until {until_ms} ms, {nodes:?} {ailment:?}", world.now_ms);
+        self.active.push(Fault { nodes, ailment, until_ms });
+        self.impose(world);
+    }
+
+    fn impose(&self, world: &mut World) {
+        for id in world.ids() {
+            let mut conditions = Conditions::default();
+            self.active.iter().for_each(|fault| fault.add_to(&mut conditions, id));
+            world.impose(id, conditions);
+        }
+    }
+}
+
+impl Fault {
+    fn add_to(&self, conditions: &mut Conditions, id: NodeId) {
+        if let Ailment::Cut { others, inward, .. } = &self.ailment
+            && others.contains(&id)
+        {
+            conditions.cut_from.extend(self.nodes.iter().filter(|_| *inward));
+            // A gateway that has lost a leader whom its peers still hear is at fault itself.
+            let is_whole_cut = others.iter().any(|other| self.nodes.iter().any(|it| it.group == other.group));
+            conditions.is_targeted |= id.is_gateway() && !is_whole_cut;
+        }
+        if !self.nodes.contains(&id) {
+            return;
+        }
+        conditions.is_targeted |= !matches!(self.ailment, Ailment::Veto { .. });
+        match self.ailment {
+            Ailment::Down => conditions.is_down = true,
+            Ailment::Paused => conditions.is_paused = true,
+            Ailment::FailingDisk => conditions.is_disk_failing = true,
+            Ailment::Cut { ref others, outward, .. } => {
+                conditions.cut_from.extend(others.iter().filter(|_| outward))
+            }
+            Ailment::Link { loss_percent, repeat_percent, delay_ms, jitter_ms } => {
+                (conditions.loss_percent, conditions.repeat_percent) = (loss_percent, repeat_percent);
+                (conditions.delay_ms, conditions.jitter_ms) = (delay_ms, jitter_ms);
+            }
+            Ailment::SlowDisk { ms } => conditions.slow_disk_ms = ms,
+            Ailment::SlowChecks { ms } => conditions.slow_checks_ms = ms,
+            Ailment::Skew { ms } => conditions.skew_ms = ms,
+            Ailment::Veto { percent } => conditions.not_now_percent = percent,
+        }
+    }
+}

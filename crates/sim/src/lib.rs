@@ -1,0 +1,68 @@
+//! A whole network on a simulated clock, network and disk, from one seed.
+//!
+//! The nodes are the production ledgers, builders and gateways, Raft included, on a simulated
+//! [`sb_host::Host`] and a [`sb_host::MemoryDisk`]. A seed always gives the same run.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `plan` | draws the network's shape, timings and policies, the traffic, and which faults are on |
+//! | `world` | delivers messages, runs jobs and wakes processes, one millisecond at a time |
+//! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
+//! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
+//! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
+//! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
+//! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
+//!
+//! No more disks are harmed at once than a group can do without. Nothing else is held back: any
+//! number of nodes may be down, frozen or cut off. A process takes no simulated time over its own
+//! work, so the simulator says nothing about capacity.
+
+mod clients;
+mod dice;
+mod faults;
+mod monitor;
+mod operator;
+mod outcome;
+mod plan;
+mod run;
+mod world;
+
+use std::{
+    any::Any,
+    sync::{Mutex, mpsc},
+    thread,
+};
+
+pub use operator::Change;
+pub use outcome::{Breach, Check, Outcome, Tally};
+use plan::Plan;
+pub use run::run;
+use tracing::subscriber::{self, NoSubscriber};
+
+/// Runs `seeds`, `jobs` at a time and without logs, and shows `each` outcome as it comes.
+pub fn run_many(seeds: impl Iterator<Item = u64> + Send, jobs: usize, each: impl FnMut(Outcome)) {
+    let (seeds, (sender, outcomes)) = (Mutex::new(seeds), mpsc::sync_channel(jobs));
+    let next_seed = || seeds.lock().expect("drawing a seed does not panic").next();
+    thread::scope(|scope| {
+        for sender in vec![sender; jobs] {
+            scope
+                .spawn(move || while next_seed().is_some_and(|seed| sender.send(run_apart(seed)).is_ok()) {});
+        }
+        outcomes.into_iter().for_each(each);
+    });
+}
+
+/// On a thread of its own, whose name puts the seed in the message of any panic.
+fn run_apart(seed: u64) -> Outcome {
+    let quietly = move || subscriber::with_default(NoSubscriber::new(), || run(seed));
+    let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(quietly);
+    thread.expect("a thread can be started").join().unwrap_or_else(|panic| {
+        let breach = Breach { check: Check::Panic, detail: message_of(&*panic) };
+        Outcome { seed, breaches: vec![breach], tally: Tally { seeds: 1, ..Tally::default() }, trace: 0 }
+    })
+}
+
+fn message_of(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<&str>().copied().or(panic.downcast_ref::<String>().map(String::as_str));
+    text.unwrap_or_default().to_owned()
+}

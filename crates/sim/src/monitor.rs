@@ -1,0 +1,135 @@
+//! What is checked while the run goes on, by looking inside the nodes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use sb_protocol::{BundleId, Name, NodeId};
+use sb_replica::{ReplicaStatus, Standing};
+
+use crate::{Check, clients::Clients, world::World};
+
+/// Promise 5.
+const SINGLE_WITHIN_MS: u64 = 2000;
+/// A ledger is healthy for a single if it has been so for this long before, and stays so meanwhile.
+const HEALTHY_BEFORE_MS: u64 = 2000;
+const LOOK_EVERY_MS: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    /// How many singles were held to the 2 s promise.
+    pub(crate) healthy_singles: u64,
+    /// Those whose time is not yet up, oldest first.
+    singles: VecDeque<BundleId>,
+    /// By group and term.
+    leaders: BTreeMap<(Name, u64), u16>,
+    /// Who was first seen to have applied a group's log up to an index, and the checksum of its state.
+    states: BTreeMap<(Name, u64), (NodeId, u32)>,
+    /// The furthest that any replica of each group had applied at the last look.
+    applied: BTreeMap<Name, u64>,
+    /// When each replica was first seen to have caught up, after the last fault on it.
+    caught_up_ms: BTreeMap<NodeId, u64>,
+}
+
+impl Monitor {
+    pub(crate) fn time(&mut self, ids: Vec<BundleId>) {
+        self.singles.extend(ids.into_iter().filter(|id| id.single_on().is_some()));
+    }
+
+    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients) {
+        let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
+        if let Some(id) = self.singles.pop_front_if(is_up) {
+            self.judge_wait(world, clients, id);
+            return self.tick(world, clients);
+        }
+        if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
+            let replicas: Vec<_> =
+                world.ids().into_iter().filter_map(|id| world.node(id).replica()).collect();
+            for replica in &replicas {
+                self.compare(world, replica);
+                self.note_health(world, replica);
+            }
+            for ReplicaStatus { id, applied_index, .. } in replicas {
+                let applied = self.applied.entry(id.group).or_default();
+                *applied = applied_index.max(*applied);
+            }
+        }
+    }
+
+    /// A term has one leader, and the same log leads to the same state.
+    fn compare(
+        &mut self,
+        world: &mut World,
+        &ReplicaStatus { id, leading, term, applied_index, .. }: &ReplicaStatus,
+    ) {
+        if leading
+            && let Some(other) =
+                self.leaders.insert((id.group, term), id.number).filter(|&it| it != id.number)
+        {
+            world.breach(Check::Agreement, format!("{id} and replica {other} both lead term {term}"));
+        }
+        let Some(checksum) = world.node(id).role().and_then(|role| role.checksum()) else { return };
+        let (first, expected) = *self.states.entry((id.group, applied_index)).or_insert((id, checksum));
+        if checksum != expected && !world.breaches.iter().any(|breach| breach.check == Check::Agreement) {
+            world.breach(Check::Agreement, format!("{id} and {first} differ after entry {applied_index}"));
+        }
+    }
+
+    fn note_health(&mut self, world: &World, replica: &ReplicaStatus) {
+        let is_voter = replica.members.iter().any(|it| it.number == replica.id.number && it.voter);
+        let has_caught_up = replica.standing == Standing::Good
+            && replica.leader.is_some()
+            && self.applied.get(&replica.id.group).is_some_and(|&applied| replica.applied_index >= applied);
+        if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
+            self.caught_up_ms.insert(replica.id, world.now_ms);
+        }
+    }
+
+    fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
+        let undisturbed_ms = world.node(id).undisturbed_since_ms?;
+        self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
+    }
+
+    fn judge_wait(&mut self, world: &mut World, clients: &Clients, id: BundleId) {
+        let single = &clients.transactions[&id];
+        let ledger = single.signed.bundle.steps[0].ledger;
+        let members = world.members(ledger);
+        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= single.sent_ms;
+        let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
+        let gateway_ms =
+            single.gateway.and_then(|number| world.node(NodeId::gateway(number)).undisturbed_since_ms);
+        if 2 * well <= members.len() || gateway_ms.is_none_or(|since_ms| since_ms > single.sent_ms) {
+            return;
+        }
+        self.healthy_singles += 1;
+        if single.outcome.is_none() && !single.was_refused {
+            let (sent_ms, gateway) = (single.sent_ms, single.gateway);
+            let detail = format!(
+                "{id} is not final: sent at {sent_ms} ms to a healthy {ledger} by gateway {gateway:?}"
+            );
+            world.breach(Check::Isolation, detail);
+        }
+    }
+}
+
+/// What shows that the network has not come to rest, if anything does.
+pub(crate) fn unrest(world: &World) -> Option<String> {
+    let unrest_of = |id: NodeId| {
+        let Some(role) = world.node(id).role() else { return Some(format!("{id} to run")) };
+        let status = role.status()?;
+        let leader_has = world.leader(id.group).and_then(|leader| world.node(leader).replica());
+        let is_level = leader_has.is_some_and(|leader| leader.applied_index == status.replica.applied_index);
+        let awaited = match status.replica.waiting_for {
+            Some(awaited) => awaited,
+            None if !is_level => "the entries that its leader has applied".into(),
+            None if status.pulse.pending > 0 => {
+                format!("the outcomes of {} transactions", status.pulse.pending)
+            }
+            None if !status.pulse.open.is_empty() => {
+                format!("the links {:?} to be decided", status.pulse.open)
+            }
+            None if role.keys_held() > 0 => format!("{} holds to end", role.keys_held()),
+            None => return None,
+        };
+        Some(format!("{id} to have {awaited}"))
+    };
+    world.ids().into_iter().find_map(unrest_of)
+}

@@ -1,0 +1,158 @@
+//! What a run found, and how much it tried.
+
+use std::{collections::BTreeMap, fmt};
+
+use sb_audit::{Promise, Violation};
+use sb_host::Point;
+use sb_protocol::{Bundle, Name, Reason, Status};
+
+use crate::Change;
+
+/// What a run can fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// The check of the clients' record and the chains against a promise.
+    Record(Promise),
+    /// A single on a healthy ledger is final within 2 s.
+    Isolation,
+    /// A receipt proves what it is for.
+    Receipts,
+    /// A term has one leader, and replicas that have applied the same log have the same state.
+    Agreement,
+    /// After healing all becomes final, nothing stays held, and a fresh bundle lands.
+    Recovery,
+    /// No node stops unless its disk fails.
+    NodeStopped,
+    /// Nothing panics.
+    Panic,
+    /// While all history is kept, the record can be checked in full.
+    Unchecked,
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Record(promise) => return promise.fmt(f),
+            Self::Isolation => "isolation",
+            Self::Receipts => "receipts",
+            Self::Agreement => "agreement",
+            Self::Recovery => "recovery",
+            Self::NodeStopped => "node stopped",
+            Self::Panic => "panic",
+            Self::Unchecked => "not checked",
+        })
+    }
+}
+
+/// One failure of a check.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Breach {
+    /// Which.
+    pub check: Check,
+    /// What happened.
+    pub detail: String,
+}
+
+impl From<Violation> for Breach {
+    fn from(Violation { promise, id, detail }: Violation) -> Self {
+        let detail = id.map_or_else(|| detail.clone(), |id| format!("{id}: {detail}"));
+        Self { check: Check::Record(promise), detail }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.check, self.detail)
+    }
+}
+
+/// The result of one seed.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The seed.
+    pub seed: u64,
+    /// Empty if it passed.
+    pub breaches: Vec<Breach>,
+    /// What it tried.
+    pub tally: Tally,
+    /// A checksum of every message between nodes, with its time.
+    pub trace: u32,
+}
+
+impl fmt::Display for Outcome {
+    /// A line for the first breach of each check.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let firsts: BTreeMap<_, _> =
+            self.breaches.iter().rev().map(|breach| (breach.check, breach)).collect();
+        firsts.values().try_for_each(|breach| writeln!(f, "seed {}: {breach}", self.seed))
+    }
+}
+
+/// What some runs have tried, to show that a pass means something.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// How many runs.
+    pub seeds: u64,
+    /// How long they lasted.
+    pub simulated_ms: u64,
+    /// The transactions sent.
+    pub transactions: u64,
+    /// The singles that were held to the 2 s promise.
+    pub healthy_singles: u64,
+    /// How often a status was *pruned*.
+    pub pruned_statuses: u64,
+    /// The steps that landed, by action.
+    pub actions: BTreeMap<Name, u64>,
+    /// The failures, by reason.
+    pub failures: BTreeMap<Reason, u64>,
+    /// How often each point was reached.
+    pub points: BTreeMap<Point, u64>,
+    /// How often each change was carried through.
+    pub changes: BTreeMap<Change, u64>,
+}
+
+impl Tally {
+    pub(crate) fn count(&mut self, bundle: &Bundle, outcome: Option<Status>) {
+        self.transactions += 1;
+        match outcome {
+            Some(Status::Applied { .. }) => {
+                merge(&mut self.actions, bundle.steps.iter().map(|it| (it.action, 1)))
+            }
+            Some(Status::Failed(failure)) => merge(&mut self.failures, [(failure.reason, 1)]),
+            _ => {}
+        }
+    }
+
+    /// Takes in another.
+    pub fn add(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.simulated_ms += other.simulated_ms;
+        self.transactions += other.transactions;
+        self.healthy_singles += other.healthy_singles;
+        self.pruned_statuses += other.pruned_statuses;
+        merge(&mut self.actions, other.actions);
+        merge(&mut self.failures, other.failures);
+        merge(&mut self.points, other.points);
+        merge(&mut self.changes, other.changes);
+    }
+}
+
+fn merge<K: Ord>(counts: &mut BTreeMap<K, u64>, more: impl IntoIterator<Item = (K, u64)>) {
+    more.into_iter().for_each(|(key, count)| *counts.entry(key).or_default() += count);
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fn list<K>(counts: &BTreeMap<K, u64>, name: impl Fn(&K) -> String) -> String {
+            counts.iter().map(|(key, count)| format!("{} {count}", name(key))).collect::<Vec<_>>().join(", ")
+        }
+        writeln!(f, "landed:  {}", list(&self.actions, Name::to_string))?;
+        writeln!(f, "failed:  {}", list(&self.failures, |reason| reason.name().into()))?;
+        writeln!(f, "reached: {}", list(&self.points, |point| point.name().into()))?;
+        writeln!(f, "changes: {}", list(&self.changes, |change| format!("{change:?}")))?;
+        let Self { seeds, transactions, healthy_singles, pruned_statuses, .. } = self;
+        let hours = self.simulated_ms as f64 / 3_600_000.0;
+        write!(f, "{seeds} seeds, {hours:.2} simulated hours, {transactions} transactions, ")?;
+        write!(f, "{healthy_singles} singles held to 2 s, {pruned_statuses} statuses pruned")
+    }
+}

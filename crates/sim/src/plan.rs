@@ -1,0 +1,154 @@
+//! What a seed draws before its run begins: the network, its policies, the traffic and the faults.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use sb_ledger::{BlockSize, Order, StandardPolicy};
+use sb_protocol::{
+    BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, ScarceEvent, Wallet,
+    action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+};
+
+use crate::{dice::Dice, faults::Kind, operator::Change};
+
+/// One seed's run, in outline.
+pub(crate) struct Plan {
+    pub(crate) seed: u64,
+    /// As it is founded.
+    pub(crate) network: Arc<Network>,
+    pub(crate) genesis: Arc<Genesis>,
+    /// The keys of the issuer, the users and the merchants, in that order.
+    pub(crate) wallets: Vec<Wallet>,
+    /// Of the ledgers that do not take everything as it comes.
+    pub(crate) policies: BTreeMap<Name, StandardPolicy>,
+    /// Whether logs, checkpoints and stores are so small that a little traffic reaches all their paths.
+    pub(crate) has_tiny_files: bool,
+    /// The longest that a healthy disk takes over a job.
+    pub(crate) disk_ms: u64,
+    /// For how long there are traffic and faults.
+    pub(crate) storm_ms: u64,
+    pub(crate) transactions_per_s: u64,
+    pub(crate) singles_percent: u64,
+    pub(crate) faults: Vec<Kind>,
+    /// The mean time between two faults.
+    pub(crate) fault_gap_ms: u64,
+    pub(crate) changes: Vec<Change>,
+}
+
+impl Plan {
+    pub(crate) fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed, "plan");
+        let network = draw_network(dice);
+        let (users, merchants) = (dice.within(4..=12) as usize, 2);
+        let wallets: Vec<_> =
+            (0..=users + merchants).map(|number| Wallet::derive(seed, "sim", number as u64)).collect();
+        let addresses: Vec<_> = wallets.iter().map(Wallet::address).collect();
+        let genesis = Genesis {
+            issuer: addresses[0],
+            users: addresses[1..=users].to_vec(),
+            merchants: addresses[users + 1..].to_vec(),
+            balance: dice.pick(&[30, 100, 100, 1000]),
+            accounts_per_ledger: dice.pick(&[0, 50, 400]),
+            events: [("final", false), ("opera", true)]
+                .map(|(name, numbered)| ScarceEvent {
+                    name: Name::new(name),
+                    ledger: ledger_name(TICKETING, 0),
+                    organizer: addresses[1],
+                    seats: dice.within(2..=30),
+                    numbered,
+                    price: dice.within(1..=15),
+                })
+                .into(),
+        };
+        let fussy = dice.some_of(&network.ledgers, 25);
+        let share_of_faults = dice.pick(&[15, 40, 40, 100]);
+        let changes = if dice.percent(30) { dice.within(1..=2) } else { 0 };
+        Self {
+            seed,
+            policies: fussy.into_iter().map(|ledger| (ledger.name, draw_policy(dice, &genesis))).collect(),
+            network: Arc::new(network),
+            genesis: Arc::new(genesis),
+            wallets,
+            has_tiny_files: dice.percent(85),
+            disk_ms: dice.pick(&[1, 3, 10]),
+            storm_ms: dice.within(10_000..=22_000),
+            transactions_per_s: dice.pick(&[8, 20, 20, 45]),
+            singles_percent: dice.pick(&[20, 50, 80]),
+            faults: dice.some_of(Kind::ALL, share_of_faults),
+            fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
+            changes: (0..changes).map(|_| dice.pick(&Change::ALL)).collect(),
+        }
+    }
+
+    pub(crate) fn policy(&self, ledger: Name) -> StandardPolicy {
+        self.policies.get(&ledger).cloned().unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Network { slot_ms, delay_ms, max_lifetime_s, retention_s, gateways, .. } = &*self.network;
+        let size = |group| self.network.members(group).map_or(0, <[_]>::len);
+        let groups: Vec<_> = self.network.groups().map(|group| format!("{group} x{}", size(group))).collect();
+        write!(
+            f,
+            "{}, gateway x{}; slot {slot_ms} ms, delay {delay_ms} ms, ",
+            groups.join(", "),
+            gateways.len()
+        )?;
+        write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
+        write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
+        write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)
+    }
+}
+
+fn draw_network(dice: &mut Dice) -> Network {
+    let mut kinds = vec![(PAYMENTS, 0), (TICKETING, 0)];
+    kinds.extend(dice.some_of([(PAYMENTS, 1), (MARKETPLACE, 0), (LOYALTY, 0)], 45));
+    let (builders, gateways) = (dice.pick(&[1, 1, 2, 3]), dice.pick(&[1, 2, 2, 3]));
+    let slot_ms = dice.pick(&[1000, 1000, 1000, 500, 250, 100]);
+    // Deadlines shrink with the slot, and leave room only for a delay that is small beside it.
+    let delay_ms = dice.pick(&[0, 0, slot_ms / 200, slot_ms / 50]);
+    let (max_lifetime_s, retention_s) =
+        (dice.pick(&[6, 12, 40]), dice.percent(12).then(|| dice.pick(&[1, 4])));
+    let mut members = || (0..dice.pick(&[3, 3, 3, 5])).collect();
+    Network {
+        name: Name::new("simulated"),
+        revision: 1,
+        slot_ms,
+        delay_ms,
+        max_lifetime_s,
+        retention_s,
+        ledgers: kinds.into_iter().map(|(kind, number)| ledger_info(kind, number, members())).collect(),
+        builders: (0..builders).map(|number| builder_info(number, members(), 0)).collect(),
+        gateways: (0..gateways).collect(),
+    }
+}
+
+fn draw_policy(dice: &mut Dice, genesis: &Genesis) -> StandardPolicy {
+    let small = BlockSize { singles: dice.within(2..=12) as u32, parts: dice.within(2..=12) as u32 };
+    StandardPolicy {
+        deny: dice.some_of(genesis.users.last().copied(), 50).into_iter().collect(),
+        deny_assets: dice.some_of([Genesis::merchant_asset(1)], 30).into_iter().collect(),
+        block_size: if dice.percent(40) { small } else { BlockSize::default() },
+        order: dice.pick(&[Order::Offered, Order::Reversed, Order::ById]),
+        not_now_percent: 0,
+    }
+}
+
+fn ledger_name(kind: Name, number: usize) -> Name {
+    Name::new(&format!("{kind}-{number}"))
+}
+
+pub(crate) fn ledger_info(kind: Name, number: usize, members: Vec<u16>) -> LedgerInfo {
+    let name = ledger_name(kind, number);
+    LedgerInfo { name, kind, key: group_key(name).public(), members }
+}
+
+pub(crate) fn builder_info(number: usize, members: Vec<u16>, from_expiry_s: u32) -> BuilderInfo {
+    let name = Name::new(&format!("builder-{number}"));
+    BuilderInfo { name, key: group_key(name).public(), members, from_expiry_s }
+}
+
+pub(crate) fn group_key(group: Name) -> GroupKey {
+    GroupKey::from_secret(Hasher::new("sim-key").name(group).finish().0)
+}

@@ -1,0 +1,174 @@
+//! One seed's run: the storm, the healing, and the check.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use sb_audit::{Allowances, Options, Setting};
+use sb_protocol::{Failure, Reason, Status};
+
+use crate::{
+    Breach, Check, Outcome, Plan, Tally,
+    clients::Clients,
+    faults::{Faults, Kind, MAX_SKEW_MS},
+    monitor::{self, Monitor},
+    operator::Operator,
+    world::{EPOCH_MS, World},
+};
+
+/// For how long each step of the recovery may take, as in a scenario.
+const PATIENCE_MS: u64 = 120_000;
+/// Between two looks at whether a step is over. It shares no factor with any slot's length.
+const LOOK_EVERY_MS: u64 = 37;
+/// How far a group's time may be from the true one when no clock has jumped.
+const CLOCK_SLACK_MS: u64 = 1000;
+/// After this long, what expired early in the run has been pruned.
+const UNTIL_PRUNED_MS: u64 = 4000;
+
+struct Run {
+    world: World,
+    clients: Clients,
+    operator: Operator,
+    monitor: Monitor,
+}
+
+/// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
+pub fn run(seed: u64) -> Outcome {
+    let plan = Arc::new(Plan::draw(seed));
+    tracing::info!("seed {seed}: {plan}");
+    let mut run = Run {
+        clients: Clients::new(plan.clone()),
+        operator: Operator::new(&plan),
+        monitor: Monitor::default(),
+        world: World::new(plan),
+    };
+    run.storm();
+    run.recover();
+    run.fetch_chains();
+    run.check()
+}
+
+impl Run {
+    fn tick(&mut self) {
+        let Self { world, clients, operator, monitor } = self;
+        world.tick();
+        clients.tick(world);
+        operator.tick(world);
+        monitor.tick(world, clients);
+        // What will be pruned must be fetched as it comes.
+        if world.network.retention_s.is_some() && world.now_ms.is_multiple_of(world.network.slot_ms) {
+            clients.follow_chains(world);
+        }
+    }
+
+    fn tick_with_traffic(&mut self) {
+        self.tick();
+        self.monitor.time(self.clients.send_traffic(&mut self.world));
+        self.clients.read_traffic(&mut self.world);
+    }
+
+    fn storm(&mut self) {
+        let mut faults = Faults::new(self.world.plan.seed);
+        while self.world.now_ms < self.world.plan.storm_ms {
+            self.tick_with_traffic();
+            faults.tick(&mut self.world);
+        }
+        faults.heal(&mut self.world);
+        // A change is under load to its end, and a new builder group gets its share.
+        let is_changing = |run: &Self| {
+            let newest_s = run.world.network.builders.last().map_or(0, |builder| builder.from_expiry_s);
+            let is_idle = (EPOCH_MS + run.world.now_ms) / 1000 + 2 < newest_s.into();
+            run.operator.unfinished().or(is_idle.then(|| "the new builder group's turn".into()))
+        };
+        self.wait(Self::tick_with_traffic, is_changing);
+    }
+
+    /// Everything becomes final, nothing stays held, replicas are level, and a fresh bundle lands.
+    fn recover(&mut self) {
+        let unrest = |run: &Self| monitor::unrest(&run.world).or_else(|| run.clients.unfinished());
+        if !self.wait(Self::tick, unrest) {
+            return;
+        }
+        let deadline_ms = self.world.now_ms + PATIENCE_MS;
+        while !self.lands_fresh_bundle(deadline_ms) {}
+        if self.world.network.retention_s.is_some() {
+            (0..UNTIL_PRUNED_MS).for_each(|_| self.tick());
+        }
+        self.clients.recall_everything(&self.world);
+        self.wait(Self::tick, unrest);
+    }
+
+    /// Says whether the matter is settled. While clocks that jumped are still apart, it may expire.
+    fn lands_fresh_bundle(&mut self, deadline_ms: u64) -> bool {
+        let id = self.clients.send_fresh_bundle(&mut self.world);
+        self.wait(Self::tick, |run| run.clients.unfinished());
+        let may_expire = self.world.plan.faults.contains(&Kind::ClockJump) && self.world.now_ms < deadline_ms;
+        match self.clients.transactions[&id].outcome {
+            Some(Status::Applied { .. }) => {}
+            None | Some(Status::Failed(Failure { reason: Reason::Expired, .. })) if may_expire => {
+                (0..self.world.network.slot_ms).for_each(|_| self.tick());
+                return false;
+            }
+            other => self.world.breach(Check::Recovery, format!("the fresh bundle {id} ends as {other:?}")),
+        }
+        true
+    }
+
+    /// Fetches each chain to past the last block that any replica has cut.
+    fn fetch_chains(&mut self) {
+        let height_of = |id| self.world.node(id).role()?.status().map(|status| status.pulse.height + 1);
+        let top = |ledger| self.world.members(ledger).into_iter().filter_map(height_of).max().unwrap_or(0);
+        let tops: Vec<_> = self.world.network.ledgers.iter().map(|it| (it.name, top(it.name))).collect();
+        self.clients.follow_chains(&self.world);
+        self.wait(Self::tick, |run| {
+            let (ledger, top) =
+                tops.iter().find(|(ledger, top)| !run.clients.chains[ledger].reaches(*top))?;
+            Some(format!("the blocks of {ledger} up to {top}"))
+        });
+    }
+
+    /// Ticks until nothing is `awaited`, and says whether that came in time.
+    fn wait(&mut self, tick: fn(&mut Self), awaited: impl Fn(&Self) -> Option<String>) -> bool {
+        let deadline_ms = self.world.now_ms + PATIENCE_MS;
+        while let Some(awaited) = awaited(self) {
+            if self.world.now_ms >= deadline_ms {
+                self.world.breach(Check::Recovery, format!("still waiting for {awaited}"));
+                return false;
+            }
+            (0..LOOK_EVERY_MS).for_each(|_| tick(self));
+        }
+        true
+    }
+
+    fn check(self) -> Outcome {
+        let Self { mut world, mut clients, operator, monitor } = self;
+        let plan = &world.plan;
+        let allowances = Allowances {
+            group_clocks_ms: CLOCK_SLACK_MS + u64::from(plan.faults.contains(&Kind::ClockJump)) * MAX_SKEW_MS,
+            never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
+            ..Allowances::default()
+        };
+        let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };
+        let chains = mem::take(&mut clients.chains).into_iter().map(|(ledger, fetch)| (ledger, fetch.blocks));
+        let (chains, options): (BTreeMap<_, _>, _) =
+            (chains.collect(), Options { threads: 1, window_ms: None });
+        let verdict =
+            sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
+        let broken = verdict.violations.into_iter().map(Breach::from);
+        let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
+        if world.network.retention_s.is_none() && breaches.is_empty() {
+            let unchecked = verdict.unchecked.keys().cloned();
+            breaches.extend(unchecked.map(|detail| Breach { check: Check::Unchecked, detail }));
+        }
+
+        let mut tally = Tally {
+            seeds: 1,
+            simulated_ms: world.now_ms,
+            healthy_singles: monitor.healthy_singles,
+            pruned_statuses: clients.pruned_statuses,
+            points: world.reached,
+            ..Tally::default()
+        };
+        operator.changes_made.into_iter().for_each(|change| *tally.changes.entry(change).or_default() += 1);
+        clients.transactions.values().for_each(|it| tally.count(&it.signed.bundle, it.outcome));
+        Outcome { seed: world.plan.seed, breaches, tally, trace: world.trace.finalize() }
+    }
+}

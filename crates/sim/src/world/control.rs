@@ -1,0 +1,164 @@
+//! What clients, faults and the operator can see of the world, and do to it.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use sb_client::api::Request;
+use sb_gateway::{CallId, Origin};
+use sb_host::MemoryDisk;
+use sb_ledger::Order;
+use sb_protocol::{Name, Network, NodeId};
+use sb_replica::{Operation, Standing};
+
+use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
+
+/// How far a healthy machine's clock may be from the true time.
+const MAX_CLOCK_ERROR_MS: u64 = 4;
+
+impl World {
+    /// Every node of the newest revision.
+    pub(crate) fn ids(&self) -> Vec<NodeId> {
+        self.network.groups().chain([NodeId::GATEWAYS]).flat_map(|group| self.members(group)).collect()
+    }
+
+    /// The replicas of `group`, or the gateways, in the newest revision.
+    pub(crate) fn members(&self, group: Name) -> Vec<NodeId> {
+        let numbers = self.network.members(group).unwrap_or(&self.network.gateways);
+        numbers.iter().map(|&number| NodeId { group, number }).collect()
+    }
+
+    pub(crate) fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[self.places[&id]]
+    }
+
+    /// Of the replicas that think they lead `group`, the one in the latest term.
+    pub(crate) fn leader(&self, group: Name) -> Option<NodeId> {
+        let replicas = self.members(group).into_iter().filter_map(|id| self.node(id).replica());
+        Some(replicas.filter(|replica| replica.leading).max_by_key(|replica| replica.term)?.id)
+    }
+
+    pub(crate) fn is_in_good_standing(&self, id: NodeId) -> bool {
+        self.node(id).replica().is_some_and(|replica| replica.standing == Standing::Good)
+    }
+
+    /// Starts a new machine, whose disk is empty unless it is one of its group's founders.
+    pub(crate) fn add_node(&mut self, id: NodeId, is_founder: bool) {
+        let disk = Arc::new(MemoryDisk::new());
+        if is_founder {
+            let config = role::replica_config(&self.plan, &self.network, id);
+            sb_replica::found(&*disk, &config).expect("the disk is empty");
+        }
+        self.places.insert(id, self.nodes.len());
+        self.nodes.push(Node {
+            id,
+            disk,
+            conditions: Conditions::default(),
+            undisturbed_since_ms: None,
+            network: self.network.clone(),
+            clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
+            running: None,
+            life: 0,
+        });
+        self.impose(id, Conditions::default());
+    }
+
+    /// Puts a node under `conditions`, and so stops, starts or wakes it.
+    pub(crate) fn impose(&mut self, id: NodeId, conditions: Conditions) {
+        let place = self.places[&id];
+        let node = &mut self.nodes[place];
+        let before = mem::replace(&mut node.conditions, conditions);
+        let Conditions { is_targeted, is_down, is_paused, is_disk_failing, not_now_percent, .. } =
+            node.conditions;
+        match (before.is_disk_failing, is_disk_failing) {
+            (false, true) => node.disk.fail_after(self.dice.mostly_small(40)),
+            // The process may have yet to hear of a failure, and must not outlive it.
+            (true, false) => self.replace_failed_disk(id),
+            _ => {}
+        }
+        if is_down {
+            return self.stop(id);
+        }
+        if self.nodes[place].running.is_none() && !is_disk_failing {
+            self.start(place);
+        }
+        let node = &mut self.nodes[place];
+        let Some(running) = &mut node.running else { return };
+        node.undisturbed_since_ms = node.undisturbed_since_ms.or(Some(self.now_ms)).filter(|_| !is_targeted);
+        if let Role::Ledger(ledger) = &mut running.role {
+            let mut policy = self.plan.policy(id.group);
+            if not_now_percent > 0 {
+                (policy.not_now_percent, policy.order) = (not_now_percent, Order::Reversed);
+            }
+            ledger.settings_mut().policy = Box::new(policy);
+        }
+        if !is_paused {
+            // Ahead of all that is queued, so that each lane's jobs keep their order.
+            let (life, due) = (node.life, self.queue.entry(self.now_ms).or_default());
+            running
+                .deferred
+                .drain(..)
+                .rev()
+                .for_each(|input| due.push_front(super::Event { place, life, input }));
+        }
+    }
+
+    fn replace_failed_disk(&mut self, id: NodeId) {
+        let node = &mut self.nodes[self.places[&id]];
+        node.running.iter_mut().for_each(|running| running.jobs.clear());
+        node.disk.stop_failing();
+        self.stop(id);
+    }
+
+    fn start(&mut self, place: usize) {
+        let booted_ms = self.now_ms.wrapping_sub(self.dice.below(5000));
+        let node = &mut self.nodes[place];
+        node.life += 1;
+        tracing::info!("{} ms: {} starts", self.now_ms, node.id);
+        let (plan, identity, disk) = (self.plan.clone(), (node.id, node.network.clone()), node.disk.clone());
+        let started = Role::start(&mut self.host(place, booted_ms), &plan, identity, disk).map(|role| {
+            let (jobs, lanes_free_ms, deferred) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+            self.nodes[place].running =
+                Some(Running { role, booted_ms, wake_ms: u64::MAX, jobs, lanes_free_ms, deferred });
+        });
+        self.conclude(place, started);
+        self.wake(place, self.now_ms);
+    }
+
+    /// Kills the process, if it runs. The next [`World::impose`] may start it again.
+    pub(crate) fn stop(&mut self, id: NodeId) {
+        let node = &mut self.nodes[self.places[&id]];
+        if node.running.is_some() {
+            tracing::info!("{} ms: {id} stops", self.now_ms);
+            self.news.extend(id.is_gateway().then_some((id.number, News::HungUp)));
+        }
+        node.stop(&mut self.dice);
+    }
+
+    /// Gives a node the newest revision.
+    pub(crate) fn publish(&mut self, id: NodeId) {
+        let (network, place): (Arc<Network>, _) = (self.network.clone(), self.places[&id]);
+        self.nodes[place].running.iter_mut().for_each(|running| running.role.set_network(network.clone()));
+        self.nodes[place].network = network;
+        self.wake(place, self.now_ms);
+    }
+
+    /// Gives a replica an operator's command, and says whether it took it.
+    pub(crate) fn operate(&mut self, id: NodeId, operation: Operation) -> bool {
+        let place = self.places[&id];
+        if self.nodes[place].conditions.is_paused {
+            return false;
+        }
+        let answer = self.turn(place, |role, host| Ok(role.operate(host, operation)));
+        tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
+        self.wake(place, self.now_ms);
+        answer == Some(Ok(()))
+    }
+
+    /// Passes a client's call to a gateway that runs.
+    pub(crate) fn call(&mut self, gateway: u16, call: CallId, origin: Origin, request: Request) {
+        self.schedule(
+            self.now_ms,
+            self.places[&NodeId::gateway(gateway)],
+            Input::Call(call, origin, request.into()),
+        );
+    }
+}

@@ -1,0 +1,268 @@
+//! The machines and the wires between them, on one simulated clock.
+
+mod control;
+mod node;
+mod role;
+mod turn;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+pub(crate) use node::{Conditions, Node};
+pub(crate) use role::Role;
+use sb_client::api::Request;
+use sb_gateway::{CallId, FeedId, Origin, Output};
+use sb_host::{Bytes, Channel, Fatal, Host, Point};
+use sb_protocol::{Name, Network, NodeId, wire};
+
+use self::turn::{Effects, Turn};
+use crate::{Breach, Check, Plan, dice::Dice};
+
+/// The true time since 1970 at which every run begins.
+pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
+/// With more events than this in one millisecond, nodes are keeping each other busy for ever.
+const MAX_EVENTS_PER_MS: usize = 200_000;
+
+/// What can reach a process.
+enum Input {
+    Wake,
+    Message(NodeId, Channel, Bytes),
+    Job(u64),
+    Call(CallId, Origin, Box<Request>),
+}
+
+/// An input for one life of one node.
+struct Event {
+    place: usize,
+    life: u64,
+    input: Input,
+}
+
+/// What clients hear from a gateway.
+#[allow(clippy::large_enum_variant, reason = "nearly all are outputs")]
+pub(crate) enum News {
+    Output(Output),
+    /// Its process has ended, and with it every call and subscription.
+    HungUp,
+}
+
+pub(crate) struct World {
+    pub(crate) plan: Arc<Plan>,
+    /// The time since [`EPOCH_MS`].
+    pub(crate) now_ms: u64,
+    /// The operator's newest revision.
+    pub(crate) network: Arc<Network>,
+    /// For clients, by gateway.
+    pub(crate) news: Vec<(u16, News)>,
+    /// The next node to reach this point dies there, and is put in `trapped`.
+    pub(crate) trap: Option<Point>,
+    pub(crate) trapped: Option<NodeId>,
+    /// The groups that have lost a member for good. Until it is removed, rule 9 would have any
+    /// restart wait for it, so none of them is stopped.
+    pub(crate) spared: BTreeSet<Name>,
+    /// The groups whose members are changing, and so cannot count on surviving the loss of a disk.
+    pub(crate) changing: BTreeSet<Name>,
+    pub(crate) reached: BTreeMap<Point, u64>,
+    pub(crate) breaches: Vec<Breach>,
+    /// Covers every message delivered: when, to whom, and its bytes.
+    pub(crate) trace: crc32fast::Hasher,
+    nodes: Vec<Node>,
+    places: BTreeMap<NodeId, usize>,
+    queue: BTreeMap<u64, VecDeque<Event>>,
+    jobs_spawned: u64,
+    effects: Effects,
+    dice: Dice,
+}
+
+impl World {
+    /// Founds and starts the plan's network.
+    pub(crate) fn new(plan: Arc<Plan>) -> Self {
+        let mut world = Self {
+            now_ms: 0,
+            network: plan.network.clone(),
+            news: Vec::new(),
+            trap: None,
+            trapped: None,
+            spared: BTreeSet::new(),
+            changing: BTreeSet::new(),
+            reached: BTreeMap::new(),
+            breaches: Vec::new(),
+            trace: crc32fast::Hasher::new(),
+            nodes: Vec::new(),
+            places: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            jobs_spawned: 0,
+            effects: Effects::default(),
+            dice: Dice::new(plan.seed, "world"),
+            plan,
+        };
+        world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
+        world
+    }
+
+    /// Lets one millisecond pass.
+    pub(crate) fn tick(&mut self) {
+        self.now_ms += 1;
+        let mut events = 0;
+        while let Some(mut due) = self.queue.first_entry().filter(|due| *due.key() <= self.now_ms) {
+            let Some(event) = due.get_mut().pop_front() else {
+                due.remove();
+                continue;
+            };
+            self.deliver(event);
+            events += 1;
+            assert!(events < MAX_EVENTS_PER_MS, "the nodes never come to rest at {} ms", self.now_ms);
+        }
+    }
+
+    pub(crate) fn breach(&mut self, check: Check, detail: String) {
+        let breach = Breach { check, detail: format!("at {} ms, {detail}", self.now_ms) };
+        tracing::error!("{breach}");
+        self.breaches.push(breach);
+    }
+
+    fn schedule(&mut self, at_ms: u64, place: usize, input: Input) {
+        let event = Event { place, life: self.nodes[place].life, input };
+        self.queue.entry(at_ms).or_default().push_back(event);
+    }
+
+    /// Has the process advanced at `at_ms` or sooner. All that comes in one millisecond may share it.
+    fn wake(&mut self, place: usize, at_ms: u64) {
+        if let Some(running) = self.nodes[place].running.as_mut().filter(|running| at_ms < running.wake_ms) {
+            running.wake_ms = at_ms;
+            self.schedule(at_ms, place, Input::Wake);
+        }
+    }
+
+    fn deliver(&mut self, Event { place, life, input }: Event) {
+        let node = &mut self.nodes[place];
+        let Some(running) = node.running.as_mut().filter(|_| life == node.life) else { return };
+        match input {
+            Input::Wake if running.wake_ms > self.now_ms => return,
+            input if node.conditions.is_paused => return running.deferred.push(input),
+            Input::Wake => return self.advance(place),
+            Input::Message(from, channel, message) => {
+                tracing::trace!("{} ms: {from} to {}: {}", self.now_ms, node.id, describe(channel, &message));
+                self.trace.update(&(self.now_ms << 8 | place as u64).to_le_bytes());
+                self.trace.update(&message);
+                self.turn(place, |role, host| {
+                    role.process().receive(host, from, channel, message);
+                    Ok(())
+                });
+            }
+            Input::Job(number) => {
+                let (_, job) = running.jobs.remove(&number).expect("a job runs once");
+                let done = job();
+                self.turn(place, |role, host| role.process().complete(host, done));
+            }
+            Input::Call(call, origin, request) => {
+                self.turn(place, |role, host| {
+                    let Role::Gateway(gateway) = role else { unreachable!("clients call gateways") };
+                    gateway.open_feed(FeedId { connection: origin.connection, subscription: 0 });
+                    gateway.call(host, call, origin, *request);
+                    Ok(())
+                });
+            }
+        }
+        self.wake(place, self.now_ms);
+    }
+
+    fn advance(&mut self, place: usize) {
+        let Some(uptime_ms) = self.turn(place, |role, host| role.process().advance(host)) else { return };
+        let node = &mut self.nodes[place];
+        let running = node.running.as_mut().expect("it has survived its turn");
+        if let Role::Gateway(gateway) = &mut running.role {
+            self.news.extend(gateway.take_outputs().into_iter().map(|it| (node.id.number, News::Output(it))));
+        }
+        running.wake_ms = u64::MAX;
+        let wait_ms = uptime_ms.saturating_sub(self.now_ms.wrapping_sub(running.booted_ms));
+        self.wake(place, self.now_ms.saturating_add(wait_ms.max(1)));
+    }
+
+    /// Calls into a running process, and carries out what it did. `None` if it did not survive.
+    fn turn<T>(
+        &mut self,
+        place: usize,
+        act: impl FnOnce(&mut Role, &mut dyn Host) -> Result<T, Fatal>,
+    ) -> Option<T> {
+        let mut running = self.nodes[place].running.take()?;
+        let result = act(&mut running.role, &mut self.host(place, running.booted_ms));
+        self.nodes[place].running = Some(running);
+        self.conclude(place, result)
+    }
+
+    fn host(&mut self, place: usize, booted_ms: u64) -> Turn<'_> {
+        let node = &self.nodes[place];
+        Turn {
+            uptime_ms: self.now_ms.wrapping_sub(booted_ms),
+            wall_ms: (EPOCH_MS + self.now_ms)
+                .saturating_add_signed(node.clock_error_ms + node.conditions.skew_ms),
+            dice: &mut self.dice,
+            disk: &node.disk,
+            trap: self
+                .trap
+                .filter(|_| !self.spared.contains(&node.id.group) && !node.conditions.is_disk_failing),
+            effects: &mut self.effects,
+        }
+    }
+
+    fn conclude<T>(&mut self, place: usize, result: Result<T, Fatal>) -> Option<T> {
+        let (id, mut effects) = (self.nodes[place].id, mem::take(&mut self.effects));
+        for point in effects.points.drain(..) {
+            tracing::debug!("{} ms: {id} {}", self.now_ms, point.name());
+            *self.reached.entry(point).or_default() += 1;
+        }
+        effects
+            .messages
+            .drain(..)
+            .for_each(|(to, channel, message)| self.transmit(place, to, channel, message));
+        for (lane, job) in effects.jobs.drain(..) {
+            let node = &mut self.nodes[place];
+            if let Some(running) = &mut node.running {
+                self.jobs_spawned += 1;
+                running.jobs.insert(self.jobs_spawned, (lane, job));
+                let at_ms = node.finish_ms(lane, self.now_ms, self.plan.disk_ms, &mut self.dice);
+                self.schedule(at_ms, place, Input::Job(self.jobs_spawned));
+            }
+        }
+        let sprung = effects.sprung.take();
+        self.effects = effects;
+        match (sprung, result) {
+            (None, Ok(value)) => return Some(value),
+            (Some(disk), _) => {
+                self.nodes[place].disk.roll_back_to(&disk);
+                (self.trap, self.trapped) = (None, Some(id));
+            }
+            (None, Err(Fatal::Disk(_))) if self.nodes[place].conditions.is_disk_failing => {}
+            (None, Err(fatal)) => self.breach(Check::NodeStopped, format!("{id}: {fatal}")),
+        }
+        self.stop(id);
+        None
+    }
+
+    /// As over a connection, nothing that is sent before a node starts reaches it.
+    fn transmit(&mut self, from: usize, to: NodeId, channel: Channel, message: Bytes) {
+        let Node { id, ref conditions, .. } = self.nodes[from];
+        let Some(&place) = self.places.get(&to).filter(|_| !conditions.cut_from.contains(&to)) else {
+            return;
+        };
+        let &Conditions { loss_percent, repeat_percent, delay_ms, jitter_ms, .. } = conditions;
+        for _ in 0..=u8::from(self.dice.percent(repeat_percent)) {
+            if !self.dice.percent(loss_percent) {
+                let chance_ms = self.dice.below(2) + self.dice.mostly_small(jitter_ms);
+                let at_ms = self.now_ms + self.network.delay_ms + delay_ms + chance_ms;
+                self.schedule(at_ms, place, Input::Message(id, channel, message.clone()));
+            }
+        }
+    }
+}
+
+fn describe(channel: Channel, message: &[u8]) -> String {
+    match wire::decode::<sb_service::Message>(message) {
+        Ok(message) if channel == Channel::Service => format!("{message:?}").chars().take(300).collect(),
+        _ => format!("{} bytes of replication", message.len()),
+    }
+}

@@ -1,0 +1,102 @@
+//! One machine: its disk, its clocks, what ails it, and the process that it runs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use sb_host::{Job, Lane, MemoryDisk};
+use sb_protocol::{Network, NodeId};
+use sb_replica::ReplicaStatus;
+
+use super::{Input, Role};
+use crate::dice::Dice;
+
+/// What the present faults do to one node. The default is a healthy one.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Conditions {
+    /// Whether any fault is aimed at it, so that it does not count towards a healthy majority.
+    pub(crate) is_targeted: bool,
+    pub(crate) is_down: bool,
+    pub(crate) is_paused: bool,
+    pub(crate) is_disk_failing: bool,
+    /// The nodes to which all that it sends is lost.
+    pub(crate) cut_from: BTreeSet<NodeId>,
+    pub(crate) loss_percent: u64,
+    pub(crate) repeat_percent: u64,
+    pub(crate) delay_ms: u64,
+    /// The most extra delay of any one message.
+    pub(crate) jitter_ms: u64,
+    pub(crate) slow_disk_ms: u64,
+    pub(crate) slow_checks_ms: u64,
+    pub(crate) skew_ms: i64,
+    pub(crate) not_now_percent: u8,
+}
+
+pub(crate) struct Node {
+    pub(crate) id: NodeId,
+    pub(crate) disk: Arc<MemoryDisk>,
+    pub(crate) conditions: Conditions,
+    /// Since when it has run with no fault aimed at it.
+    pub(crate) undisturbed_since_ms: Option<u64>,
+    /// The revision in its own files.
+    pub(crate) network: Arc<Network>,
+    pub(super) clock_error_ms: i64,
+    pub(super) running: Option<Running>,
+    /// How often it has started. What was meant for an earlier life is dropped.
+    pub(super) life: u64,
+}
+
+/// All that a crash forgets.
+pub(super) struct Running {
+    pub(super) role: Role,
+    /// The world's time less its uptime, modulo 2^64.
+    pub(super) booted_ms: u64,
+    /// The one wakeup in the queue that counts.
+    pub(super) wake_ms: u64,
+    /// Those not yet run, by the order in which they were spawned.
+    pub(super) jobs: BTreeMap<u64, (Lane, Job)>,
+    /// When each serial lane will have done all that it has.
+    pub(super) lanes_free_ms: BTreeMap<Lane, u64>,
+    /// What has come during a pause.
+    pub(super) deferred: Vec<Input>,
+}
+
+impl Node {
+    pub(crate) fn role(&self) -> Option<&Role> {
+        Some(&self.running.as_ref()?.role)
+    }
+
+    pub(crate) fn replica(&self) -> Option<ReplicaStatus> {
+        Some(self.role()?.status()?.replica)
+    }
+
+    /// When a job that is spawned now will be done.
+    pub(super) fn finish_ms(&mut self, lane: Lane, now_ms: u64, disk_ms: u64, dice: &mut Dice) -> u64 {
+        let Conditions { slow_disk_ms, slow_checks_ms, .. } = self.conditions;
+        let work_ms = match lane {
+            Lane::Compute => return now_ms + dice.below(2) + slow_checks_ms,
+            Lane::Read => return now_ms + dice.within(0..=disk_ms),
+            Lane::Log => dice.within(0..=disk_ms) + slow_disk_ms,
+            Lane::Store => dice.mostly_small(10 * disk_ms) + slow_disk_ms,
+        };
+        let free_ms = self.running.as_mut().expect("it spawned a job").lanes_free_ms.entry(lane).or_default();
+        *free_ms = now_ms.max(*free_ms) + work_ms;
+        *free_ms
+    }
+
+    /// Ends the process. The job that each serial lane is at may have got part of the way.
+    pub(super) fn stop(&mut self, dice: &mut Dice) {
+        self.undisturbed_since_ms = None;
+        let Some(Running { jobs, .. }) = self.running.take() else { return };
+        let mut lanes = vec![Lane::Log, Lane::Store];
+        for (lane, job) in jobs.into_values() {
+            if lanes.contains(&lane) && !self.conditions.is_disk_failing {
+                lanes.retain(|&other| other != lane);
+                self.disk.fail_after(dice.mostly_small(12));
+                drop(job());
+                self.disk.stop_failing();
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The production process that a node runs.
+
+use std::sync::Arc;
+
+use sb_builder::{Builder, BuilderConfig};
+use sb_execution::Rulebook;
+use sb_gateway::{Gateway, GatewayConfig};
+use sb_host::{Fatal, Host, MemoryDisk, Process};
+use sb_ledger::{Ledger, LedgerConfig};
+use sb_protocol::{Network, NodeId};
+use sb_replica::{Operation, OperationError, ReplicaConfig};
+use sb_service::{Core, ServerStatus};
+
+use crate::plan::{Plan, group_key};
+
+pub(crate) enum Role {
+    Ledger(Box<Ledger>),
+    Builder(Box<Builder>),
+    Gateway(Box<Gateway>),
+}
+
+pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
+    let members = network.members(id.group).expect("a group of the network").to_vec();
+    let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
+    sizes(id, members, network.name)
+}
+
+impl Role {
+    pub(super) fn start(
+        host: &mut dyn Host,
+        plan: &Plan,
+        (id, network): (NodeId, Arc<Network>),
+        disk: Arc<MemoryDisk>,
+    ) -> Result<Self, Fatal> {
+        let rulebook = Rulebook::standard();
+        if id.is_gateway() {
+            let config = GatewayConfig { number: id.number, network, rulebook };
+            return Ok(Self::Gateway(Gateway::new(config, host).into()));
+        }
+        let (replica, key) = (replica_config(plan, &network, id), group_key(id.group));
+        if network.builder(id.group).is_some() {
+            let config = BuilderConfig { replica, network, key, rulebook };
+            return Ok(Self::Builder(sb_builder::start(config, disk, host)?.into()));
+        }
+        let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
+        let genesis = Box::new(move || Ok((*genesis).clone()));
+        let config = LedgerConfig { replica, network, key, rulebook, policy, genesis };
+        Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
+    }
+
+    pub(super) fn process(&mut self) -> &mut dyn Process {
+        match self {
+            Self::Ledger(ledger) => &mut **ledger,
+            Self::Builder(builder) => &mut **builder,
+            Self::Gateway(gateway) => &mut **gateway,
+        }
+    }
+
+    pub(super) fn set_network(&mut self, network: Arc<Network>) {
+        match self {
+            Self::Ledger(ledger) => ledger.set_network(network),
+            Self::Builder(builder) => builder.set_network(network),
+            Self::Gateway(gateway) => gateway.set_network(network),
+        }
+    }
+
+    pub(super) fn operate(
+        &mut self,
+        host: &mut dyn Host,
+        operation: Operation,
+    ) -> Result<(), OperationError> {
+        match self {
+            Self::Ledger(ledger) => ledger.operate(host, operation),
+            Self::Builder(builder) => builder.operate(host, operation),
+            Self::Gateway(_) => Err(OperationError::NotLeading),
+        }
+    }
+
+    pub(crate) fn status(&self) -> Option<ServerStatus> {
+        match self {
+            Self::Ledger(ledger) => Some(ledger.status()),
+            Self::Builder(builder) => Some(builder.status()),
+            Self::Gateway(_) => None,
+        }
+    }
+
+    /// A checksum of a replica's state, once it is loaded. A ledger's covers every write it has made.
+    pub(crate) fn checksum(&self) -> Option<u32> {
+        let head = match self {
+            Self::Ledger(ledger) => ledger.core()?.head(),
+            Self::Builder(builder) => builder.core()?.head(),
+            Self::Gateway(_) => return None,
+        };
+        Some(crc32fast::hash(&head))
+    }
+
+    pub(crate) fn keys_held(&self) -> usize {
+        match self {
+            Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::Chain::keys_held),
+            Self::Builder(_) | Self::Gateway(_) => 0,
+        }
+    }
+}
