@@ -146,6 +146,22 @@ pub struct Costs {
 }
 
 impl Costs {
+    /// How much more memory the nodes held in the run's last quarter than in its second, by the medians.
+    pub(super) fn rss_growth_percent(&self) -> Option<f64> {
+        let median_mb = |quarter: usize| {
+            let [from, to] = [quarter, quarter + 1].map(|edge| self.footprints.len() * edge / 4);
+            let mut sums_mb: Vec<f64> =
+                self.footprints[from..to].iter().map(|at| at.rss_mb.nodes()).collect();
+            sums_mb.sort_by(f64::total_cmp);
+            sums_mb.get(sums_mb.len() / 2).copied()
+        };
+        Some(rounded((median_mb(3)? / median_mb(1)? - 1.0) * 100.0))
+    }
+
+    pub(super) fn longest_log_mb(&self) -> Option<f64> {
+        self.footprints.iter().map(|at| at.longest_log_mb).reduce(f64::max).map(rounded)
+    }
+
     pub(super) fn reached(&self, point: Point) -> u64 {
         self.tallies.values().filter_map(|tallies| tallies.points.get(point.name())).sum()
     }

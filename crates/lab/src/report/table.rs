@@ -178,6 +178,11 @@ impl Report {
             ));
         }
         notes.extend(self.ready_s.map(|ready_s| format!("the network was ready in {ready_s:.1} s")));
+        if let (Some(growth), Some(log_mb)) = (self.rss_growth_percent, self.longest_log_mb) {
+            notes.push(format!(
+                "the nodes' memory changed by {growth:+.1}% once warm, and no log passed {log_mb:.0} MB"
+            ));
+        }
         let driver = &self.driver;
         let efforts = [
             ("ms late at most", driver.most_late_ms),

@@ -1,0 +1,232 @@
+//! Scenarios on real processes. They assert outcomes and never speed, so a busy machine only slows them.
+
+use std::{
+    fs,
+    process::{Command, Output},
+};
+
+use serde_json::Value;
+
+const NETWORK: &str = r#"
+seed = 1
+warmup_s = 1
+
+[network]
+payments = 2
+ticketing = 1
+loyalty = 1
+accounts = 20_000
+users = 2000
+merchants = 10
+
+[[traffic]]
+name = "tills"
+steps = ["pay"]
+rate = 100
+resend = 0.1
+invalid = 0.05
+watch = 0.05
+
+[[traffic]]
+name = "checkout"
+steps = ["pay", "ticket", "earn"]
+rate = 100
+resend = 0.1
+invalid = 0.05
+watch = 0.05
+"#;
+
+/// The command's output and its report. Whatever it leaves among the temporary files is removed.
+fn superbuilder(command: &str, more_tables: &str, arguments: &[&str]) -> (Output, Value) {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("scenario.toml"), format!("{NETWORK}{more_tables}")).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_superbuilder"))
+        .args([command, "scenario.toml", "--report", "report.json"])
+        .args(arguments)
+        .current_dir(&folder)
+        .env("TMPDIR", folder.path())
+        .output()
+        .unwrap();
+    println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+    let report =
+        fs::read(folder.path().join("report.json")).map(|json| serde_json::from_slice(&json).unwrap());
+    if output.status.success() {
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 2, "it tidies up after itself");
+    }
+    (output, report.unwrap_or_default())
+}
+
+/// The report of a run that kept every promise, lost nothing, and got some of each kind through.
+fn passing_run(duration_s: u32, more_tables: &str) -> Value {
+    let (output, report) = superbuilder("run", more_tables, &["--set", &format!("duration_s={duration_s}")]);
+    assert_eq!(output.status.code(), Some(0));
+    assert_eq!((&report["ok"], &report["violations"]), (&true.into(), &Value::Array(Vec::new())));
+    assert_eq!(report["warnings"], Value::Array(Vec::new()), "each fault struck, and each node recovered");
+    for kind in ["singles", "bundles"] {
+        assert_eq!(report[kind]["lost"], 0);
+        assert!(count(&report[kind]["applied"]) > 0);
+    }
+    report
+}
+
+fn count(figure: &Value) -> u64 {
+    figure.as_u64().unwrap()
+}
+
+/// What each fault did and to how many nodes, in alphabetical order.
+fn faults(report: &Value) -> Vec<(&str, usize)> {
+    let all = report["faults"].as_array().unwrap().iter();
+    let mut faults: Vec<_> =
+        all.map(|fault| (fault["do"].as_str().unwrap(), fault["nodes"].as_array().unwrap().len())).collect();
+    faults.sort_unstable();
+    faults
+}
+
+#[test]
+fn a_slow_ledgers_bundles_wait_and_then_land() {
+    let report = passing_run(
+        12,
+        r#"
+        [[fault]]
+        at_s = 1
+        do = "pause"
+        target = "payments-0:all"
+        when = "after_seal"
+        for_s = 3
+        "#,
+    );
+    assert_eq!(faults(&report), [("pause", 3)]);
+    assert_eq!(report["bundles"]["failed"], 0);
+    assert!(
+        count(&report["ledgers"]["payments-0"]["longest_gap_ms"]) >= 2_500,
+        "the ledger really stood still"
+    );
+    assert!(
+        count(&report["nodes"]["ledger"]["points"]["void_part"]) > 0,
+        "its parts were void, and linked again"
+    );
+    assert!(count(&report["healthy_singles"]["sent"]) < count(&report["singles"]["sent"]));
+}
+
+#[test]
+fn a_builder_that_crashes_mid_slot_lands_nothing_twice_or_by_half() {
+    let report = passing_run(
+        12,
+        r#"
+        [[fault]]
+        at_s = 1
+        do = "crash_mid_slot"
+        target = "builder-0:leader"
+        for_s = 2
+        "#,
+    );
+    assert_eq!(faults(&report), [("crash_mid_slot", 1)]);
+    assert_eq!(report["bundles"]["failed"], 0);
+    assert!(
+        count(&report["nodes"]["builder"]["points"]["offered_again"]) > 0,
+        "the link was open when it died"
+    );
+    assert_eq!(report["healthy_bundles"], report["bundles"], "a builder's fault excuses nothing");
+}
+
+#[test]
+fn the_last_seats_are_each_sold_and_paid_for_once() {
+    let report = passing_run(
+        5,
+        r#"
+        [[event]]
+        name = "cup-final"
+        ledger = "ticketing-0"
+        seats = 150
+        price = 120
+
+        [[event]]
+        name = "opera"
+        ledger = "ticketing-0"
+        seats = 10
+        numbered = true
+        price = 200
+
+        [[traffic]]
+        name = "last-seats"
+        steps = ["pay", "ticket"]
+        rate = 300
+        from_s = 0.5
+        event = "cup-final"
+        watch = 0.05
+
+        [[traffic]]
+        name = "front-row"
+        steps = ["pay", "ticket", "earn"]
+        rate = 100
+        from_s = 0.5
+        event = "opera"
+        "#,
+    );
+    for (event, stream, seats, reason) in
+        [("cup-final", "last-seats", 150, "sold_out"), ("opera", "front-row", 10, "seat_taken")]
+    {
+        let (sales, buyers) = (&report["events"][event], &report["traffic"][stream]);
+        assert_eq!([&sales["sold"], &sales["paid"], &buyers["applied"]].map(count), [seats; 3]);
+        assert_eq!(buyers["failed"], report["failures"][reason]);
+    }
+}
+
+#[test]
+fn every_promise_holds_under_every_other_fault() {
+    let table = |fault: &&str| format!("[[fault]]\n{}\n", fault.replace("; ", "\n"));
+    let tables = [
+        "at_s = 0; do = 'loss'; target = 'everything:follower'; percent = 20; for_s = 3",
+        "at_s = 0; do = 'veto'; target = 'ticketing-0:all'; percent = 50",
+        "at_s = 1; do = 'wipe'; target = 'payments-0:1'; for_s = 1",
+        "at_s = 1; do = 'skew'; target = 'builder-0:any'; ms = 3_600_000; for_s = 4",
+        "at_s = 2; do = 'corrupt'; target = 'loyalty-0:any'; for_s = 1",
+        "at_s = 2; do = 'kill'; target = 'gateway-0'; for_s = 2",
+        "at_s = 3; do = 'slow_disk'; target = 'payments-1:majority'; ms = 50; for_s = 2",
+        "at_s = 4; do = 'rollback'; target = 'ticketing-0:any'; age_s = 3; for_s = 1",
+        "at_s = 5; do = 'pause'; target = 'gateway-1'; for_s = 1; every_s = 2; until_s = 8",
+        "at_s = 6; do = 'cut'; target = 'builder-0:all'; from = 'payments-1:all'; one_way = true; for_s = 2",
+        "at_s = 7; do = 'cut'; target = 'any-ledger:follower'; for_s = 2",
+        "at_s = 8; do = 'delay'; target = 'loyalty-0:all'; ms = 200; for_s = 2",
+        "at_s = 11; do = 'kill'; target = 'everything:all'; for_s = 1",
+    ];
+    let report = passing_run(14, &tables.iter().map(table).collect::<String>());
+    let expected = [
+        ("corrupt", 1),
+        ("cut", 1),
+        ("cut", 3),
+        ("delay", 3),
+        ("kill", 1),
+        ("kill", 15),
+        ("loss", 5),
+        ("pause", 1),
+        ("pause", 1),
+        ("rollback", 1),
+        ("skew", 1),
+        ("slow_disk", 2),
+        ("veto", 3),
+        ("wipe", 1),
+    ];
+    assert_eq!(faults(&report), expected);
+    assert!(count(&report["vetoed_parts"]) > 0, "the vetoes of nodes that were killed later still count");
+    assert!(count(&report["driver"]["retried"]) > 0);
+}
+
+#[test]
+fn a_missed_bound_is_status_1_and_a_bad_file_status_2() {
+    let (output, report) = superbuilder("run", "[expect]\n'singles.sent' = 0", &["--set", "duration_s=1"]);
+    assert_eq!((output.status.code(), &report["ok"]), (Some(1), &false.into()));
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+
+    let (output, report) = superbuilder("run", "speed = 5", &["--set", "duration_s=1"]);
+    assert_eq!((output.status.code(), report), (Some(2), Value::Null));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("traffic[1].speed"));
+}
+
+#[test]
+fn the_search_for_capacity_stops_at_the_highest_rate_allowed() {
+    let arguments = ["--set", "duration_s=1", "--max-rate", "300", "--p99-ms", "120000"];
+    let (output, found) = superbuilder("capacity", "", &arguments);
+    assert!(output.status.success());
+    assert_eq!((&found["trials"][0]["rate"], &found["capacity_per_s"]), (&200.0.into(), &300.0.into()));
+}

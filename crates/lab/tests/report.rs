@@ -1,0 +1,145 @@
+//! The report's figures, from samples whose answers are known.
+
+use sb_lab::{
+    capacity::{Goal, next_rate},
+    clock::Schedule,
+    driver::{Fate, Sample},
+    report::{Findings, Report, Struck},
+    scenario::{Effect, Overrides, Scenario},
+};
+use sb_protocol::{NodeId, Reason};
+
+const ZERO_US: u64 = 1_000_000_000;
+const FILE: &str = r#"
+name = "<script>"
+warmup_s = 1
+duration_s = 20
+
+[network]
+payments = 2
+
+[[traffic]]
+name = "tills.north"
+steps = ["pay"]
+rate = 1
+
+[expect]
+"#;
+
+fn sample(due_ms: i64, wait_ms: u32, fate: Fate, ledgers: &[u16]) -> Sample {
+    let due_us = ZERO_US.strict_add_signed(due_ms * 1000);
+    Sample { due_us, ack_us: Some(1_000), wait_us: wait_ms * 1000, stream: 0, fate, ledgers: ledgers.into() }
+}
+
+fn report(bounds: &str, samples: Vec<Sample>, struck: Vec<Struck>) -> Report {
+    let scenario = Scenario::parse(&format!("{FILE}{bounds}"), &Overrides::default()).unwrap();
+    let schedule = Schedule::not_before(ZERO_US - 1_000_000, &scenario);
+    let findings =
+        Findings { samples: vec![samples], struck, signature_check_us: 40.0, ..Findings::default() };
+    Report::new(&scenario, 1, schedule, findings)
+}
+
+fn kill(node: &str, at_s: f64, undone_s: f64, recovered_after_s: Option<f64>) -> Struck {
+    let node: NodeId = node.parse().unwrap();
+    let recovered_after_s = [(node, recovered_after_s)].into();
+    Struck { at_s, effect: Effect::Kill, nodes: vec![node], undone_s, recovered_after_s, skew_ms: None }
+}
+
+#[test]
+fn percentiles_are_exact_and_leave_out_the_warm_up() {
+    let timed = (1..=1000).map(|wait_ms| sample(i64::from(wait_ms), wait_ms, Fate::Applied, &[0]));
+    let singles = report("", timed.chain([sample(-1, 9_000, Fate::Applied, &[0])]).collect(), vec![]).singles;
+    assert_eq!(singles.sent, 1000);
+    assert_eq!(
+        [singles.p50_ms, singles.p99_ms, singles.p999_ms, singles.max_ms],
+        [500.0, 990.0, 999.0, 1000.0].map(Some)
+    );
+}
+
+#[test]
+fn every_fate_is_counted_once() {
+    let fates = [Fate::Applied, Fate::Failed(Reason::SoldOut), Fate::Refused, Fate::Unanswered, Fate::Lost];
+    let report = report(
+        "",
+        (1..).zip(fates).map(|(wait_ms, fate)| sample(0, wait_ms, fate, &[0, 1])).collect(),
+        vec![],
+    );
+    let bundles = &report.bundles;
+    assert_eq!(
+        [bundles.sent, bundles.applied, bundles.failed, bundles.refused, bundles.lost],
+        [5, 1, 1, 2, 1]
+    );
+    assert_eq!((bundles.max_ms, bundles.applied_p99_ms), (Some(2.0), Some(1.0)));
+    assert_eq!(["sold_out", "expired", "held"].map(|reason| report.failures[reason]), [1, 0, 0]);
+    assert_eq!(
+        (report.offered_per_s, report.final_per_s, report.signature_floor_us),
+        (0.25, 0.1, Some(120.0))
+    );
+}
+
+#[test]
+fn a_bad_moment_shows_in_the_worst_five_seconds_wherever_it_falls() {
+    let wait_ms = |due_ms| if (4_960..5_040).contains(&due_ms) { 3_000 } else { 100 };
+    let report = report(
+        "",
+        (0..20_000).map(|due_ms| sample(due_ms, wait_ms(due_ms), Fate::Applied, &[0])).collect(),
+        vec![],
+    );
+    assert_eq!((report.singles.p99_ms, report.singles.worst_5s_p99_ms), (Some(100.0), Some(3_000.0)));
+    assert_eq!([3, 4].map(|second| report.timeline[second].singles_p99_ms), [Some(100.0), Some(3_000.0)]);
+    assert_eq!([0, 1, 7].map(|second| report.timeline[second].finals), [900, 1_000, 1_040]);
+}
+
+#[test]
+fn a_ledger_is_healthy_while_a_majority_is_untouched_and_caught_up() {
+    let healthy_seconds = |ledgers: &[u16], struck: &[Struck]| -> Vec<i64> {
+        let is_healthy = |&second: &i64| {
+            let report =
+                report("", vec![sample(second * 1000 + 500, 1, Fate::Applied, ledgers)], struck.to_vec());
+            report.healthy_singles.sent + report.healthy_bundles.sent == 1
+        };
+        (0..20).filter(is_healthy).collect()
+    };
+    let always: Vec<i64> = (0..20).collect();
+    let minority = [kill("payments-0/0", 5.0, 9.0, Some(1.0)), kill("payments-0/0", 6.0, 7.0, Some(3.0))];
+    assert_eq!(healthy_seconds(&[0], &minority), always);
+    let builder = ["builder-0/0", "builder-0/1"].map(|node| kill(node, 5.0, 9.0, Some(1.0)));
+    assert_eq!(healthy_seconds(&[0, 1], &builder), always);
+    let majority = [kill("payments-0/0", 1.0, 2.0, None), kill("payments-0/2", 5.0, 9.0, Some(4.0))];
+    assert_eq!(healthy_seconds(&[1], &majority), always);
+    assert_eq!(healthy_seconds(&[1, 0], &majority), [0, 1, 2, 15, 16, 17, 18, 19]);
+}
+
+#[test]
+fn a_bound_holds_only_on_a_value_within_it() {
+    let passes = |bound| report(bound, vec![sample(0, 700, Fate::Applied, &[0])], vec![]).ok;
+    assert!(passes("'singles.p99_ms' = 700") && passes("'traffic.tills.north.applied' = { min = 1 }"));
+    assert!(!passes("'singles.p99_ms' = 699.9") && !passes("'singles.applied' = { min = 2, max = 3 }"));
+    assert!(!passes("'bundles.p99_ms' = 700"), "no bundle was sent, so the field has no value");
+}
+
+#[test]
+fn the_page_marks_the_faults_and_escapes_names() {
+    let page =
+        report("", vec![sample(0, 700, Fate::Applied, &[0])], vec![kill("payments-1/2", 5.0, 9.0, None)])
+            .html()
+            .to_string();
+    assert!(page.contains("<title>kill payments-1/2 at 5 s</title>"));
+    assert!(!page.contains("<script>"));
+}
+
+#[test]
+fn the_search_closes_in_on_the_capacity_from_either_side() {
+    let goal = Goal { p99_ms: 2_000.0, within_percent: 5.0, max_rate: None };
+    for capacity in [700.0, 8_000.0, 181_000.0] {
+        let mut tried = Vec::new();
+        while let Some(rate) = next_rate(8_000.0, &tried, goal) {
+            tried.push((rate, rate <= capacity));
+        }
+        let best = tried.iter().filter(|trial| trial.1).map(|trial| trial.0).fold(0.0, f64::max);
+        assert!(best * 1.05 >= capacity && tried.len() <= 11, "{tried:?}");
+    }
+    let capped = Goal { max_rate: Some(10_000.0), ..goal };
+    assert_eq!(next_rate(8_000.0, &[(8_000.0, true)], capped), Some(10_000.0));
+    assert_eq!(next_rate(8_000.0, &[(8_000.0, true), (10_000.0, true)], capped), None);
+}
