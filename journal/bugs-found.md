@@ -34,3 +34,17 @@
 - **Cause:** up to 64 small writes waited in line, each paying the disk's delay.
 - **Found by:** the replica's random fault test.
 - **Fix:** one job writes all the answers that have arrived.
+
+## An outcome was never told
+
+- **Symptom:** a client waited for ever for a single that had landed.
+- **Cause:** one id in the call to save was so old that the answer waited for the disk. Meanwhile the notice left, and found no watch at the gateway. The answer then said *pending* under a stamp that already counted that notice, so the gateway saw no gap.
+- **Found by:** the simulator, in its first 40 seeds.
+- **Fix:** such an answer carries the stamp of the moment at which its statuses were read.
+
+## A bundle that was never saved was acknowledged
+
+- **Symptom:** with retention on, a bundle that had expired long before it was sent got an id.
+- **Cause:** its id read as *pruned*, and any status but *unknown* counted as saved.
+- **Found by:** the simulator's record check, in its first 40 seeds.
+- **Fix:** it is refused as expired.

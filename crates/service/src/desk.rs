@@ -45,7 +45,8 @@ impl RecentCalls {
 
 pub(crate) struct Desk {
     session: u64,
-    open: HashSet<Call>,
+    /// With the stamp that its answer is to carry, if not that of the moment when it is sent.
+    open: HashMap<Call, Option<Stamp>>,
     /// The numbers of the gateways that watch each pending bundle.
     watchers: HashMap<BundleId, SmallVec<[u16; 4]>>,
     notices: BTreeMap<NodeId, u64>,
@@ -55,21 +56,28 @@ impl Desk {
     pub(crate) fn new(host: &mut dyn Host) -> Self {
         Self {
             session: host.random(),
-            open: HashSet::new(),
+            open: HashMap::new(),
             watchers: HashMap::new(),
             notices: BTreeMap::new(),
         }
     }
 
     pub(crate) fn accept(&mut self, call: Call) {
-        self.open.insert(call);
+        self.open.insert(call, None);
+    }
+
+    /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
+    /// that a notice sent in between has overtaken it.
+    pub(crate) fn stamp_now(&mut self, call: Call) {
+        let stamp = self.stamp(call.from);
+        self.open.entry(call).and_modify(|own| *own = Some(stamp));
     }
 
     /// Answers `call`, unless it was made to an earlier leader.
     pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
-        if self.open.remove(&call) {
-            Message::Answer { serial: call.serial, stamp: self.stamp(call.from), response }
-                .send(host, call.from);
+        if let Some(stamp) = self.open.remove(&call) {
+            let stamp = stamp.unwrap_or_else(|| self.stamp(call.from));
+            Message::Answer { serial: call.serial, stamp, response }.send(host, call.from);
         }
     }
 
@@ -81,7 +89,7 @@ impl Desk {
         term: u64,
         pulse: Pulse,
     ) {
-        awaited.retain(|&serial| !self.open.contains(&Call { from: to, serial }));
+        awaited.retain(|&serial| !self.open.contains_key(&Call { from: to, serial }));
         Message::Pong { term, stamp: self.stamp(to), forgotten: awaited, pulse }.send(host, to);
     }
 

@@ -185,13 +185,13 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out as expired.
+    /// left out as expired, and one that is pruned may never have been saved.
     fn acknowledge(&self, cx: &mut Context<L>, Saving { call, watch, verdicts }: Saving) {
         let ids = verdicts.iter().flatten().copied().collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (_, None | Some(Status::Unknown)) => Err(Refusal::Expired),
+                (_, None | Some(Status::Unknown | Status::Pruned)) => Err(Refusal::Expired),
                 (id, Some(status)) => Ok((id, status)),
             });
             Response::Saved(results.collect())
@@ -228,6 +228,9 @@ impl<L: Leader> Lead<L> {
         }
         if known.iter().all(Option::is_some) {
             return cx.answer(call, respond(known.into_iter().flatten().collect()));
+        }
+        if watch {
+            cx.office.desk.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
         cx.answer_from_disk(call, move || {

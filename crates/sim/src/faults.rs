@@ -16,6 +16,8 @@ const MAX_LOSS_PERCENT: u64 = 30;
 const LONGEST_FAULT_MS: u64 = 7000;
 /// Between two copies of a disk, to which it may later be rolled back.
 const BACKUP_GAP_MS: u64 = 400;
+/// The few milliseconds in which a link is open would seldom be hit by chance.
+const SLOT_STEPS: [Point; 6] = [Point::AfterRead, Point::AfterOpen, Point::MidOffer, Point::AfterSeal, Point::AfterVote, Point::AfterDecide];
 
 /// A kind of fault. Each seed draws some of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -103,6 +105,8 @@ struct Fault {
 pub(crate) struct Faults {
     active: Vec<Fault>,
     next_ms: u64,
+    /// A fault that waits for a step of the slot, with how often that had been reached before.
+    ambush: Option<(Kind, Point, u64)>,
     /// The replicas whose disks have been harmed, and that are not yet back in good standing.
     harmed: BTreeSet<NodeId>,
     backups: BTreeMap<NodeId, MemoryDisk>,
@@ -114,7 +118,7 @@ impl Faults {
         let mut dice = Dice::new(seed, "faults");
         // Some strike while the groups are still being founded.
         let next_ms = dice.within(1..=4500);
-        Self { active: Vec::new(), next_ms, harmed: BTreeSet::new(), backups: BTreeMap::new(), dice }
+        Self { active: Vec::new(), next_ms, ambush: None, harmed: BTreeSet::new(), backups: BTreeMap::new(), dice }
     }
 
     pub(crate) fn tick(&mut self, world: &mut World) {
@@ -131,6 +135,14 @@ impl Faults {
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
             let kind = self.dice.pick(&world.plan.faults);
+            if self.dice.percent(50) && self.ambush.is_none() {
+                let step = self.dice.pick(&SLOT_STEPS);
+                self.ambush = Some((kind, step, world.times_reached(step)));
+            } else {
+                self.strike(world, kind);
+            }
+        }
+        if let Some((kind, ..)) = self.ambush.take_if(|(_, step, before)| world.times_reached(*step) > *before) {
             self.strike(world, kind);
         }
     }
@@ -150,7 +162,7 @@ impl Faults {
             Kind::Kill | Kind::PowerLoss => return self.stop(world, nodes, kind == Kind::PowerLoss),
             Kind::Wipe | Kind::RollBack | Kind::Corrupt => return self.harm_disk(world, nodes, kind),
             Kind::CrashAtPoint => {
-                world.trap = Some(dice.pick(Point::ALL));
+                world.trap = Some(if dice.percent(50) { dice.pick(Point::ALL) } else { dice.pick(&SLOT_STEPS) });
                 return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
             }
             Kind::Pause => Ailment::Paused,
@@ -190,20 +202,21 @@ impl Faults {
     /// A gateway; or the leader, any one, a majority or all of a group; or the leader or all of each.
     fn draw_target(&mut self, world: &World) -> Vec<NodeId> {
         let groups: Vec<Name> = world.network.groups().collect();
-        let group = self.dice.pick(&groups);
+        let builder = self.dice.pick(&world.network.builders).name;
+let group = if self.dice.percent(20) { builder } else { self.dice.pick(&groups) };
         let mut members = world.members(group);
         let any = self.dice.pick(&members);
         let leader = world.leader(group).unwrap_or(any);
         match self.dice.below(40) {
             0..=3 => vec![self.dice.pick(&world.members(NodeId::GATEWAYS))],
-            4..=20 => vec![leader],
-            21..=29 => vec![any],
-            30..=32 => {
+            4..=18 => vec![leader],
+            19..=26 => vec![any],
+            27..=31 => {
                 members.sort_by_key(|&id| (id != leader, id != any));
                 members.truncate(members.len() / 2 + 1);
                 members
             }
-            33..=36 => members,
+            32..=36 => members,
             37..=38 => groups.into_iter().filter_map(|group| world.leader(group)).collect(),
             _ => world.ids(),
         }

@@ -46,7 +46,7 @@ impl Plan {
             issuer: addresses[0],
             users: addresses[1..=users].to_vec(),
             merchants: addresses[users + 1..].to_vec(),
-            balance: dice.pick(&[30, 100, 100, 1000]),
+            balance: dice.pick(&[50, 150, 150, 1000]),
             accounts_per_ledger: dice.pick(&[0, 50, 400]),
             events: [("final", false), ("opera", true)]
                 .map(|(name, numbered)| ScarceEvent {

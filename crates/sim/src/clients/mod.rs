@@ -59,8 +59,8 @@ pub(crate) struct Clients {
     /// In the order in which they were first sent.
     sent: Vec<BundleId>,
     open: BTreeMap<CallId, OpenCall>,
-    /// By when they are due, and the order in which they were put off.
-    agenda: BTreeMap<(u64, u64), Errand>,
+    /// By when they are due and the order in which they were put off, each with the gateway to keep to.
+    agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription.
     subscribed: Vec<(u16, BundleId)>,
     counter: u64,
@@ -100,14 +100,15 @@ impl Clients {
             }
         }
         while let Some(due) = self.agenda.first_entry().filter(|due| due.key().0 <= world.now_ms) {
-            let errand = due.remove();
-            self.run(world, errand);
+            let (errand, gateway) = due.remove();
+            self.run(world, errand, gateway);
         }
     }
 
     /// What they still wait for, if anything.
     pub(crate) fn unfinished(&self) -> Option<String> {
-        let errands = self.open.values().map(|call| &call.errand).chain(self.agenda.values());
+        let errands =
+            self.open.values().map(|call| &call.errand).chain(self.agenda.values().map(|(errand, _)| errand));
         let errand = errands.into_iter().find(|errand| !matches!(errand, Errand::Fetch(_)));
         let untold =
             || self.subscribed.first().map(|(gateway, id)| format!("gateway {gateway} to tell of {id}"));
@@ -116,18 +117,25 @@ impl Clients {
 
     fn put_off(&mut self, until_ms: u64, errand: Errand) {
         self.counter += 1;
-        self.agenda.insert((until_ms, self.counter), errand);
+        self.agenda.insert((until_ms, self.counter), (errand, None));
+    }
+
+    /// Follows `call` with another, through the same gateway unless something is wrong with that.
+    fn go_on(&mut self, call: &OpenCall, at_ms: u64, errand: Errand) {
+        self.counter += 1;
+        self.agenda.insert((at_ms, self.counter), (errand, Some(call.gateway)));
     }
 
     /// Makes the call through any gateway that runs, and says which.
-    fn run(&mut self, world: &mut World, errand: Errand) -> Option<u16> {
+    fn run(&mut self, world: &mut World, errand: Errand, last: Option<u16>) -> Option<u16> {
         let mut gateways = world.members(NodeId::GATEWAYS);
         gateways.retain(|&id| world.node(id).role().is_some());
         if gateways.is_empty() {
             self.put_off(world.now_ms + RETRY_MS, errand);
             return None;
         }
-        let gateway = self.dice.pick(&gateways).number;
+        let is_sound = |&number: &u16| world.node(NodeId::gateway(number)).undisturbed_since_ms.is_some();
+        let gateway = last.filter(is_sound).unwrap_or_else(|| self.dice.pick(&gateways).number);
         let request = match &errand {
             &Errand::Send { id, notify } => self.request_to_send(id, notify),
             &Errand::Wait(id) => self.request_to_wait(id),

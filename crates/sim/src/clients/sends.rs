@@ -64,7 +64,7 @@ impl Clients {
             .insert(id, Transaction { signed, sent_ms, gateway: None, outcome: None, was_refused: false });
         self.sent.push(id);
         let notify = self.dice.percent(50);
-        self.transaction(id).gateway = self.run(world, Errand::Send { id, notify });
+        self.transaction(id).gateway = self.run(world, Errand::Send { id, notify }, None);
         id
     }
 
@@ -103,7 +103,7 @@ impl Clients {
                 if notify {
                     self.subscribed.push((call.gateway, id));
                 } else {
-                    self.put_off(world.now_ms, Errand::Wait(id));
+                    self.go_on(call, world.now_ms, Errand::Wait(id));
                 }
                 Answer::acknowledged(id, given)
             }
@@ -112,7 +112,7 @@ impl Clients {
                 Answer::Refused(refusal)
             }
             Err(error) => {
-                self.put_off(world.now_ms + RETRY_MS, Errand::Send { id, notify });
+                self.go_on(call, world.now_ms + RETRY_MS, Errand::Send { id, notify });
                 match error {
                     // It promises that nothing was changed, which no entry is needed to allow for.
                     ApiError::Unavailable => return,
@@ -135,10 +135,10 @@ impl Clients {
             Ok(Reply::WaitForOutcome(report)) => {
                 self.told(world, call, report);
                 if matches!(report.status, Status::Pending(_)) {
-                    self.put_off(world.now_ms, Errand::Wait(id));
+                    self.go_on(call, world.now_ms, Errand::Wait(id));
                 }
             }
-            _ => self.put_off(world.now_ms + RETRY_MS, Errand::Wait(id)),
+            _ => self.go_on(call, world.now_ms + RETRY_MS, Errand::Wait(id)),
         }
     }
 

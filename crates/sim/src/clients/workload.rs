@@ -47,7 +47,7 @@ impl Workload {
         let mut steps = Vec::new();
         let only = self.dice.percent(self.plan.singles_percent).then(|| self.dice.pick(&network.ledgers));
         let mut actor = self.user();
-        for _ in 0..self.dice.pick(&[1, 1, 1, 2, 2, 4]) {
+        for _ in 0..self.dice.pick(&[1, 1, 1, 1, 1, 2, 2, 4]) {
             let ledger = only.clone().unwrap_or_else(|| self.dice.pick(&network.ledgers));
             if only.is_some() || self.dice.percent(30) {
                 self.act_alone(&ledger, actor, &mut steps);
@@ -120,18 +120,26 @@ impl Workload {
         let ware @ Ware { asset, seller, price, seats } = self.ware(ledger.kind);
         let (to, amount) = (self.user(), self.dice.within(1..=3));
         let step = |action, from| Step { asset, amount, ..Step::new(ledger.name, action, from) };
-        let families =
-            [kind::PAYMENTS, kind::PAYMENTS, kind::PAYMENTS, Name::new("payments-1"), kind::LOYALTY];
-        let accepts = vec![self.dice.pick(&families)];
+        let families = [(kind::PAYMENTS, 90), (Name::new("payments-1"), 100), (kind::LOYALTY, 70)];
+        let accepts = families
+            .into_iter()
+            .filter(|&(_, percent)| self.dice.percent(percent))
+            .map(|(name, _)| name)
+            .collect();
         let owner = if self.dice.percent(85) { seller } else { actor };
         steps.push(match (ledger.kind, self.dice.below(10)) {
-            (kind::TICKETING, 0..=2) => {
+            (kind::TICKETING, 0..=2) if asset.as_str().starts_with("made") => {
                 let action = if seats > 0 { action::CREATE_NUMBERED_EVENT } else { action::CREATE_EVENT };
                 Step { price, accepts, amount: seats.max(amount), ..step(action, owner) }
             }
+            (kind::TICKETING, 0..=6) => {
+                Step { to, asset: Genesis::SEASON_PASS, ..step(action::GIVE_TICKET, actor) }
+            }
             (kind::TICKETING, _) => Step { to, seat: self.seat(ware), ..step(action::GIVE_TICKET, actor) },
-            (kind::MARKETPLACE, 0..=1) => Step { amount: 2 * amount, ..step(action::CREATE_ITEM, owner) },
-            (kind::MARKETPLACE, 2..=6) => Step { price, accepts, ..step(action::LIST, owner) },
+            (kind::MARKETPLACE, 0..=2) if asset.as_str().starts_with("made") => {
+                Step { amount: 2 * amount, ..step(action::CREATE_ITEM, owner) }
+            }
+            (kind::MARKETPLACE, 0..=6) => Step { price, accepts, ..step(action::LIST, owner) },
             (kind::MARKETPLACE, _) => step(action::DELIST, owner),
             (_, 0) => Step {
                 asset: Name::default(),
@@ -139,9 +147,9 @@ impl Workload {
                 accepts,
                 ..step(action::RUN_PROGRAMME, owner)
             },
-            (_, 1) => {
+            (_, 1..=3) => {
                 let issuer = if self.dice.percent(90) { self.plan.genesis.issuer } else { actor };
-                let amount = if self.dice.percent(8) { MAX_AMOUNT / 2 } else { self.sum() };
+                let amount = if self.dice.below(200) == 0 { MAX_AMOUNT - self.sum() } else { 2 * self.sum() };
                 Step { to, amount, ..Step::new(ledger.name, action::ISSUE, issuer) }
             }
             _ => Step::transfer(ledger.name, actor, to, self.sum()),

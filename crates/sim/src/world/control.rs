@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_client::api::Request;
 use sb_gateway::{CallId, Origin};
-use sb_host::MemoryDisk;
+use sb_host::{MemoryDisk, Point};
 use sb_ledger::Order;
 use sb_protocol::{Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
@@ -34,6 +34,10 @@ impl World {
     pub(crate) fn leader(&self, group: Name) -> Option<NodeId> {
         let replicas = self.members(group).into_iter().filter_map(|id| self.node(id).replica());
         Some(replicas.filter(|replica| replica.leading).max_by_key(|replica| replica.term)?.id)
+    }
+
+    pub(crate) fn times_reached(&self, point: Point) -> u64 {
+        self.reached.get(&point).copied().unwrap_or(0)
     }
 
     pub(crate) fn is_in_good_standing(&self, id: NodeId) -> bool {

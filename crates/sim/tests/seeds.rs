@@ -1,0 +1,48 @@
+//! The simulator's seeds, as every change must pass them.
+
+use std::thread;
+
+use sb_host::Point;
+use sb_protocol::Reason;
+use sb_sim::{Change, Tally, run, run_many};
+
+/// Runs `seeds`, all of which must pass.
+fn pass(seeds: impl Iterator<Item = u64> + Send) -> Tally {
+    let (mut tally, mut failures) = (Tally::default(), String::new());
+    run_many(seeds, thread::available_parallelism().map_or(1, usize::from), |outcome| {
+        failures += &outcome.to_string();
+        tally.add(outcome.tally);
+    });
+    assert!(failures.is_empty(), "replay with `superbuilder sim --verbose --seed`:\n{failures}");
+    tally
+}
+
+#[test]
+fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
+    let tally = pass(0..400);
+    // Only a faulty builder sends a bad certificate, and only a ledger's own rules can be broken.
+    for point in Point::ALL.iter().filter(|&&point| point != Point::BadCertificate) {
+        assert!(tally.points.contains_key(point), "{point:?} was never reached");
+    }
+    for reason in Reason::ALL.iter().filter(|&&reason| reason != Reason::RuleBroken) {
+        assert!(tally.failures.contains_key(reason), "nothing failed as {reason:?}");
+    }
+    for change in Change::ALL {
+        assert!(tally.changes.contains_key(&change), "{change:?} was never made");
+    }
+    assert_eq!(tally.actions.len(), 12, "every action lands: {:?}", tally.actions);
+    assert!(tally.healthy_singles > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
+}
+
+#[test]
+fn the_seeds_that_ever_failed_pass() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    let outcomes: Vec<_> = (0..6).map(|seed| (run(seed), run(seed))).collect();
+    outcomes.iter().for_each(|(first, second)| assert_eq!(first, second));
+    assert_ne!(outcomes[0].0.trace, outcomes[1].0.trace);
+}
