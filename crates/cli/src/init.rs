@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use sb_lab::scenario::{Overrides, Scenario};
-use sb_node::deploy::{Deployment, Description, Shape};
-use sb_protocol::{Genesis, action::kind};
+use sb_node::deploy::{Deployment, Description};
+use sb_protocol::Genesis;
 use serde::{Deserialize, Serialize};
 
 #[derive(clap::Args)]
@@ -53,7 +53,7 @@ pub(crate) fn run(Arguments { description, out, scenario, set }: Arguments) -> R
         Some(path) => {
             let scenario = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
             let recipe = Recipe { set, scenario };
-            description.network = shape_of(&recipe.scenario()?, description.network);
+            description.network = recipe.scenario()?.network.applied_to(description.network);
             Deployment::create(&out, description, &recipe.genesis()?, Some(&toml::to_string(&recipe)?))?
         }
         None => {
@@ -77,13 +77,4 @@ pub(crate) fn run(Arguments { description, out, scenario, set }: Arguments) -> R
         out.join("operator").display()
     );
     Ok(ExitCode::SUCCESS)
-}
-
-/// The scenario's groups and timing, with the description's name and limits.
-fn shape_of(scenario: &Scenario, described: Shape) -> Shape {
-    let sb_lab::scenario::Shape { replicas, builder_groups, gateways, slot_ms, delay_ms, .. } =
-        scenario.network;
-    let kinds = [kind::PAYMENTS, kind::MARKETPLACE, kind::TICKETING, kind::LOYALTY];
-    let ledgers = kinds.map(|kind| (kind, scenario.network.ledgers_of(kind).len() as u16)).into();
-    Shape { ledgers, replicas, builder_groups, gateways, slot_ms, delay_ms, ..described }
 }

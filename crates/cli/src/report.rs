@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
     #[arg(long = "from", value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',')]
     addresses: Vec<String>,
     /// How far any two machines' clocks may differ.
-    #[arg(long, value_name = "MS", default_value_t = 100)]
+    #[arg(long, value_name = "MS", default_value_t = drive::USUAL_CLOCK_ERROR_MS)]
     clock_error_ms: u64,
     /// Others have used the network too, or an earlier run has.
     #[arg(long)]

@@ -1,6 +1,7 @@
 //! Running and changing a network of real processes, as an operator would.
 
 mod changes;
+mod drivers;
 mod fleet;
 mod load;
 mod local;

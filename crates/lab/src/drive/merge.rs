@@ -4,14 +4,14 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use sb_audit::{Allowances, Record, Setting};
+use sb_audit::Record;
 
-use super::{Summary, handover, meet};
+use super::{Summary, handover, meet, setting};
 use crate::{
     chains,
     progress::say,
     report::{Findings, Outage, Report},
-    run::{GROUP_CLOCK_ERROR_MS, Workspace},
+    run::Workspace,
     scenario::Scenario,
     workload::Share,
 };
@@ -53,13 +53,9 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     let drained_us = summaries.iter().map(|summary| summary.drained_us).fold(0, u64::max);
 
     chains::fetch(&sources.gateway_urls, &network, &directory).await?;
-    let allowances = Allowances {
-        client_clocks_ms: if summaries.len() > 1 { sources.clock_error_ms } else { 0 },
-        group_clocks_ms: GROUP_CLOCK_ERROR_MS + sources.clock_error_ms + network.delay_ms,
-        other_clients: sources.other_clients,
-        ..Allowances::default()
-    };
-    let (setting, record) = (Setting { network, genesis, allowances }, Arc::new(record));
+    let mut setting = setting(network, genesis, summaries[0].share, sources.clock_error_ms);
+    setting.allowances.other_clients = sources.other_clients;
+    let record = Arc::new(record);
     let verdict = chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us).await?;
     let mut findings = Findings { verdict, outages: sources.outages.clone(), ..Findings::default() };
     for summary in summaries {

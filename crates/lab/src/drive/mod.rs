@@ -4,10 +4,10 @@
 //!
 //! | | |
 //! | --- | --- |
-//! | `sent/`, `calls/` | its record, as `sb-audit` keeps it |
+//! | `sent/`, `calls/`, `setting.json`, `genesis.bin` | its record, as `superbuilder check` takes it |
 //! | `shares/` | its [`Summary`] |
 //!
-//! No two files have the same name, so directories merge by copying, or through [`handover`]. One
+//! Files of the same name are the same, so directories merge by copying, or through [`handover`]. One
 //! machine then makes the [`report`] of them all. Faults are for whoever owns the machines to inflict.
 
 pub mod handover;
@@ -22,6 +22,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use merge::{Sources, report};
+use sb_audit::{Allowances, Setting};
 use sb_client::{Client, api::GetNetwork};
 use sb_protocol::{Genesis, Network};
 use serde::{Deserialize, Serialize};
@@ -31,11 +32,13 @@ use crate::{
     clock::{Schedule, now_us, sleep_until},
     driver::{self, Assignment, Driver, Effort, Observations, Sample},
     progress::{self, say},
-    run::Needs,
+    run::{GROUP_CLOCK_ERROR_MS, Needs},
     scenario::Scenario,
     workload::{self, Share, Workload},
 };
 
+/// How far any two machines' clocks are taken to differ, unless the operator says.
+pub const USUAL_CLOCK_ERROR_MS: u64 = 100;
 const SHARES_FOLDER: &str = "shares";
 
 /// How one machine takes part.
@@ -69,19 +72,24 @@ pub struct Summary {
 pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     let Options { gateway_urls, share, start_at_s, directory } = options.clone();
     ensure!(share.count == 1 || start_at_s.is_some(), "--start-at: several shares must start together");
+    ensure!(
+        start_at_s.is_none_or(|time_s| time_s > now_us() / 1_000_000),
+        "--start-at: that time has passed"
+    );
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
-    let workload = Workload::new(scenario, seed, share, network.name, genesis);
+    let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
     let signature_check_us = driver::signature_check_us(&network);
     let signed_us = driver::earliest_start_us(&workload, &network);
     let schedule = Schedule::not_before(start_at_s.map_or(signed_us, |time_s| time_s * 1_000_000), scenario);
-    ensure!(schedule.start_us > now_us(), "--start-at: that time has passed");
     if signed_us > schedule.start_us {
         let over_s = (signed_us - schedule.start_us).div_ceil(1_000_000);
         say(format_args!("warning: signing will go on for about {over_s} s after traffic has started"));
     }
     fs::create_dir_all(&summaries).with_context(|| format!("cannot create {}", summaries.display()))?;
+
+    setting(network.clone(), genesis, share, USUAL_CLOCK_ERROR_MS).save(&directory)?;
 
     let own_traffic = scenario.clone().with_rates_times(1.0 / f64::from(share.count));
     let spill_to = Needs::of(&own_traffic).record_spills().then(|| directory.clone());
@@ -113,9 +121,25 @@ async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<
         "network.slot_ms: the running one has {}",
         network.slot_ms
     );
+    let longest_s = network.max_lifetime_s;
+    let in_time = scenario.traffic.iter().all(|stream| stream.expires_s.ceil() < f64::from(longest_s));
+    ensure!(
+        in_time || longest_s == Network::LONGEST_LIFETIME_S,
+        "expires_s: this network takes less than {longest_s}"
+    );
     let scenario = scenario.clone();
     let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
     Ok((seed, Arc::new(network), Arc::new(genesis)))
+}
+
+/// What the check of the records of all who drive such a share needs to know.
+fn setting(network: Arc<Network>, genesis: Arc<Genesis>, share: Share, clock_error_ms: u64) -> Setting {
+    let allowances = Allowances {
+        client_clocks_ms: if share.count > 1 { clock_error_ms } else { 0 },
+        group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
+        ..Allowances::default()
+    };
+    Setting { network, genesis, allowances }
 }
 
 impl Summary {

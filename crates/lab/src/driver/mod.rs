@@ -14,6 +14,7 @@ mod gateways;
 mod lane;
 mod line;
 mod recorder;
+mod roster;
 mod sample;
 mod sightings;
 mod supply;
@@ -32,6 +33,7 @@ use std::{
 use gateways::Gateways;
 use lane::Lane;
 use recorder::Recorder;
+use roster::Roster;
 pub use sample::{Effort, Fate, Sample};
 use sb_audit::Record;
 use sb_protocol::Network;
@@ -45,8 +47,6 @@ use crate::{
 
 /// For how long acknowledged transactions may take to become final, once all faults have ended.
 pub const DRAIN_LIMIT: Duration = Duration::from_secs(120);
-/// The most orders a second that one lane is given. It could take several times as many.
-const LANE_RATE: f64 = 40_000.0;
 
 /// What a driver is to do.
 pub(crate) struct Assignment {
@@ -92,6 +92,7 @@ impl Observations {
 struct Shared {
     assignment: Assignment,
     gateways: Gateways,
+    roster: Roster,
     counters: Arc<Counters>,
     /// Tells the lanes to wait no longer.
     give_up: AtomicBool,
@@ -110,16 +111,18 @@ impl Driver {
     /// Starts signing at once, and sending when the schedule says.
     pub(crate) fn start(assignment: Assignment) -> Self {
         let gateway_count = assignment.gateway_urls.len();
-        let lane_count = (assignment.workload.peak_rate() / LANE_RATE).ceil() as usize;
-        let lane_count = lane_count.max(1).next_multiple_of(gateway_count);
+        let roster = Roster::new(&assignment.workload, gateway_count, assignment.share.index as usize);
         let gateways = Gateways::new(&assignment.gateway_urls);
-        let shared =
-            Arc::new(Shared { assignment, gateways, counters: Arc::default(), give_up: false.into() });
+        let shared = Arc::new(Shared {
+            assignment,
+            gateways,
+            roster,
+            counters: Arc::default(),
+            give_up: false.into(),
+        });
         let (watched, to_watch) = mpsc::channel(watcher::MAX_WATCHED);
-        let supplies = supply::start(shared.clone(), lane_count).into_iter().enumerate();
-        let lane =
-            |(number, supply)| Lane::new(shared.clone(), number % gateway_count, watched.clone()).run(supply);
-        let lanes = supplies.map(lane).collect();
+        let lane = |(supply, &home)| Lane::new(shared.clone(), home, watched.clone()).run(supply);
+        let lanes = supply::start(shared.clone()).into_iter().zip(&shared.roster.homes).map(lane).collect();
         let mut readers = JoinSet::new();
         readers.spawn(watcher::run(shared.clone(), to_watch));
         readers.spawn(sightings::run(shared.clone()));

@@ -86,9 +86,9 @@ impl Supply {
 }
 
 /// Starts signing. It stops when all is signed, or the supplies are dropped.
-pub(super) fn start(shared: Arc<Shared>, lane_count: usize) -> Vec<Supply> {
+pub(super) fn start(shared: Arc<Shared>) -> Vec<Supply> {
     let channel = |_| mpsc::channel(MAX_AHEAD_WINDOWS as usize);
-    let (lanes, supplies): (Vec<_>, Vec<_>) = (0..lane_count).map(channel).unzip();
+    let (lanes, supplies): (Vec<_>, Vec<_>) = shared.roster.homes.iter().map(channel).unzip();
     thread::spawn(move || sign_all(&shared, &lanes));
     supplies.into_iter().map(|windows| Supply { windows, rest: Bytes::new() }).collect()
 }
@@ -101,7 +101,7 @@ fn sign_all(shared: &Shared, lanes: &[mpsc::Sender<Bytes>]) -> Option<()> {
             if running { WINDOWS_AT_ONCE_WHILE_RUNNING } else { rayon::current_num_threads() as u64 };
         let windows = next..end.min(next + at_once);
         next = windows.end;
-        let signed: Vec<_> = windows.into_par_iter().map(|at| sign_window(shared, at, lanes.len())).collect();
+        let signed: Vec<_> = windows.into_par_iter().map(|at| sign_window(shared, at)).collect();
         for (dealt, lane) in signed.into_iter().flatten().zip(lanes.iter().cycle()) {
             lane.blocking_send(dealt).ok()?;
         }
@@ -110,7 +110,7 @@ fn sign_all(shared: &Shared, lanes: &[mpsc::Sender<Bytes>]) -> Option<()> {
 }
 
 /// The window's orders, for each lane.
-fn sign_window(shared: &Shared, window: u64, lane_count: usize) -> Vec<Bytes> {
+fn sign_window(shared: &Shared, window: u64) -> Vec<Bytes> {
     let assignment = &shared.assignment;
     let orders = assignment.workload.orders(window, assignment.schedule.start_us / 1000);
     let sign = |order: &Order| {
@@ -129,11 +129,11 @@ fn sign_window(shared: &Shared, window: u64, lane_count: usize) -> Vec<Bytes> {
     };
     let encoded: Vec<_> = orders.par_iter().with_min_len(MIN_ORDERS_FOR_A_CORE).map(sign).collect();
     shared.counters.signed.fetch_add(encoded.len() as u64, Relaxed);
-    let deal = |lane| {
-        let first = (lane + window as usize) % lane_count;
-        encoded.iter().skip(first).step_by(lane_count).map(Vec::as_slice).collect::<Vec<_>>().concat().into()
-    };
-    (0..lane_count).map(deal).collect()
+    let mut hands = vec![Vec::new(); shared.roster.homes.len()];
+    for (turn, (order, encoded)) in (window as usize..).zip(orders.iter().zip(&encoded)) {
+        hands[shared.roster.lane_of(order, turn)].push(encoded.as_slice());
+    }
+    hands.into_iter().map(|hand| hand.concat().into()).collect()
 }
 
 /// The windows that are signed before traffic starts.

@@ -72,6 +72,15 @@ pub struct Order {
     pub watched: bool,
 }
 
+/// A stream's orders a second, while it runs.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Rates {
+    /// Those that the report counts.
+    pub valid: f64,
+    /// Those that must be turned down.
+    pub invalid: f64,
+}
+
 /// A scenario's traffic.
 pub struct Workload {
     seed: u64,
@@ -103,6 +112,14 @@ impl Workload {
             self.arrivals_per_us(stream) * span_us.end.saturating_sub(span_us.start) as f64
         };
         self.streams.iter().map(expected).sum()
+    }
+
+    /// This share's rates, for each stream.
+    pub fn rates(&self) -> impl Iterator<Item = Rates> {
+        self.streams.iter().map(|stream| {
+            let valid = stream.traffic.rate / f64::from(self.share.count);
+            Rates { valid, invalid: valid * stream.traffic.invalid }
+        })
     }
 
     /// The most orders a second that are due at any time, on average.
