@@ -13,8 +13,7 @@ use crate::admin::{Admin, NodeStatus, Operation, Standing};
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
     ensure!(!node.is_gateway() && file.nodes.contains_key(&node), "there is no replica {node}");
-    let group = file.group(node.group);
-    hand_over(admin, &group, Some(node.number), |leader| leader == node, patience).await
+    hand_over(admin, file, node.group, Some(node.number), |leader| leader == node, patience).await
 }
 
 /// Has `node` pass the lead to the fittest of its peers, if it has any, and waits until another leads.
@@ -24,29 +23,34 @@ pub(super) async fn relieve(
     node: NodeId,
     patience: Duration,
 ) -> Result<()> {
-    let group = file.group(node.group);
-    if node.is_gateway() || group.len() == 1 {
+    if node.is_gateway() || file.group(node.group).len() == 1 {
         return Ok(());
     }
-    hand_over(admin, &group, None, |leader| leader != node, patience).await
+    hand_over(admin, file, node.group, None, |leader| leader != node, patience).await
 }
 
 async fn hand_over(
     admin: &Admin,
-    group: &[NodeId],
+    file: &NetworkFile,
+    group: Name,
     successor: Option<u16>,
     will_do: impl Fn(NodeId) -> bool,
     patience: Duration,
 ) -> Result<()> {
     persist(patience, async || {
-        let statuses = admin.statuses(group.iter().copied()).await;
-        Ok(match NodeStatus::leader(statuses.values().flatten()).map(|status| status.id) {
-            None => Some(format!("{} to have a leader", group[0].group)),
-            Some(leader) if will_do(leader) => None,
-            Some(leader) => Some(
-                ask(admin, leader, Operation::HandOver(successor), format!("{leader} to hand over")).await,
-            ),
-        })
+        let statuses = admin.statuses(file.group(group)).await;
+        let Some(&NodeStatus { id: leader, time_ms, .. }) = NodeStatus::leader(statuses.values().flatten())
+        else {
+            return Ok(Some(format!("{group} to have a leader")));
+        };
+        if will_do(leader) {
+            return Ok(None);
+        }
+        // A link is made in the first part of a slot, and a change of leader then would cost its bundles the slot.
+        let slot_ms = file.network.slot_ms;
+        tokio::time::sleep(Duration::from_millis((slot_ms + slot_ms / 2 - time_ms % slot_ms) % slot_ms))
+            .await;
+        Ok(Some(ask(admin, leader, Operation::HandOver(successor), format!("{leader} to hand over")).await))
     })
     .await
 }
@@ -59,7 +63,13 @@ pub async fn restart_in_turn(
     nodes: &[NodeId],
     patience: Duration,
 ) -> Result<()> {
-    for &id in nodes {
+    // Each group's leader comes last, so that its lead moves only once.
+    let statuses = admin.statuses(nodes.iter().copied()).await;
+    let mut nodes = nodes.to_vec();
+    nodes.sort_by_key(|id| {
+        (id.is_gateway(), id.group, statuses[id].as_ref().is_ok_and(|status| status.role.leading))
+    });
+    for id in nodes {
         let group = file.group(id.group);
         await_ready(admin, &group, None, patience).await?;
         relieve(admin, file, id, patience).await?;
