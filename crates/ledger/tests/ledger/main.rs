@@ -1,0 +1,12 @@
+//! Real ledgers, each a group of one replica, with the test playing their builder and gateway.
+
+mod cast;
+mod faulty_certificates;
+mod faulty_offers;
+mod holds;
+mod link;
+mod net;
+mod node;
+mod policy;
+mod pruning;
+mod slot;

@@ -1,0 +1,207 @@
+//! Three ledgers on one clock, and what a gateway can do with them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_execution::{
+    Range, View,
+    kinds::{Money, Ticketing},
+};
+use sb_ledger::{Chain, StandardPolicy};
+use sb_protocol::{
+    Block, Bundle, BundleId, CheckedBundle, Name, Network, NodeId, PartStatus, Refusal, Salt, Status, Step,
+    Wallet, wire,
+};
+use sb_service::{BlockAt, Message, Request, Response, Trouble};
+
+use crate::{cast::*, node::Node};
+
+const TICK_MS: u64 = 10;
+const PING_MS: u64 = 100;
+/// For how long a bundle lives, unless a test says otherwise.
+const LIFETIME_S: u32 = 20;
+
+/// A call that has been made.
+#[derive(Clone, Copy)]
+pub(crate) struct Asked(Name, u64);
+
+/// All that a faulty builder might hope to change.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Picture {
+    /// Every balance and every count of tickets, with the holds on them.
+    views: Vec<View>,
+    /// What each ledger's finished blocks hold.
+    landed: Vec<(Name, BundleId)>,
+}
+
+pub(crate) struct Net {
+    pub(crate) network: Arc<Network>,
+    /// Whether [`BUILDER`] pings the ledgers, as a running builder does.
+    pub(crate) builder_pings: bool,
+    nodes: BTreeMap<Name, Node>,
+    uptime_ms: u64,
+    serial: u64,
+}
+
+impl Net {
+    /// Ledgers that have made a few blocks, at the start of a slot.
+    pub(crate) fn start() -> Self {
+        let network = Arc::new(network());
+        let nodes = LEDGERS.map(|name| (name, Node::found(&network, name))).into();
+        let mut net = Self { network, builder_pings: true, nodes, uptime_ms: 0, serial: 0 };
+        net.wait_ms(3000);
+        net
+    }
+
+    pub(crate) fn slot(&self) -> u64 {
+        (START_MS + self.uptime_ms) / 1000
+    }
+
+    pub(crate) fn ms_into_slot(&self) -> u64 {
+        self.uptime_ms % 1000
+    }
+
+    pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.uptime_ms += TICK_MS;
+            for node in self.nodes.values_mut() {
+                node.run_at(self.uptime_ms);
+                if self.builder_pings && self.uptime_ms.is_multiple_of(PING_MS) {
+                    node.receive(BUILDER, &Message::Ping { awaited: Vec::new() });
+                }
+            }
+        }
+    }
+
+    /// Waits for the next cut, and returns its slot.
+    pub(crate) fn next_slot(&mut self) -> u64 {
+        self.wait_ms(1000 - self.ms_into_slot());
+        self.slot()
+    }
+
+    pub(crate) fn chain(&self, ledger: Name) -> &Chain {
+        self.nodes[&ledger].ledger.core().unwrap()
+    }
+
+    pub(crate) fn set_policy(&mut self, ledger: Name, policy: StandardPolicy) {
+        self.nodes.get_mut(&ledger).unwrap().ledger.settings_mut().policy = Box::new(policy);
+    }
+
+    /// Cuts the power of `ledger`, and waits until it leads again.
+    pub(crate) fn restart(&mut self, ledger: Name) {
+        self.nodes.get_mut(&ledger).unwrap().lose_power(&self.network);
+        self.within_seconds(|net| net.nodes[&ledger].ledger.is_leading().then_some(()));
+    }
+
+    fn within_seconds<T>(&mut self, look: impl Fn(&Self) -> Option<T>) -> T {
+        for _ in 0..3000 / TICK_MS {
+            match look(self) {
+                Some(found) => return found,
+                None => self.wait_ms(TICK_MS),
+            }
+        }
+        panic!("it did not happen within three seconds")
+    }
+
+    pub(crate) fn send(&mut self, from: NodeId, ledger: Name, request: Request) -> Asked {
+        self.serial += 1;
+        let call = Message::Call { serial: self.serial, request: request.into() };
+        self.nodes.get_mut(&ledger).unwrap().receive(from, &call);
+        Asked(ledger, self.serial)
+    }
+
+    pub(crate) fn answer(&self, Asked(ledger, serial): Asked) -> Option<Response> {
+        self.nodes[&ledger].answer(serial)
+    }
+
+    pub(crate) fn await_answer(&mut self, asked: Asked) -> Response {
+        self.within_seconds(|net| net.answer(asked))
+    }
+
+    pub(crate) fn ask(&mut self, from: NodeId, ledger: Name, request: Request) -> Response {
+        let asked = self.send(from, ledger, request);
+        self.await_answer(asked)
+    }
+
+    /// A single, or a bundle whose home is [`BUILDER`].
+    pub(crate) fn sign(&mut self, wallet: &Wallet, steps: Vec<Step>) -> CheckedBundle {
+        self.sign_for(BUILDER.group, LIFETIME_S, wallet, steps)
+    }
+
+    /// A single, or a bundle whose home is `group`.
+    pub(crate) fn sign_for(
+        &mut self,
+        group: Name,
+        lifetime_s: u32,
+        wallet: &Wallet,
+        steps: Vec<Step>,
+    ) -> CheckedBundle {
+        let expires_at = self.slot() as u32 + lifetime_s;
+        loop {
+            self.serial += 1;
+            let salt = Salt(self.serial.to_be_bytes());
+            let bundle = Bundle { network: NETWORK, steps: steps.clone(), expires_at, salt };
+            let bundle = wallet.sign(bundle).check(&self.network).unwrap();
+            if bundle.id.single_on().is_some() || self.network.home(&bundle.id) == Some(group) {
+                return bundle;
+            }
+        }
+    }
+
+    /// Sends a single to the payments ledger.
+    pub(crate) fn save(&mut self, single: &CheckedBundle) -> Result<Status, Refusal> {
+        match self.ask(gateway(), CASH, Request::Save { bundles: vec![single.to_signed()], watch: false }) {
+            Response::Saved(mut verdicts) => verdicts.remove(0).map(|(_, status)| status),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub(crate) fn status(&mut self, single: &CheckedBundle) -> Status {
+        match self.ask(gateway(), CASH, Request::Status { ids: vec![single.id], watch: false }) {
+            Response::Statuses(statuses) => statuses[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub(crate) fn part(&mut self, ledger: Name, bundle: &CheckedBundle) -> Result<PartStatus, Trouble> {
+        match self.ask(gateway(), ledger, Request::Part(bundle.id)) {
+            Response::Part(status) => Ok(status),
+            Response::Trouble(trouble) => Err(trouble),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub(crate) fn block(&mut self, ledger: Name, at: BlockAt) -> Result<Block, Trouble> {
+        match self.ask(gateway(), ledger, Request::Block(at)) {
+            Response::Block(bytes) => Ok(wire::decode(&bytes).unwrap()),
+            Response::Trouble(trouble) => Err(trouble),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Someone's money and tickets for the gig. Neither may be held.
+    pub(crate) fn owns(&self, owner: &Wallet) -> (u64, u64) {
+        let exactly = |ledger, key| match self.chain(ledger).views(&[key])[0] {
+            View::Counter(Range { low, high }) if low == high => low,
+            ref held => panic!("{held:?}"),
+        };
+        let owner = owner.address();
+        (exactly(CASH, Money::balance(owner)), exactly(TICKETS, Ticketing::tickets(GIG, owner)))
+    }
+
+    pub(crate) fn picture(&mut self) -> Picture {
+        let people = [ALICE.address(), BOB.address(), SHOP];
+        let keys = people.map(|who| [Money::balance(who), Ticketing::tickets(GIG, who)]).concat();
+        let mut picture = Picture { views: Vec::new(), landed: Vec::new() };
+        for ledger in LEDGERS {
+            let chain = self.chain(ledger);
+            picture.views.extend(chain.views(&keys));
+            picture.views.extend(chain.views(&[Ticketing::seats_left(GIG)]));
+            for height in 1..=chain.height() {
+                let Ok(block) = self.block(ledger, BlockAt::Height(height)) else { continue };
+                let parts = block.linked.iter().flat_map(|section| &section.committed);
+                picture.landed.extend(block.own.iter().chain(parts).map(|bundle| (ledger, bundle.id)));
+            }
+        }
+        picture
+    }
+}

@@ -1,0 +1,109 @@
+//! One ledger's process, on a disk in memory and a clock that the test moves.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use sb_execution::Rulebook;
+use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
+use sb_protocol::{Name, Network, NodeId, wire};
+use sb_replica::ReplicaConfig;
+use sb_service::{Message, Response};
+
+use crate::cast::{START_MS, genesis, key_of};
+
+#[derive(Default)]
+struct Machine {
+    uptime_ms: u64,
+    draws: u64,
+    jobs: VecDeque<Job>,
+    answers: BTreeMap<u64, Response>,
+}
+
+impl Host for Machine {
+    fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    fn wall_ms(&self) -> u64 {
+        START_MS + self.uptime_ms
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn send(&mut self, _: NodeId, _: Channel, message: Bytes) {
+        if let Ok(Message::Answer { serial, response, .. }) = wire::decode(&message) {
+            self.answers.insert(serial, response);
+        }
+    }
+
+    fn spawn(&mut self, _: Lane, job: Job) {
+        self.jobs.push_back(job);
+    }
+
+    fn reach(&mut self, _: Point) {}
+
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+pub(crate) struct Node {
+    pub(crate) ledger: Ledger,
+    replica: ReplicaConfig,
+    disk: Arc<MemoryDisk>,
+    machine: Machine,
+}
+
+impl Node {
+    pub(crate) fn found(network: &Arc<Network>, name: Name) -> Self {
+        let replica = ReplicaConfig::tiny(NodeId { group: name, number: 0 }, vec![0], network.name);
+        let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+        sb_replica::found(&*disk, &replica).unwrap();
+        Self { ledger: start(network, &replica, &disk, &mut machine), replica, disk, machine }
+    }
+
+    pub(crate) fn lose_power(&mut self, network: &Arc<Network>) {
+        self.disk.power_loss(&mut || self.machine.random());
+        self.ledger = start(network, &self.replica, &self.disk, &mut self.machine);
+    }
+
+    pub(crate) fn receive(&mut self, from: NodeId, message: &Message) {
+        self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(message).into());
+        self.run_at(self.machine.uptime_ms);
+    }
+
+    /// Does all that is due at `uptime_ms`. Jobs take no time.
+    pub(crate) fn run_at(&mut self, uptime_ms: u64) {
+        self.machine.uptime_ms = uptime_ms;
+        self.ledger.advance(&mut self.machine).unwrap();
+        while let Some(job) = self.machine.jobs.pop_front() {
+            self.ledger.complete(&mut self.machine, job()).unwrap();
+            self.ledger.advance(&mut self.machine).unwrap();
+        }
+    }
+
+    pub(crate) fn answer(&self, serial: u64) -> Option<Response> {
+        self.machine.answers.get(&serial).cloned()
+    }
+}
+
+fn start(
+    network: &Arc<Network>,
+    replica: &ReplicaConfig,
+    disk: &Arc<MemoryDisk>,
+    host: &mut Machine,
+) -> Ledger {
+    let config = LedgerConfig {
+        replica: replica.clone(),
+        network: network.clone(),
+        key: key_of(replica.id.group),
+        rulebook: Rulebook::standard(),
+        policy: Box::new(StandardPolicy::default()),
+        genesis: Box::new(|| Ok(genesis())),
+    };
+    sb_ledger::start(config, disk.clone(), host).unwrap()
+}

@@ -1,0 +1,63 @@
+//! What is older than the retention reads as pruned, never as unknown, and never runs again.
+
+use sb_protocol::{Decision::*, PartStatus, Status, Veto};
+use sb_service::{BlockAt, Trouble};
+
+use crate::{cast::*, net::Net};
+
+/// Long enough for a bundle that lives 20 s to be pruned.
+const LONG_MS: u64 = (20 + RETENTION_S as u64 + 5) * 1000;
+
+#[test]
+fn a_pruned_single() {
+    let mut net = Net::start();
+    let single = net.sign(&ALICE, pay(&ALICE, 10));
+    net.save(&single).unwrap();
+    let slot = net.next_slot();
+
+    // It has expired, and only the disk knows of it.
+    net.wait_ms(LONG_MS / 2);
+    assert_eq!(net.save(&single), Ok(Status::Applied { slot }));
+    let height = net.block(CASH, BlockAt::Slot(slot)).unwrap().seal.header.height;
+
+    net.wait_ms(LONG_MS / 2);
+    for _ in ["before", "after a restart"] {
+        assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Ok(Status::Pruned)));
+        for at in [BlockAt::Slot(slot), BlockAt::Height(height)] {
+            assert_eq!(net.block(CASH, at), Err(Trouble::Pruned));
+        }
+        net.next_slot();
+        assert_eq!(net.owns(&ALICE), (90, 0));
+        net.restart(CASH);
+    }
+}
+
+#[test]
+fn a_pruned_bundle() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.land(&sale);
+    net.wait_ms(LONG_MS + 900);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+
+    let again = net.link(&[&sale]);
+    assert_eq!([again.vetoes(CASH), again.vetoes(TICKETS)], [[(0, Veto::NotNow)]; 2]);
+    net.decide(&again, &[Committed]);
+    assert_eq!(net.owns(&ALICE), (70, 1));
+}
+
+#[test]
+fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let link = net.link(&[&sale]);
+    net.wait_ms(LONG_MS);
+    assert_eq!(net.part(CASH, &sale), Err(Trouble::InDoubt));
+
+    net.next_slot();
+    net.decide(&link, &[Committed]);
+    assert_eq!(net.owns(&ALICE), (70, 1));
+    assert_eq!(net.block(CASH, BlockAt::Slot(link.id.slot)).unwrap().linked[0].accepted(), [sale.id]);
+    net.next_slot();
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+}

@@ -1,0 +1,100 @@
+//! Rules 3 and 5: a ledger waits for nobody beyond its grace, and its vote never changes.
+
+use sb_protocol::{Decision::*, Name, Status};
+use sb_service::{BlockAt, Request};
+
+use crate::{cast::*, net::Net};
+
+/// How far into `slot` its block was sealed.
+fn sealed_after_ms(net: &mut Net, ledger: Name, slot: u64) -> u64 {
+    net.block(ledger, BlockAt::Slot(slot)).unwrap().seal.header.sealed_at_ms - slot * 1000
+}
+
+#[test]
+fn a_ledger_seals_at_the_builders_word_or_at_the_end_of_its_grace() {
+    let mut net = Net::start();
+    let slot = net.next_slot();
+    net.wait_ms(50);
+    net.ask(BUILDER, CASH, Request::Pass { slot });
+    net.wait_ms(340);
+    let base = net.base(TICKETS);
+    assert!(net.offer(TICKETS, base, &[]).is_some());
+    assert_eq!(LEDGERS.map(|ledger| sealed_after_ms(&mut net, ledger, slot)), [50, 390, 400]);
+}
+
+#[test]
+fn a_word_that_was_overtaken_does_not_make_a_ledger_wait() {
+    let mut net = Net::start();
+    net.wait_ms(900);
+    let slot = net.slot() + 1;
+    net.ask(BUILDER, CASH, Request::Pass { slot });
+    net.ask(BUILDER, CASH, Request::Pass { slot: slot - 1 });
+    net.next_slot();
+    assert_eq!(sealed_after_ms(&mut net, CASH, slot), 0);
+}
+
+#[test]
+fn an_offer_after_the_grace_is_missed() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.stage_everywhere(&sale);
+    let base = net.base(CASH);
+    net.wait_ms(400);
+    assert_eq!(net.offer(CASH, base, &[sale.id]), None);
+    net.next_slot();
+    assert_eq!(net.owns(&ALICE), (100, 0));
+}
+
+#[test]
+fn with_the_builder_gone_and_a_link_open_there_is_still_one_block_a_slot() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let link = net.link(&[&sale]);
+    net.builder_pings = false;
+    let mut parent = net.chain(CASH).tip().unwrap().clone();
+    for _ in 0..5 {
+        let single = net.sign(&ALICE, pay(&ALICE, 1));
+        net.save(&single).unwrap();
+        let slot = net.next_slot();
+        assert_eq!(net.status(&single), Status::Applied { slot });
+        assert_eq!(sealed_after_ms(&mut net, CASH, slot), 0);
+
+        let seal = net.block(CASH, BlockAt::Height(parent.header.height + 1)).unwrap().seal;
+        assert_eq!((seal.header.slot, seal.header.parent), (slot, parent.hash));
+        parent = seal;
+    }
+    net.decide(&link, &[Committed]);
+    assert_eq!(net.owns(&ALICE), (65, 1));
+}
+
+#[test]
+fn offering_twice_gives_the_same_vote_even_after_a_power_cut() {
+    // At once the vote comes back from the log, and later from a checkpoint.
+    for pause_ms in [0, 8000] {
+        let mut net = Net::start();
+        let sales = [1, 4].map(|seats| net.sign(&ALICE, checkout(&ALICE, seats)));
+        let link = net.link(&sales.each_ref());
+        let (before, sealed) = (net.picture(), &link.candidates[&CASH]);
+        assert_eq!(net.offer(CASH, sealed.base, &sealed.parts).as_ref(), Some(&sealed.vote));
+
+        net.wait_ms(pause_ms);
+        net.restart(CASH);
+        assert_eq!(net.offer(CASH, sealed.base, &sealed.parts).as_ref(), Some(&sealed.vote));
+        assert_eq!(net.picture(), before, "the part is still open, and its money held");
+        net.decide(&link, &[Committed, Void]);
+        assert_eq!(net.owns(&ALICE), (70, 1));
+    }
+}
+
+#[test]
+fn links_may_be_settled_in_any_order() {
+    let mut net = Net::start();
+    let sales = [1, 2].map(|seats| net.sign(&ALICE, checkout(&ALICE, seats)));
+    let links = sales.each_ref().map(|sale| net.link(&[sale]));
+    links.iter().rev().for_each(|link| net.decide(link, &[Committed]));
+    for (link, sale) in links.iter().zip(&sales) {
+        let block = net.block(CASH, BlockAt::Slot(link.id.slot)).unwrap();
+        assert_eq!(block.linked[0].accepted(), [sale.id]);
+    }
+    assert_eq!(net.owns(&ALICE), (10, 3));
+}
