@@ -48,3 +48,10 @@
 - **Cause:** its id read as *pruned*, and any status but *unknown* counted as saved.
 - **Found by:** the simulator's record check, in its first 40 seeds.
 - **Fix:** it is refused as expired.
+
+## An overtaken word from a builder made a ledger wait out its grace
+
+- **Symptom:** a block sealed 400 ms into its slot, although the builder had said that it had no parts.
+- **Cause:** the ledger kept the slot of the last *pass* to arrive, and an older one had arrived after it.
+- **Found by:** reading the code, then a transcript in the ledger's tests.
+- **Fix:** it keeps the highest slot, but none beyond the next.

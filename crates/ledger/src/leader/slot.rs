@@ -79,7 +79,9 @@ impl Slot {
     }
 
     pub(super) fn pass(&mut self, cx: &mut Context, call: Call, slot: u64) {
-        self.builder(call.from.group).done_through = slot;
+        // Messages overtake each other, and a builder's clock may be far ahead for a while.
+        let builder = self.builder(call.from.group);
+        builder.done_through = builder.done_through.max(slot.min(cx.slot() + 1));
         cx.answer(call, Response::Done);
     }
 
