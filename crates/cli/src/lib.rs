@@ -5,6 +5,7 @@ mod balance;
 mod block;
 mod capacity;
 mod check;
+mod controls;
 mod demo;
 mod drive;
 mod gateways;

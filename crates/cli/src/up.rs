@@ -1,21 +1,24 @@
 //! `superbuilder up`
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_protocol::{Genesis, Name, ScarceEvent, Wallet};
 
+use crate::controls::Controls;
 use crate::stop::until_stopped;
 
 /// Where a local network is kept unless told otherwise.
 pub(crate) const DEFAULT_DIRECTORY: &str = ".superbuilder";
 pub(crate) const READY_PATIENCE: Duration = Duration::from_secs(120);
 
-const USERS: u64 = 1000;
-const MERCHANTS: u64 = 10;
+pub(crate) const USERS: u64 = 1000;
+pub(crate) const MERCHANTS: u64 = 10;
 const BALANCE: u64 = 1_000_000;
 const KEYS_SHOWN: u64 = 5;
 const CRASH_POLL: Duration = Duration::from_secs(1);
@@ -54,8 +57,12 @@ fn kind_and_count(text: &str) -> Result<(Name, u16)> {
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     until_stopped(async {
         let Arguments { directory, port, ledgers, replicas, builder_groups, gateways, slot_ms } = arguments;
-        let site =
-            Site { rpc_port: (port != 0).then_some(port), ..Site::new(&directory, std::env::current_exe()?) };
+        let controls = Controls::bind().await?;
+        let site = Site {
+            rpc_port: (port != 0).then_some(port),
+            controls_port: Some(controls.port()?),
+            ..Site::new(&directory, std::env::current_exe()?)
+        };
         let network = if site.holds_network() {
             println!("Carrying on with the network in {} ...", directory.display());
             LocalNetwork::reopen(site)?
@@ -66,15 +73,20 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         };
         network.ready(READY_PATIENCE).await?;
         describe(&network);
-        loop {
-            tokio::time::sleep(CRASH_POLL).await;
-            for (id, how) in network.crashed() {
-                eprintln!("{id} has stopped, and is started again: {how}");
-                network.restart(id)?;
-            }
-        }
+        let network = Arc::new(network);
+        match tokio::try_join!(controls.serve(network.clone()), keep_running(&network))? {}
     })
     .await
+}
+
+async fn keep_running(network: &LocalNetwork) -> Result<Infallible> {
+    loop {
+        tokio::time::sleep(CRASH_POLL).await;
+        for (id, how) in network.crashed() {
+            eprintln!("{id} has stopped, and is started again: {how}");
+            network.restart(id)?;
+        }
+    }
 }
 
 /// A funded user of every local network. Anyone can derive these keys.
@@ -82,7 +94,7 @@ pub(crate) fn user(number: u64) -> Wallet {
     Wallet::derive(0, "user", number)
 }
 
-fn merchant(number: u64) -> Wallet {
+pub(crate) fn merchant(number: u64) -> Wallet {
     Wallet::derive(0, "merchant", number)
 }
 
@@ -107,6 +119,7 @@ fn describe(local: &LocalNetwork) {
     let network = local.network();
     let ledgers: Vec<&str> = network.ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
     println!("\nThe network `{}` is ready, as {} processes.\n", network.name, local.nodes().count());
+    println!("  live page {}/", local.gateway_urls()[0]);
     println!("  gateways  {}", local.gateway_urls().join(" "));
     println!("  ledgers   {}", ledgers.join(" "));
     let ScarceEvent { name, ledger, organizer, price, .. } = cup_final(0);

@@ -14,6 +14,7 @@ use sb_service::{Gauge, ServerStatus};
 
 use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
+use crate::rpc::live_page;
 use crate::{Hosted, Node, PolicyMaker, SetupError, Stop, standard_policy};
 
 /// A clock that is further than this from its group's time needs looking at.
@@ -43,7 +44,7 @@ impl Node {
         match (network.ledger(group), network.builder(group)) {
             (Some(ledger), _) => self.run_ledger(ledger.key, rulebook),
             (_, Some(builder)) => self.run_builder(builder.key, rulebook),
-            _ => self.run_gateway(rulebook, Arc::new(|_| None)),
+            _ => self.run_gateway(rulebook, live_page(&self.config)),
         }
     }
 

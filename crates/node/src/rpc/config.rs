@@ -14,6 +14,8 @@ use crate::files::{InFile, SetupError, read_secret};
 pub struct RpcConfig {
     /// Makes it speak TLS, and nothing else.
     pub tls: Option<PublicTls>,
+    /// The loopback port on which `superbuilder up` serves the live page's buttons. Only a lab node heeds it.
+    pub controls_port: Option<u16>,
     /// What clients may hold.
     pub limits: Limits,
 }

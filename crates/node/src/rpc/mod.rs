@@ -12,6 +12,7 @@
 mod config;
 mod desk;
 mod http;
+mod live_page;
 mod methods;
 mod role;
 mod seats;
@@ -21,3 +22,4 @@ mod subscriptions;
 
 pub use config::{Limits, PublicTls, RpcConfig};
 pub use http::{Page, Pages};
+pub(crate) use live_page::live_page;

@@ -29,7 +29,7 @@ pub(crate) struct Port {
 
 impl Port {
     pub(crate) async fn with_limits(limits: Limits) -> Self {
-        Self::start(RpcConfig { tls: None, limits }).await
+        Self::start(RpcConfig { limits, ..RpcConfig::default() }).await
     }
 
     pub(crate) async fn start(rpc: RpcConfig) -> Self {

@@ -1,0 +1,32 @@
+// The README's examples, as they are: stock tools, and nothing of ours.
+
+import assert from 'node:assert/strict'
+import { execFile } from 'node:child_process'
+import { after, test } from 'node:test'
+import { promisify } from 'node:util'
+import { Status, connect } from '@superbuilder/sdk'
+import { privateKeyToAddress } from 'viem/accounts'
+import { ROOT, startNetwork } from './network.mjs'
+
+const network = await startNetwork()
+after(() => network.stop())
+const client = await connect(network.gateways)
+
+const examples = [
+  ['viem', process.execPath, 'examples/checkout.mjs'],
+  ['eth-account', process.env.PYTHON ?? 'python3', 'examples/checkout.py'],
+]
+
+for (const [number, [tool, program, file]] of examples.entries()) {
+  test(`a bundle signed by plain ${tool} pays for a ticket`, async () => {
+    const env = { ...process.env, KEY: network.keys[number], GATEWAY: network.gateways[0] }
+    const { stdout } = await promisify(execFile)(program, [file], { cwd: ROOT, env })
+
+    assert.match(stdout, /status'?: 200/)
+    assert.equal((await client.status(stdout.match(/0x[0-9a-f]{64}/)[0])).status, Status.applied)
+    const account = privateKeyToAddress(env.KEY)
+    const money = await client.call('sb_getBalance', { ledger: 'payments-0', account })
+    const tickets = await client.call('sb_getTickets', { ledger: 'ticketing-0', event: 'cup-final', account })
+    assert.deepEqual([money.value, tickets.value], [1_000_000 - 120, 1])
+  })
+}

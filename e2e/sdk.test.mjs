@@ -1,0 +1,146 @@
+// The SDK against a running network, whose gateways and ledgers die and freeze.
+
+import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { createServer } from 'node:http'
+import { text } from 'node:stream/consumers'
+import { after, beforeEach, test } from 'node:test'
+import { Code, Status, connect } from '@superbuilder/sdk'
+import { createWalletClient, http } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { replicasOf, startNetwork, until } from './network.mjs'
+
+const network = await startNetwork()
+after(() => network.stop())
+const [alice, bob] = network.keys.map((key) => privateKeyToAccount(key))
+/** Goes through the gateway that no test strikes. */
+const client = await connect(network.gateways[1])
+const { value: event } = await client.call('sb_getEvent', { ledger: 'ticketing-0', event: 'cup-final' })
+
+beforeEach(() => until('gateway 0 is ready', () => fetch(`${network.gateways[0]}/readyz`).then((it) => it.ok, () => false)))
+
+const pay = (payer, to, amount, ledger = 'payments-0') => ({ ledger, action: 'transfer', from: payer.address, to, amount })
+
+const checkout = (buyer, ledger) => [
+  pay(buyer, event.organizer, event.price, ledger),
+  { ledger: 'ticketing-0', action: 'buy-ticket', from: buyer.address, asset: 'cup-final', amount: 1, payment: 1 },
+]
+
+const signedCheckout = (ledger) => client.sign(client.build(checkout(alice, ledger)), alice)
+
+/** Checks that `work` costs Alice the price of exactly so many tickets, and gets her as many. */
+async function buys(tickets, work, ledger = 'payments-0') {
+  const holdings = async () => [
+    (await client.call('sb_getBalance', { ledger, account: alice.address })).value,
+    (await client.call('sb_getTickets', { ledger: 'ticketing-0', event: 'cup-final', account: alice.address })).value,
+  ]
+  const before = await holdings()
+  await work()
+  assert.deepEqual(await holdings(), [before[0] - tickets * event.price, before[1] + tickets])
+}
+
+/** A gateway that tells a client what `answer` makes of the real one's answer, or hangs up if that is nothing. */
+async function meddler(t, answer) {
+  const server = createServer(async (request, response) => {
+    const body = await text(request)
+    const real = await fetch(network.gateways[1], { method: 'POST', headers: { 'content-type': 'application/json' }, body })
+    const told = JSON.parse(body).method === 'sb_sendBundle' ? answer(await real.json()) : await real.json()
+    told ? response.end(JSON.stringify(told)) : response.destroy()
+  })
+  await once(server.listen(0, '127.0.0.1'), 'listening')
+  t.after(() => server.close())
+  return `http://127.0.0.1:${server.address().port}`
+}
+
+test('a checkout lands once under the id worked out beforehand, however often it is sent', () =>
+  buys(1, async () => {
+    const signed = await signedCheckout()
+    const id = client.id(signed.bundle)
+    assert.equal((await client.status(id)).status, Status.unknown)
+    assert.deepEqual(await Promise.all([client.send(signed), client.send(signed)]), [id, id])
+    const outcome = await client.wait(id)
+    assert.equal(outcome.status, Status.applied)
+    assert.deepEqual(await client.sendAndWait(signed), outcome)
+  }))
+
+test('a bundle lives for 60 s unless told otherwise', (t) => {
+  t.mock.method(Date, 'now', () => 1_000_000)
+  assert.equal(client.build(checkout(alice)).expiresAt, 1060)
+  assert.equal(client.build(checkout(alice), { lifetimeS: 5 }).expiresAt, 1005)
+})
+
+test('a single is signed by two, a key and a wallet client, in either order', async () => {
+  const wallet = createWalletClient({ account: bob, transport: http(network.gateways[1]) })
+  const bundle = client.build([pay(alice, bob.address, 5, 'payments-1'), pay(bob, alice.address, 5, 'payments-1')])
+  await assert.rejects(client.sign(bundle, alice), /must sign/)
+  const { id, status } = await client.sendAndWait(await client.sign(bundle, wallet, alice))
+  assert.deepEqual([id, status], [client.id(bundle), Status.applied])
+})
+
+test('a simulation foretells a failure, which is an outcome and not an error', async () => {
+  const pauper = privateKeyToAccount(generatePrivateKey())
+  const bundle = client.build(checkout(pauper))
+  const failure = { reason: 'insufficient_funds', step: 1, ledger: 'payments-0' }
+  assert.deepEqual((await client.simulate(bundle)).failure, failure)
+  const outcome = await client.sendAndWait(await client.sign(bundle, pauper))
+  assert.deepEqual(outcome, { id: client.id(bundle), status: Status.failed, ...failure })
+  await buys(0, async () => assert.equal((await client.simulate(client.build(checkout(alice)))).failure, null))
+})
+
+test('a refusal is an error with its code', async () => {
+  const { signatures } = await signedCheckout()
+  await assert.rejects(client.send({ bundle: client.build(checkout(alice)), signatures }), { code: 1009 })
+  const expired = await client.sign(client.build(checkout(alice), { lifetimeS: -5 }), alice)
+  await assert.rejects(client.send(expired), { code: Code.expired })
+})
+
+test('a bundle that waits for a frozen ledger is cancelled, and one that has landed is not', async () => {
+  const cancel = async () => {
+    const id = await client.send(await signedCheckout('payments-1'))
+    await assert.rejects(client.cancel(id, bob))
+    assert.equal((await client.cancel(id, alice)).reason, 'cancelled')
+  }
+  await buys(0, () => network.struck('SIGSTOP', replicasOf('payments-1'), cancel), 'payments-1')
+  const landed = await client.sendAndWait(await signedCheckout())
+  assert.equal((await client.cancel(landed.id, alice)).status, Status.applied)
+})
+
+for (const [fate, signal] of [['frozen', 'SIGSTOP'], ['killed', 'SIGKILL']]) {
+  test(`a send gets past a ${fate} gateway, and lands once`, () =>
+    buys(1, async () => {
+      const [both, signed] = [await connect(network.gateways), await signedCheckout()]
+      const { status } = await network.struck(signal, ['gateway/0'], () => both.sendAndWait(signed))
+      assert.equal(status, Status.applied)
+    }))
+
+  test(`a wait outlives a gateway that is ${fate} in the middle of it`, () =>
+    buys(1, async () => {
+      const both = await connect(network.gateways)
+      const outcome = both.wait(await both.send(await signedCheckout()))
+      assert.equal((await network.struck(signal, ['gateway/0'], () => outcome)).status, Status.applied)
+    }))
+}
+
+test('with its only gateway frozen a send ends as outcome unknown, and sending again lands once', () =>
+  buys(1, async () => {
+    const [one, signed] = [await connect(network.gateways[0], { patienceMs: 2000 }), await signedCheckout()]
+    await network.struck('SIGSTOP', ['gateway/0'], () => assert.rejects(one.send(signed), { code: Code.outcomeUnknown }))
+    assert.equal((await client.sendAndWait(signed)).status, Status.applied)
+  }))
+
+test('after a lost answer, a refusal that depends on the moment is not passed on', (t) =>
+  buys(1, async () => {
+    const answers = [undefined, { error: { code: Code.expired, message: 'the bundle has expired' } }]
+    const [unlucky, signed] = [await connect(await meddler(t, () => answers.shift())), await signedCheckout()]
+    await assert.rejects(unlucky.send(signed), { code: Code.outcomeUnknown })
+    assert.equal((await client.wait(client.id(signed.bundle))).status, Status.applied)
+  }))
+
+test('a send that is refused for overload is tried again', (t) =>
+  buys(1, async () => {
+    const data = { refused: { overloaded: { retryAfterMs: 20 } } }
+    const answers = [{ error: { code: Code.overloaded, message: 'overloaded', data } }]
+    const patient = await connect(await meddler(t, (real) => answers.shift() ?? real))
+    assert.equal((await patient.sendAndWait(await signedCheckout())).status, Status.applied)
+    assert.deepEqual(answers, [])
+  }))

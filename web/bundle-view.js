@@ -1,0 +1,75 @@
+// A bundle, and its journey from saved to final.
+
+import { blockLink, make, number, pill, preciseClock } from './dom.js'
+import { call } from './rpc.js'
+
+const [UNKNOWN, PRUNED, PENDING, APPLIED, FAILED] = [0, 1, 100, 200, 400]
+const WAIT_ROUND_MS = 300
+/** The home in the id of a bundle that touches several ledgers. */
+const LINKED = 0xffff
+const WAITING_FOR = {
+  slot: 'for the next slot',
+  votes: 'for its ledgers’ votes',
+  hold: 'for another bundle, which holds something that it needs',
+}
+
+/** Follows it until it is no longer pending. */
+export async function showBundle(panel, id) {
+  const { network } = panel.model
+  const frame = (status, ...body) => panel.show(make('h2', 'Bundle', status), make('code.quiet', id), ...body)
+  const journey = (...stages) => [make('h3', 'Journey'), make('ol.journey', saved(network, id), ...stages)]
+
+  let report = await call('sb_getStatus', { id })
+  while (report.status === PENDING && panel.isCurrent()) {
+    const why = WAITING_FOR[report.waitingFor] ?? `for ${report.waitingFor.ledger}, which does not answer`
+    frame(pill('warn', 'pending'), journey(stage('Waiting', why, { tone: 'warn' })))
+    report = await call('sb_waitForOutcome', { id, timeoutMs: WAIT_ROUND_MS })
+  }
+
+  if (report.status === UNKNOWN) frame(pill('bad', 'unknown'), make('p', 'No bundle with this id has been saved.'))
+  if (report.status === PRUNED) frame(pill('warn', 'pruned'), make('p', 'It is older than the history that is kept.'))
+  if (report.status === FAILED) frame(pill('bad', 'failed'), journey(failure(report)))
+  if (report.status !== APPLIED) return
+
+  // The outcome needs only the bundle's home. The receipt needs each of its ledgers, so it may come later.
+  const final = stage('Final', 'applied on all its ledgers')
+  frame(pill('good', 'applied'), journey(final))
+  const receipt = await call('sb_getReceipt', { id }).catch((error) => error)
+  if (receipt instanceof Error) {
+    return frame(pill('good', 'applied'), journey(final), make('p.quiet', `No receipt just now: ${receipt.message}`))
+  }
+  const headers = receipt.parts.map((part) => part.block.header)
+  panel.select({ slot: report.slot, ledgers: headers.map((header) => header.ledger) })
+  const stages = landing(receipt.commit, headers, report.slot * network.slotMs)
+  frame(pill('good', 'applied'), journey(stages, final), make('h3', 'Steps'), make('ol.rows', receipt.bundle.steps.map(step)))
+}
+
+function stage(title, detail, { tone = 'good', time } = {}) {
+  return make('li', { 'data-tone': tone }, make('b', title), time && make('time', time), make('p', detail))
+}
+
+function saved({ ledgers }, id) {
+  const home = parseInt(id.slice(10, 14), 16)
+  return stage('Saved', `in the log of ${home === LINKED ? 'its builder group' : ledgers[home]?.name}`)
+}
+
+function failure({ reason, step, ledger }) {
+  const where = step ? `step ${step}, on ${ledger}. ` : ''
+  return stage(`Failed: ${reason.replaceAll('_', ' ')}`, `${where}It is in no block, and cost nothing.`, { tone: 'bad' })
+}
+
+function landing(commit, headers, slotStartMs) {
+  const seals = headers.map(({ ledger, height, sealedAtMs }) => {
+    const block = blockLink(ledger, height, `${ledger}, block ${number(height)}`)
+    return stage('Sealed', block, { time: `+${number(sealedAtMs - slotStartMs)} ms` })
+  })
+  const time = preciseClock(slotStartMs)
+  if (!commit) return [stage('Cut', 'run in the block’s own section', { time }), ...seals]
+  const certified = stage('Certified', `all ${headers.length} ledgers voted for it`)
+  return [stage('Linked', `by ${commit.link.group}, in the slot that began then`, { time }), ...seals, certified]
+}
+
+function step({ ledger, action, amount, asset, from }) {
+  const what = [action, amount && number(amount), asset].filter(Boolean).join(' ')
+  return make('li', { title: `signed by ${from}` }, make('span', what), make('span.quiet', ledger))
+}

@@ -1,0 +1,65 @@
+// The side panel. The address says what it shows: `#0x…` is a bundle, and `#payments-0/42` a block.
+
+import { showBlock } from './block-view.js'
+import { showBundle } from './bundle-view.js'
+import { find, make, sleep } from './dom.js'
+
+const ASK_AGAIN_AFTER_MS = 500
+/** The API's codes for *unavailable* and *in doubt*, and the lack of one for no answer at all. */
+const TRANSIENT = [2002, 2003, undefined]
+
+export function startInspector(model, lanes) {
+  let current
+  const inspect = () => {
+    const panel = (current = {
+      model,
+      isCurrent: () => current === panel,
+      show: (...children) => panel.isCurrent() && find('#inspector').replaceChildren(...children.flat().filter(Boolean)),
+      select: (selection) => panel.isCurrent() && (lanes.selection = selection),
+    })
+    panel.select(null)
+    persist(panel, viewOf(model, location.hash.slice(1)))
+  }
+  addEventListener('hashchange', inspect)
+  find('#search').onsubmit = (event) => {
+    event.preventDefault()
+    location.hash = event.target.query.value.trim().toLowerCase().replace(/[\s#/]+/, '/')
+  }
+  inspect()
+}
+
+function viewOf(model, query) {
+  for (const { name, blocks } of model.ledgers) {
+    const block = blocks.find(({ hash }) => hash === query)
+    if (block) return (panel) => showBlock(panel, name, block.height)
+  }
+  if (/^0x[0-9a-f]{64}$/.test(query)) return (panel) => showBundle(panel, query)
+  const [, ledger, height] = query.match(/^([a-z0-9._-]+)\/(\d+)$/) ?? []
+  if (ledger) return (panel) => showBlock(panel, ledger, Number(height))
+  return (panel) => panel.show(query ? notice('Not understood', HOW_TO_ASK) : welcome())
+}
+
+async function persist(panel, view) {
+  while (panel.isCurrent()) {
+    try {
+      return await view(panel)
+    } catch (error) {
+      const isTransient = TRANSIENT.includes(error.code)
+      panel.show(notice(isTransient ? 'No answer yet' : 'Nothing to show', error.message))
+      if (!isTransient) return
+      await sleep(ASK_AGAIN_AFTER_MS)
+    }
+  }
+}
+
+const HOW_TO_ASK = "Search for a bundle's id, a ledger and a height, or a recent block's hash."
+
+const notice = (title, text) => [make('h2', title), make('p.quiet', text)]
+
+const welcome = () => [
+  make('h2', 'Reading the lanes'),
+  make('p.quiet', 'Each lane is a ledger, which seals one block in each slot. The more a block holds, the taller it is.'),
+  make('p.quiet', 'A gold thread is a link. It ties together the blocks that hold the parts of one slot’s bundles, and each bundle lands on all its ledgers or on none.'),
+  make('p.quiet', 'A ledger that stalls delays only the bundles that touch it. The others carry on.'),
+  make('p', `Click a block to look inside. ${HOW_TO_ASK}`),
+]
