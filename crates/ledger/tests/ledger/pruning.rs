@@ -1,6 +1,6 @@
 //! What is older than the retention reads as pruned, never as unknown, and never runs again.
 
-use sb_protocol::{Decision::*, PartStatus, Status, Veto};
+use sb_protocol::{Decision::*, PartStatus, Refusal, Status, Veto};
 use sb_service::{BlockAt, Trouble};
 
 use crate::{cast::*, net::Net};
@@ -22,7 +22,7 @@ fn a_pruned_single() {
 
     net.wait_ms(LONG_MS / 2);
     for _ in ["before", "after a restart"] {
-        assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Ok(Status::Pruned)));
+        assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Err(Refusal::Expired)));
         for at in [BlockAt::Slot(slot), BlockAt::Height(height)] {
             assert_eq!(net.block(CASH, at), Err(Trouble::Pruned));
         }
