@@ -17,7 +17,14 @@ const LONGEST_FAULT_MS: u64 = 7000;
 /// Between two copies of a disk, to which it may later be rolled back.
 const BACKUP_GAP_MS: u64 = 400;
 /// The few milliseconds in which a link is open would seldom be hit by chance.
-const SLOT_STEPS: [Point; 6] = [Point::AfterRead, Point::AfterOpen, Point::MidOffer, Point::AfterSeal, Point::AfterVote, Point::AfterDecide];
+const SLOT_STEPS: [Point; 6] = [
+    Point::AfterRead,
+    Point::AfterOpen,
+    Point::MidOffer,
+    Point::AfterSeal,
+    Point::AfterVote,
+    Point::AfterDecide,
+];
 
 /// A kind of fault. Each seed draws some of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,7 +125,14 @@ impl Faults {
         let mut dice = Dice::new(seed, "faults");
         // Some strike while the groups are still being founded.
         let next_ms = dice.within(1..=4500);
-        Self { active: Vec::new(), next_ms, ambush: None, harmed: BTreeSet::new(), backups: BTreeMap::new(), dice }
+        Self {
+            active: Vec::new(),
+            next_ms,
+            ambush: None,
+            harmed: BTreeSet::new(),
+            backups: BTreeMap::new(),
+            dice,
+        }
     }
 
     pub(crate) fn tick(&mut self, world: &mut World) {
@@ -142,7 +156,9 @@ impl Faults {
                 self.strike(world, kind);
             }
         }
-        if let Some((kind, ..)) = self.ambush.take_if(|(_, step, before)| world.times_reached(*step) > *before) {
+        if let Some((kind, ..)) =
+            self.ambush.take_if(|(_, step, before)| world.times_reached(*step) > *before)
+        {
             self.strike(world, kind);
         }
     }
@@ -162,7 +178,8 @@ impl Faults {
             Kind::Kill | Kind::PowerLoss => return self.stop(world, nodes, kind == Kind::PowerLoss),
             Kind::Wipe | Kind::RollBack | Kind::Corrupt => return self.harm_disk(world, nodes, kind),
             Kind::CrashAtPoint => {
-                world.trap = Some(if dice.percent(50) { dice.pick(Point::ALL) } else { dice.pick(&SLOT_STEPS) });
+                world.trap =
+                    Some(if dice.percent(50) { dice.pick(Point::ALL) } else { dice.pick(&SLOT_STEPS) });
                 return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
             }
             Kind::Pause => Ailment::Paused,
@@ -203,7 +220,7 @@ impl Faults {
     fn draw_target(&mut self, world: &World) -> Vec<NodeId> {
         let groups: Vec<Name> = world.network.groups().collect();
         let builder = self.dice.pick(&world.network.builders).name;
-let group = if self.dice.percent(20) { builder } else { self.dice.pick(&groups) };
+        let group = if self.dice.percent(20) { builder } else { self.dice.pick(&groups) };
         let mut members = world.members(group);
         let any = self.dice.pick(&members);
         let leader = world.leader(group).unwrap_or(any);
