@@ -55,3 +55,17 @@
 - **Cause:** the ledger kept the slot of the last *pass* to arrive, and an older one had arrived after it.
 - **Found by:** reading the code, then a transcript in the ledger's tests.
 - **Fix:** it keeps the highest slot, but none beyond the next.
+
+## A pause put a group's time seconds ahead
+
+- **Symptom:** after a whole group was frozen for 4 s, it failed a bundle as expired a second early, and linked nothing while its time ran slow to make up.
+- **Cause:** a peer's clock was taken to have been read in the middle of a ping's round trip, if that was among the best of the last four. After a pause all four are long, and all lopsided.
+- **Found by:** the simulator's record check (honest failure), seed 408.
+- **Fix:** a slow pong moves the estimate only as far as it proves it wrong.
+
+## Reordering starved a call
+
+- **Symptom:** a single on a healthy ledger took 1.5 to 2.4 s to be acknowledged while its leader's messages were being reordered.
+- **Cause:** a pong overtook the answer and listed the attempt as forgotten. The caller made a new attempt and threw away the answer to the old one, again and again.
+- **Found by:** the simulator's 2 s check, seeds 36 and 378.
+- **Fix:** the answer to any attempt ends a call.

@@ -16,6 +16,8 @@ const OUTAGE_PINGS: u64 = 8;
 const LOSS_PENALTY_MS: u64 = 25;
 /// A pong slower than the best by more than this waited somewhere, and would skew the clock.
 const CLOCK_SLACK_MS: u64 = 4;
+/// So may any pong that is slower than this, even the best of late: a pause holds them all up.
+const PROMPT_PONG_MS: u64 = 100;
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
@@ -55,7 +57,7 @@ impl Peer {
         Ping { from, number: self.pings, sent_ms: now_ms }
     }
 
-    pub(crate) fn hear(&mut self, pong: &Pong, now_ms: u64) -> News {
+    pub(crate) fn hear(&mut self, pong: &Pong, now_ms: u64, own_offset_ms: i64) -> News {
         let Ping { number, sent_ms, .. } = pong.ping;
         let is_restart = pong.from != self.incarnation;
         if number > self.pings || sent_ms > now_ms || (is_restart && number <= self.pings_at_adoption) {
@@ -71,12 +73,22 @@ impl Peer {
         self.newest_answer = number;
         self.heard_at_ms = now_ms;
         self.report = Some(pong.report.clone());
-        let round_trip_ms = now_ms - sent_ms;
-        self.round_trips_ms.push(round_trip_ms);
-        if round_trip_ms <= self.round_trips_ms.least() + CLOCK_SLACK_MS {
-            self.clock_offset_ms = Some(pong.clock_ms.saturating_sub((sent_ms + round_trip_ms / 2) as i64));
-        }
+        self.round_trips_ms.push(now_ms - sent_ms);
+        self.read_clock(pong, now_ms, own_offset_ms);
         if is_restart { News::Incarnation } else { News::Report }
+    }
+
+    /// The peer read its clock at some moment of the round trip. Of a prompt one the middle will do.
+    /// A slow one moves what was believed before only as far as it proves that wrong.
+    fn read_clock(&mut self, pong: &Pong, now_ms: u64, own_offset_ms: i64) {
+        let (sent_ms, round_trip_ms) = (pong.ping.sent_ms, now_ms - pong.ping.sent_ms);
+        let if_read_at = |at_ms: u64| pong.clock_ms.saturating_sub(at_ms as i64);
+        let is_prompt = round_trip_ms <= PROMPT_PONG_MS.min(self.round_trips_ms.least() + CLOCK_SLACK_MS);
+        self.clock_offset_ms = Some(if is_prompt {
+            if_read_at(sent_ms + round_trip_ms / 2)
+        } else {
+            self.clock_offset_ms.unwrap_or(own_offset_ms).clamp(if_read_at(now_ms), if_read_at(sent_ms))
+        });
     }
 
     /// Notes that ping `number` was answered. Returns whether no later one had been.

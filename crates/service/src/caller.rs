@@ -16,6 +16,8 @@ const PING_MS: u64 = 100;
 const URGENT_PING_MS: u64 = 50;
 /// A leader that has been silent for this long, plus the round trip, counts as missing.
 const SILENCE_MS: u64 = 350;
+/// Calls' numbers are this far apart, and the serials of a call's attempts lie after its number.
+const SERIALS_PER_CALL: u64 = 1 << 16;
 
 /// Names a call until it is answered or cancelled.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +53,8 @@ pub enum CallEvent<T> {
 struct Call<T> {
     tag: T,
     request: Arc<Request>,
-    attempts: u32,
-    /// The serial of the one attempt that counts.
+    attempts: u64,
+    /// The serial of its last attempt.
     serial: Option<u64>,
 }
 
@@ -67,7 +69,7 @@ struct Leader {
 struct Group<T> {
     leader: Option<Leader>,
     calls: BTreeMap<u64, Call<T>>,
-    /// By serial: the call's number, and when the attempt was sent.
+    /// Each call's last, by serial: the call's number, and when the attempt was sent.
     attempts: BTreeMap<u64, (u64, u64)>,
     pinged_ms: u64,
     watches_lost: bool,
@@ -79,7 +81,7 @@ pub struct Caller<T> {
     network: Arc<Network>,
     calls_builders: bool,
     groups: BTreeMap<Name, Group<T>>,
-    /// The last number or serial given out. It starts at random, so that no answer to an earlier
+    /// The last call's number. It starts at random, so that no answer to an earlier
     /// run of this node fits.
     counter: u64,
     events: VecDeque<CallEvent<T>>,
@@ -92,7 +94,7 @@ impl<T> Caller<T> {
             network: network.clone(),
             calls_builders,
             groups: BTreeMap::new(),
-            counter: host.random() >> 2,
+            counter: (host.random() >> 2) / SERIALS_PER_CALL * SERIALS_PER_CALL,
             events: VecDeque::new(),
         };
         caller.set_network(network);
@@ -115,7 +117,7 @@ impl<T> Caller<T> {
 
     /// Sends `request` to the leader of `group`, now or as soon as there is one.
     pub fn call(&mut self, host: &mut dyn Host, group: Name, request: Request, tag: T) -> CallId {
-        self.counter += 1;
+        self.counter += SERIALS_PER_CALL;
         let id = CallId { group, number: self.counter };
         let call = Call { tag, request: Arc::new(request), attempts: 0, serial: None };
         self.groups.get_mut(&group).expect("a group of the network").calls.insert(id.number, call);
@@ -162,8 +164,11 @@ impl<T> Caller<T> {
         let mut again = Vec::new();
         match message {
             Message::Answer { serial, stamp, response } => {
-                let Some((number, _)) = group.attempts.remove(&serial) else { return };
-                let Call { tag, request, attempts, .. } = group.calls.remove(&number).expect("an open call");
+                // Any attempt's answer will do. If only the last counted, pongs that overtook the
+                // answers could keep a call open for ever.
+                let Some(call) = group.calls.remove(&(serial - serial % SERIALS_PER_CALL)) else { return };
+                let Call { tag, request, attempts, serial: last } = call;
+                last.map(|last| group.attempts.remove(&last));
                 // A notice that overtook this answer may have been about a bundle that it names.
                 group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
                 let repeated = attempts > 1;
@@ -216,13 +221,13 @@ impl<T> Caller<T> {
     fn attempt(&mut self, host: &mut dyn Host, id: CallId) {
         let group = self.groups.get_mut(&id.group).expect("a group of the network");
         let call = group.calls.get_mut(&id.number).expect("an open call");
-        self.counter += 1;
+        let serial = id.number + call.attempts % SERIALS_PER_CALL;
         call.attempts += 1;
-        call.serial.replace(self.counter).map(|superseded| group.attempts.remove(&superseded));
-        group.attempts.insert(self.counter, (id.number, host.uptime_ms()));
+        call.serial.replace(serial).map(|superseded| group.attempts.remove(&superseded));
+        group.attempts.insert(serial, (id.number, host.uptime_ms()));
         let leader =
             NodeId { group: id.group, number: group.leader.as_ref().expect("a known leader").number };
-        Message::Call { serial: self.counter, request: call.request.clone() }.send(host, leader);
+        Message::Call { serial, request: call.request.clone() }.send(host, leader);
     }
 
     /// Sends the pings that are due, and returns when to be called again.
@@ -241,8 +246,7 @@ impl<T> Caller<T> {
                 continue;
             }
             group.pinged_ms = now_ms;
-            let overdue =
-                group.attempts.iter().take_while(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
+            let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
             let ping = Message::Ping { awaited: overdue.map(|(&serial, _)| serial).collect() };
             let members = self.network.members(name).unwrap_or_default();
             for &number in leader.map_or(members, |leader| std::slice::from_ref(&leader.number)) {

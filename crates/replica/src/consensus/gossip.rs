@@ -91,8 +91,9 @@ impl Consensus {
     }
 
     pub(super) fn hear_pong(&mut self, host: &mut dyn Host, from: u16, pong: &Pong) {
+        let now_ms = host.uptime_ms();
         let peer = self.peers.get_mut(&from).filter(|_| pong.ping.from == self.incarnation);
-        match peer.map_or(News::Stale, |peer| peer.hear(pong, host.uptime_ms())) {
+        match peer.map_or(News::Stale, |peer| peer.hear(pong, now_ms, self.clock.offset_ms(now_ms))) {
             News::Stale => return,
             News::Report => {}
             News::Incarnation => {
