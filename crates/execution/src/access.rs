@@ -93,7 +93,8 @@ impl<'a> Access<'a> {
                 value
             }
         };
-        Ok((!value.is_empty()).then(|| wire::decode(&value).expect("a cell holds what its rules wrote")))
+        // A builder has its cells from a ledger, whose mistake must not stop it or fail a bundle.
+        (!value.is_empty()).then(|| wire::decode(&value).map_err(|_| Halt::Depends)).transpose()
     }
 
     /// Puts a record in a cell.

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{self, InFile, SetupError};
 
+/// No bundle lives long enough for a longer slot or delay to be of use.
+const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
+
 /// The public description of a network, and each node's address. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -115,8 +118,11 @@ impl NetworkFile {
 
     pub(crate) fn check(&self) -> Result<(), String> {
         let network = &self.network;
-        if network.slot_ms == 0 {
-            return Err("`network.slotMs` must be at least 1".into());
+        if !(1..=MAX_TIME_MS).contains(&network.slot_ms) {
+            return Err(format!("`network.slotMs` must be from 1 to {MAX_TIME_MS}"));
+        }
+        if network.delay_ms > MAX_TIME_MS {
+            return Err(format!("`network.delayMs` must be at most {MAX_TIME_MS}"));
         }
         if !(1..=Network::LONGEST_LIFETIME_S).contains(&network.max_lifetime_s) {
             return Err(format!("`network.maxLifetimeS` must be from 1 to {}", Network::LONGEST_LIFETIME_S));

@@ -72,6 +72,14 @@ pub(crate) struct Pong {
     pub(crate) dropped_up_to: Option<u64>,
 }
 
+impl Pong {
+    /// Whether its terms leave room for another election.
+    pub(crate) fn is_sound(&self) -> bool {
+        let admitted_term = self.admitted_at.map_or(0, |position| position.term);
+        self.report.term.max(self.report.last.term).max(admitted_term) < MAX_COUNT
+    }
+}
+
 /// How a replica stands. To a restarted peer, it is the answer to a probe.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -138,10 +146,21 @@ impl RaftMessage {
         }
     }
 
+    /// `raft` takes term 0 to match any index that its log lacks, and cannot do without a voter.
+    fn has_sound_entries(&self) -> bool {
+        let is_sound = |(term, payload): &(u64, Payload)| {
+            *term != 0
+                && !matches!(payload, Payload::Members(members) if members.voters.is_subset(&members.learners))
+        };
+        self.entries.is_empty()
+            || (self.previous.term != 0 || self.previous.index == 0) && self.entries.iter().all(is_sound)
+    }
+
     /// `None` if no replica could have sent it.
     pub(crate) fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
         let is_sound = (1..MAX_COUNT).contains(&self.term)
-            && self.previous.index.max(self.rejected.unwrap_or(0)) < MAX_COUNT;
+            && self.previous.index.max(self.rejected.unwrap_or(0)) < MAX_COUNT
+            && self.has_sound_entries();
         let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| is_sound)?;
         let entries = self.entries.iter().zip(self.previous.index + 1..);
         Some(eraftpb::Message {

@@ -181,7 +181,8 @@ impl<T> Caller<T> {
                 });
             }
             Message::Notice { stamp, outcomes } => {
-                group.watches_lost |= group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen + 1);
+                group.watches_lost |=
+                    group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen.saturating_add(1));
                 self.events.push_back(CallEvent::Outcomes(outcomes));
             }
             Message::Pong { term, stamp, forgotten, pulse } => {

@@ -19,6 +19,9 @@ use sb_host::Disk;
 
 use crate::{FrameRange, Manifest, StoreError};
 
+/// 16 TiB in the standard layout. A list of more ranges might not fit in memory.
+const MAX_RANGES: u64 = 1 << 24;
+
 /// The ranges of `manifest` that the disk lacks or has wrong.
 ///
 /// It reads every frame, except those of `trusted`: a checkpoint that this disk is believed to
@@ -28,6 +31,11 @@ pub fn missing(
     manifest: &Manifest,
     trusted: Option<&Manifest>,
 ) -> io::Result<Vec<FrameRange>> {
+    let frames = manifest.stream_ids().map(|stream| manifest.frames(stream));
+    let pieces = frames.map(|frames| (frames.end - frames.start) / manifest.layout.piece_frames());
+    if pieces.fold(0, u64::saturating_add) > MAX_RANGES {
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, "the checkpoint is too large to fetch"));
+    }
     let trusted = trusted.filter(|trusted| trusted.layout == manifest.layout);
     let mut missing = Vec::new();
     for stream in manifest.stream_ids() {
@@ -42,8 +50,9 @@ pub fn missing(
 }
 
 /// All the ranges of `manifest`. It alone does not block.
-pub fn ranges(manifest: &Manifest) -> impl Iterator<Item = FrameRange> {
-    manifest.stream_ids().flat_map(|stream| manifest.layout.pieces(stream, manifest.frames(stream)))
+pub fn ranges(manifest: &Manifest) -> impl Iterator<Item = FrameRange> + use<> {
+    let pieces = |stream| manifest.layout.pieces(stream, manifest.frames(stream));
+    manifest.stream_ids().map(pieces).collect::<Vec<_>>().into_iter().flatten()
 }
 
 /// The parts of `ranges` that the disk lacks or has wrong.

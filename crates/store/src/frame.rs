@@ -73,9 +73,14 @@ impl Layout {
         segments.map(move |segment| segment_name(stream, segment))
     }
 
+    /// The most frames in one of [`Self::pieces`].
+    pub(crate) fn piece_frames(self) -> u64 {
+        self.segment_frames.min(MAX_PIECE_BYTES / self.frame_bytes).into()
+    }
+
     fn piece_limit(self, first: u64) -> u64 {
         let segment_end = (self.segment_of(first) + 1) * u64::from(self.segment_frames);
-        segment_end.min(first + u64::from(MAX_PIECE_BYTES / self.frame_bytes))
+        segment_end.min(first + self.piece_frames())
     }
 }
 

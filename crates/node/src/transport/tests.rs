@@ -268,3 +268,21 @@ fn an_oversized_frame_is_refused_before_it_is_stored() {
     let header = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
     assert!(Frames::default().take(&header, &mut |_| panic!("nothing is delivered")).is_err());
 }
+
+/// Framing is private, so it is fuzzed here and not in `sb-fuzz`. It reads the same variable.
+#[test]
+fn a_mangled_stream_yields_no_more_than_it_holds() {
+    let frame = |length: u32| [&length.to_le_bytes()[..], &vec![0; length as usize]].concat();
+    let sample = [0, 1, 40, 0, 7].map(frame).concat();
+    let mut random = StdRng::seed_from_u64(0);
+    for _ in 0..std::env::var("FUZZ_INPUTS").map_or(5_000, |count| count.parse().unwrap()) {
+        let mut stream = sample.clone();
+        for _ in 0..random.random_range(1..4) {
+            stream[random.random_range(0..sample.len())] = random.random::<u8>() >> random.random_range(0..8);
+        }
+        let (mut frames, mut delivered_bytes) = (Frames::default(), 0);
+        let mut deliver = |message: Bytes| delivered_bytes += HEADER_BYTES + message.len();
+        _ = stream.chunks(random.random_range(1..32)).try_for_each(|piece| frames.take(piece, &mut deliver));
+        assert!(delivered_bytes <= stream.len());
+    }
+}

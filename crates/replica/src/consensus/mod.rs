@@ -174,6 +174,7 @@ impl Consensus {
         match message {
             Message::Ping(ping) => self.answer_ping(host, from, ping),
             _ if self.members.retired.contains(&from) => {}
+            Message::Pong(pong) if !pong.is_sound() => {}
             Message::Pong(pong) => self.hear_pong(host, from, &pong),
             Message::Raft { from: sender, to, message } => {
                 if self.recognizes(host, from, sender) && to == self.incarnation {

@@ -15,20 +15,21 @@ const STEP_BYTES: usize = 2 << 20;
 /// ...and the next begins this long after it.
 const REST_MS: u64 = 40;
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct Scrub {
-    unread: Vec<FrameRange>,
+    /// Not a list, since only the manifest says how long it would be.
+    unread: Option<Box<dyn Iterator<Item = FrameRange> + Send>>,
     /// `u64::MAX` while a job runs.
     read_at_ms: u64,
 }
 
 impl Scrub {
     pub(super) fn of(manifest: &Manifest) -> Self {
-        Self { unread: fetch::ranges(manifest).collect(), read_at_ms: 0 }
+        Self { unread: Some(Box::new(fetch::ranges(manifest))), read_at_ms: 0 }
     }
 
     pub(super) fn wake_at_ms(&self) -> u64 {
-        if self.unread.is_empty() { u64::MAX } else { self.read_at_ms }
+        if self.unread.is_none() { u64::MAX } else { self.read_at_ms }
     }
 
     pub(super) fn advance(&mut self, host: &mut dyn Host, disk: &Arc<dyn Disk>) {
@@ -36,7 +37,11 @@ impl Scrub {
             return;
         }
         let (mut ranges, mut bytes) = (Vec::new(), 0);
-        while let Some(range) = self.unread.pop_if(|_| bytes < STEP_BYTES) {
+        while bytes < STEP_BYTES {
+            let Some(range) = self.unread.as_mut().and_then(Iterator::next) else {
+                self.unread = None;
+                break;
+            };
             bytes += range.bytes();
             ranges.push(range);
         }
