@@ -13,7 +13,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use sb_audit::{Answer, Seen, Sent};
 use sb_client::{ApiError, CallError, Item, Report};
-use sb_protocol::BundleId;
+use sb_protocol::{BundleId, Name};
 use tokio::{sync::mpsc, time::MissedTickBehavior};
 
 use super::{
@@ -21,6 +21,7 @@ use super::{
     flight::{Flight, Next, Phase},
     gateways::{Condition, SILENCE},
     line::{Line, News},
+    pacing::{self, Pacing},
     recorder::Recorder,
     supply::{Ready, Supply, decode_signed},
 };
@@ -28,16 +29,6 @@ use crate::clock::now_us;
 
 const TICK: Duration = Duration::from_millis(2);
 const MAX_NEWS_UNREAD: usize = 16_384;
-/// The pause before a second attempt. It doubles with each further one.
-const FIRST_RETRY_US: u64 = 25_000;
-const LONGEST_RETRY_US: u64 = 400_000;
-/// An acknowledgement is overdue after this long, and an outcome after this long and a slot.
-const OVERDUE_US: u64 = 500_000;
-const MAX_PATIENCE_DOUBLINGS: u32 = 3;
-/// A lane goes past a gateway that is slow but alive at most this often, so that overload does not
-/// breed more load.
-const OVERDUE_ASKS_EACH_TICK: u32 = 4;
-const MAX_OVERDUE_ASKS_SAVED_UP: u32 = 1_000;
 
 /// A call that sent bundles, and has no answer yet.
 struct OpenCall {
@@ -62,11 +53,13 @@ pub(super) struct Lane {
     news: mpsc::Receiver<(usize, News)>,
     /// The gateways that may be asked in this tick, in order.
     usable: Vec<usize>,
+    /// The groups that have no leader in this tick.
+    leaderless: Vec<Name>,
     flights: HashMap<BundleId, Flight>,
     /// Bundles that are yet to be sent a second time. They may have ended by then.
     resends: HashMap<BundleId, Bytes>,
     alarms: BinaryHeap<Reverse<(u64, Alarm, BundleId)>>,
-    overdue_asks_left: u32,
+    pacing: Pacing,
     open_calls: HashMap<u64, OpenCall>,
     calls_made: u64,
     watched: mpsc::Sender<Sent>,
@@ -86,10 +79,11 @@ impl Lane {
             home,
             news,
             usable: Vec::new(),
+            leaderless: Vec::new(),
             flights: HashMap::default(),
             resends: HashMap::default(),
             alarms: BinaryHeap::new(),
-            overdue_asks_left: 0,
+            pacing: Pacing::default(),
             open_calls: HashMap::default(),
             calls_made: 0,
             watched,
@@ -108,6 +102,7 @@ impl Lane {
                 self.hear(gateway, news);
             }
             let now_us = now_us();
+            self.leaderless = self.shared.gateways.leaderless();
             self.choose_gateways(now_us);
             supply.take_due(now_us, |ready, buffer| self.launch(&ready, buffer, now_us));
             self.ring_alarms(now_us);
@@ -156,6 +151,7 @@ impl Lane {
     fn launch(&mut self, ready: &Ready, buffer: &Bytes, now_us: u64) {
         let sent = ready.to_sent(now_us);
         self.recorder.sent(&sent);
+        self.pacing.launched();
         self.shared.counters.sent.fetch_add(1, Relaxed);
         self.effort.most_late_ms = self.effort.most_late_ms.max((now_us - ready.due_us) / 1000);
         self.effort.invalid += u64::from(ready.flaw.is_some());
@@ -175,7 +171,9 @@ impl Lane {
         let gateway = self.usable_from(self.home);
         if let Some(gateway) = gateway {
             flight.attempted();
-            self.lines[gateway].fresh.push(ready.id, sent.signed);
+            let is_leaderless = self.is_leaderless(&ready.id);
+            let line = &mut self.lines[gateway];
+            if is_leaderless { &mut line.doubtful } else { &mut line.fresh }.push(ready.id, sent.signed);
         }
         self.flights.insert(ready.id, flight);
         self.await_gateway(ready.id, gateway, now_us);
@@ -187,13 +185,12 @@ impl Lane {
         (flight.asked_us, flight.asks, flight.is_stranded) = (now_us, flight.asks + 1, false);
         let Some(gateway) = gateway else { return self.follow(id, Next::TryAgain, now_us) };
         (flight.gateway, self.lines[gateway].is_relied_on) = (gateway, true);
-        flight.wake_us = overdue_at_us(flight, &self.shared);
+        flight.wake_us = pacing::overdue_at_us(flight, &self.shared.assignment.network);
         self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
     }
 
     fn ring_alarms(&mut self, now_us: u64) {
-        self.overdue_asks_left =
-            (self.overdue_asks_left + OVERDUE_ASKS_EACH_TICK).min(MAX_OVERDUE_ASKS_SAVED_UP);
+        self.pacing.tick();
         while self.alarms.peek().is_some_and(|Reverse(alarm)| alarm.0 <= now_us) {
             match self.alarms.pop().expect("it was just seen").0 {
                 (at_us, Alarm::Wake, id) => self.wake(id, at_us, now_us),
@@ -203,18 +200,22 @@ impl Lane {
     }
 
     fn wake(&mut self, id: BundleId, alarm_us: u64, now_us: u64) {
+        let is_leaderless = self.is_leaderless(&id);
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.wake_us == alarm_us) else {
             return;
         };
-        if !flight.is_stranded {
-            let overdue_at_us = overdue_at_us(flight, &self.shared);
-            if now_us < overdue_at_us || self.overdue_asks_left == 0 {
-                flight.wake_us = if now_us < overdue_at_us { overdue_at_us } else { now_us + OVERDUE_US };
-                return self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+        match self.pacing.put_off(flight, is_leaderless, &self.shared.assignment.network, now_us) {
+            Some(wake_us) => {
+                flight.wake_us = wake_us;
+                self.alarms.push(Reverse((wake_us, Alarm::Wake, id)));
             }
-            self.overdue_asks_left -= 1;
+            None => self.ask_another(id, now_us),
         }
-        self.ask_another(id, now_us);
+    }
+
+    fn is_leaderless(&self, id: &BundleId) -> bool {
+        let home = || self.shared.assignment.network.home(id);
+        !self.leaderless.is_empty() && home().is_some_and(|group| self.leaderless.contains(&group))
     }
 
     fn ask_another(&mut self, id: BundleId, now_us: u64) {
@@ -226,7 +227,7 @@ impl Lane {
         match gateway.map(|gateway| &mut self.lines[gateway]) {
             Some(line) if flight.phase == Phase::Sending => {
                 flight.attempted();
-                line.repeats.push(id, decode_signed(&flight.signed));
+                line.doubtful.push(id, decode_signed(&flight.signed));
                 self.effort.retried += 1;
             }
             Some(line) => {
@@ -247,7 +248,7 @@ impl Lane {
             flight.attempted();
         }
         self.lines[gateway].is_relied_on = true;
-        self.lines[gateway].repeats.push(id, decode_signed(&signed));
+        self.lines[gateway].doubtful.push(id, decode_signed(&signed));
         self.effort.resent += 1;
     }
 
@@ -311,9 +312,7 @@ impl Lane {
             Next::Wait => {}
             Next::TryAgain => {
                 let flight = self.flights.get_mut(&id).expect("only flights are followed");
-                let pause_us = FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1));
-                (flight.is_stranded, flight.wake_us) =
-                    (true, flight.asked_us + pause_us.min(LONGEST_RETRY_US));
+                (flight.is_stranded, flight.wake_us) = (true, pacing::retry_at_us(flight));
                 self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
             }
             Next::End(fate) => {
@@ -347,12 +346,4 @@ impl Lane {
             effort: self.effort,
         })
     }
-}
-
-/// When the gateway last asked about `flight` has taken too long.
-fn overdue_at_us(flight: &Flight, shared: &Shared) -> u64 {
-    let network = &shared.assignment.network;
-    let (slots, delays) = if flight.phase == Phase::Saved { (1, 14) } else { (0, 4) };
-    let patience_us = OVERDUE_US + (slots * network.slot_ms + delays * network.delay_ms) * 1000;
-    flight.asked_us + (patience_us << (flight.asks - 1).min(MAX_PATIENCE_DOUBLINGS))
 }

@@ -65,9 +65,9 @@ pub(super) struct Line {
     pub(super) heard_us: u64,
     /// Whether some transaction may be waiting for an answer or an outcome from it.
     pub(super) is_relied_on: bool,
-    /// First attempts. They have calls of their own, which a retry to a down ledger cannot hold up.
     pub(super) fresh: Batch,
-    pub(super) repeats: Batch,
+    /// Further attempts, and those for a group with no leader. In calls of their own they hold up no others.
+    pub(super) doubtful: Batch,
     pub(super) to_watch: Vec<BundleId>,
     tasks: JoinSet<()>,
 }
@@ -82,7 +82,7 @@ impl Line {
                 tokio::time::sleep(RECONNECT_AFTER).await;
             }
         });
-        let (fresh, repeats, to_watch) = Default::default();
+        let (fresh, doubtful, to_watch) = Default::default();
         Self {
             gateway,
             inbox,
@@ -90,7 +90,7 @@ impl Line {
             heard_us: 0,
             is_relied_on: false,
             fresh,
-            repeats,
+            doubtful,
             to_watch,
             tasks,
         }
@@ -100,7 +100,7 @@ impl Line {
     pub(super) fn flush(&mut self, mut number_call: impl FnMut(Vec<BundleId>) -> u64) {
         while self.tasks.try_join_next().is_some() {}
         let Some(socket) = self.socket.clone() else { return };
-        for batch in [mem::take(&mut self.fresh), mem::take(&mut self.repeats)] {
+        for batch in [mem::take(&mut self.fresh), mem::take(&mut self.doubtful)] {
             let mut bundles = batch.bundles.into_iter();
             for ids in batch.ids.chunks(MAX_BUNDLES_IN_A_CALL) {
                 self.send(

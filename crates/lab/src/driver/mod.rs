@@ -13,6 +13,7 @@ mod flight;
 mod gateways;
 mod lane;
 mod line;
+mod pacing;
 mod recorder;
 mod roster;
 mod sample;

@@ -1,0 +1,83 @@
+//! When a client asks again. No I/O.
+//!
+//! Asking again must get past a gateway that has failed, and must not turn an outage or an overload
+//! into a larger one.
+
+use sb_protocol::Network;
+
+use super::flight::{Flight, Phase};
+
+/// The pause before a second attempt. It doubles with each further one.
+const FIRST_RETRY_US: u64 = 25_000;
+const LONGEST_RETRY_US: u64 = 400_000;
+/// An acknowledgement is overdue after this long, and an outcome after this long and a slot.
+const OVERDUE_US: u64 = 500_000;
+const MAX_PATIENCE_DOUBLINGS: u32 = 3;
+/// A group that has no leader is asked this often at first, and then only rarely until it has one.
+const ASKS_OF_THE_LEADERLESS: u32 = 2;
+const LEADERLESS_RETRY_US: u64 = 5_000_000;
+const LOOK_FOR_LEADER_US: u64 = 200_000;
+/// What a lane may ask elsewhere only because a gateway that is alive is slow: a share of its orders,
+/// a trickle in any case, and a burst.
+const OVERDUE_ASKS_FOR_AN_ORDER: f64 = 0.05;
+const OVERDUE_ASKS_FOR_A_TICK: f64 = 0.2;
+const MAX_OVERDUE_ASKS_SAVED_UP: f64 = 500.0;
+
+/// One lane's allowance for asking about what is merely overdue.
+#[derive(Default)]
+pub(super) struct Pacing {
+    overdue_asks_left: f64,
+}
+
+impl Pacing {
+    pub(super) fn tick(&mut self) {
+        self.earn(OVERDUE_ASKS_FOR_A_TICK);
+    }
+
+    pub(super) fn launched(&mut self) {
+        self.earn(OVERDUE_ASKS_FOR_AN_ORDER);
+    }
+
+    fn earn(&mut self, asks: f64) {
+        self.overdue_asks_left = (self.overdue_asks_left + asks).min(MAX_OVERDUE_ASKS_SAVED_UP);
+    }
+
+    /// When to look at the flight again, unless another gateway is to be asked now.
+    pub(super) fn put_off(
+        &mut self,
+        flight: &Flight,
+        is_leaderless: bool,
+        network: &Network,
+        now_us: u64,
+    ) -> Option<u64> {
+        let has_asked_enough = flight.asks >= ASKS_OF_THE_LEADERLESS || !flight.is_stranded;
+        if is_leaderless && has_asked_enough && now_us < flight.asked_us + LEADERLESS_RETRY_US {
+            return Some(now_us + LOOK_FOR_LEADER_US);
+        }
+        if flight.is_stranded {
+            return None;
+        }
+        let overdue_us = overdue_at_us(flight, network);
+        if now_us < overdue_us {
+            return Some(overdue_us);
+        }
+        if self.overdue_asks_left < 1.0 {
+            return Some(now_us + OVERDUE_US);
+        }
+        self.overdue_asks_left -= 1.0;
+        None
+    }
+}
+
+/// When to try again after an answer that settled nothing. The time that the answer took counts.
+pub(super) fn retry_at_us(flight: &Flight) -> u64 {
+    flight.asked_us
+        + FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1)).min(LONGEST_RETRY_US)
+}
+
+/// When the gateway that was last asked has taken too long.
+pub(super) fn overdue_at_us(flight: &Flight, network: &Network) -> u64 {
+    let (slots, delays) = if flight.phase == Phase::Saved { (1, 14) } else { (0, 4) };
+    let patience_us = OVERDUE_US + (slots * network.slot_ms + delays * network.delay_ms) * 1000;
+    flight.asked_us + (patience_us << (flight.asks - 1).min(MAX_PATIENCE_DOUBLINGS))
+}
