@@ -182,8 +182,7 @@ impl Gateway {
         request: sb_service::Request,
         why: Purpose,
     ) {
-        let now_ms = host.uptime_ms();
-        let deadline_ms = now_ms + self.groups[&name].patience_ms(now_ms, &self.config.network);
+        let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
         let call = self.caller.call(host, name, request, why);
         self.deadlines.push(Reverse((deadline_ms, name, call)));
     }
@@ -258,6 +257,7 @@ impl Process for Gateway {
         self.end_overdue_waits(host);
         self.senders.advance(self.advanced_ms);
         self.renew_watches(host);
+        self.review_probations(host);
         let batch_due_ms = self.send_due_batches(host);
         Ok(batch_due_ms.min(self.caller.advance(host)))
     }

@@ -2,7 +2,7 @@
 
 use sb_protocol::Network;
 
-use crate::{Seed, outcomes::HeightWait, sends::Batch, watches::Watches};
+use crate::{Seed, outcomes::HeightWait, probation::Probation, sends::Batch, watches::Watches};
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
 const PATIENCE_MS: u64 = 2_000;
@@ -16,7 +16,8 @@ pub(crate) struct Group {
     pub(crate) heard_ms: u64,
     /// The bundles not yet handed to the caller.
     pub(crate) batch: Batch,
-    /// The bundles in the batch, or handed on and not yet answered.
+    pub(crate) probation: Probation,
+    /// The bundles on probation, in the batch, or handed on and not yet answered.
     pub(crate) saving: usize,
     /// The reads not yet answered.
     pub(crate) asking: usize,
@@ -29,6 +30,7 @@ impl Group {
         Self {
             heard_ms: now_ms,
             batch: Batch::default(),
+            probation: Probation::default(),
             saving: 0,
             asking: 0,
             watches: Watches::new(seed),
@@ -36,9 +38,10 @@ impl Group {
         }
     }
 
-    pub(crate) fn patience_ms(&self, now_ms: u64, network: &Network) -> u64 {
+    /// When to give up on something that begins now.
+    pub(crate) fn deadline_ms(&self, now_ms: u64, network: &Network) -> u64 {
         let round_trips_ms = 4 * network.delay_ms;
         let is_down = now_ms > self.heard_ms + PATIENCE_MS + round_trips_ms;
-        round_trips_ms + if is_down { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
+        now_ms + round_trips_ms + if is_down { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
     }
 }

@@ -13,7 +13,8 @@
 //!   all of that group's are asked for again.
 //! - **Reads** are plans: questions for one or more leaders, and what to make of the answers.
 //! - **Bounds** are for each group, so that one that is down takes no room from the others. Senders
-//!   whose bundles are mostly wrongly signed or unfunded share one small rate.
+//!   whose bundles are mostly wrongly signed or unfunded share one small rate, and those of
+//!   whom nothing is known yet share one small window at each leader.
 
 mod feeds;
 mod gateway;
@@ -21,6 +22,7 @@ mod group;
 mod inquiries;
 mod outcomes;
 mod plans;
+mod probation;
 mod senders;
 mod sends;
 mod status;

@@ -5,6 +5,9 @@
 //! were of use the sender is *suspect*, and all suspects together get [`SUSPECTS_PER_S`], which the
 //! network does not feel. An honest client may share an address with a flood, so a connection also
 //! has *credit* of its own, which is spent first and which grows with each bundle that lands.
+//!
+//! An unfunded flood shows only a slot after it starts. Until then its bundles are merely *unproven*,
+//! and a leader is given only a few of those at a time.
 
 use std::net::IpAddr;
 
@@ -25,6 +28,15 @@ const LIGHT_SAVING: u32 = 1_024;
 /// Records lose an eighth of their weight this often.
 const FADE_EVERY_MS: u64 = 1_000;
 const THROTTLED: Refusal = Refusal::Overloaded { retry_after_ms: 1_000 };
+
+/// On what grounds a bundle was admitted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// Its connection's credit, or the suspects' allowance.
+    Paid,
+    /// Only that nothing is known against its sender yet.
+    Unproven,
+}
 
 pub(crate) struct Senders {
     connections: Map<u64, Connection>,
@@ -61,18 +73,38 @@ impl Senders {
     }
 
     /// Takes one bundle from `origin`, or says when to send it again.
-    pub(crate) fn admit(&mut self, origin: Origin) -> Result<(), Refusal> {
-        let fresh = || Connection { record: Record::default(), credit: OPENING_CREDIT, saving: 0 };
-        let connection = self.connections.entry(origin.connection).or_insert_with(fresh);
-        if connection.credit > 0 {
-            connection.credit -= 1;
-        } else if connection.record.is_suspect()
+    pub(crate) fn admit(&mut self, origin: Origin) -> Result<Pass, Refusal> {
+        let pass = if let Some(credit) = self.connection(origin).credit.checked_sub(1) {
+            self.connection(origin).credit = credit;
+            Pass::Paid
+        } else if self.is_suspect(origin) {
+            self.spend_allowance()?;
+            Pass::Paid
+        } else {
+            Pass::Unproven
+        };
+        self.connection(origin).saving += 1;
+        Ok(pass)
+    }
+
+    /// Looks again at the sender of an unproven bundle that has waited, as more may be known by now.
+    pub(crate) fn confirm(&mut self, origin: Origin) -> Result<(), Refusal> {
+        if self.is_suspect(origin) { self.spend_allowance() } else { Ok(()) }
+    }
+
+    fn is_suspect(&self, origin: Origin) -> bool {
+        self.connections.get(&origin.connection).is_some_and(|it| it.record.is_suspect())
             || self.addresses.get(&origin.address).is_some_and(Record::is_suspect)
-        {
-            self.allowance = self.allowance.checked_sub(1).ok_or(THROTTLED)?;
-        }
-        connection.saving += 1;
+    }
+
+    fn spend_allowance(&mut self) -> Result<(), Refusal> {
+        self.allowance = self.allowance.checked_sub(1).ok_or(THROTTLED)?;
         Ok(())
+    }
+
+    fn connection(&mut self, origin: Origin) -> &mut Connection {
+        let fresh = || Connection { record: Record::default(), credit: OPENING_CREDIT, saving: 0 };
+        self.connections.entry(origin.connection).or_insert_with(fresh)
     }
 
     /// A cancellation costs a signature check too, and nobody needs many.

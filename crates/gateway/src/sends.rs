@@ -5,7 +5,9 @@ use sb_host::{Host, Point};
 use sb_protocol::{Bundle, BundleId, Name, Refusal, SignedBundle, Status};
 use sb_service::{Request, Response};
 
-use crate::{CallId, FeedId, Gateway, Origin, gateway::Purpose, watches::Watcher};
+use crate::{
+    CallId, FeedId, Gateway, Origin, gateway::Purpose, probation::Unproven, senders::Pass, watches::Watcher,
+};
 
 /// The least time between two batches for a group. A message costs far more than a bundle in it.
 const BATCH_GAP_MS: u64 = 2;
@@ -46,9 +48,10 @@ impl Sending {
 pub(crate) struct Slip {
     call: CallId,
     index: usize,
-    origin: Origin,
+    pub(crate) origin: Origin,
     feed: Option<FeedId>,
     arrived_ms: u64,
+    pass: Pass,
 }
 
 /// Bundles on their way to one group.
@@ -72,7 +75,7 @@ impl Gateway {
         sending.items.reserve_exact(submissions.len());
         let arrived_ms = host.uptime_ms();
         for (index, submission) in submissions.into_iter().enumerate() {
-            let slip = Slip { call: sending.call, index, origin, feed, arrived_ms };
+            let slip = Slip { call: sending.call, index, origin, feed, arrived_ms, pass: Pass::Paid };
             let error = match self.enqueue(host, submission, slip) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -92,21 +95,37 @@ impl Gateway {
         }
     }
 
-    fn enqueue(&mut self, host: &mut dyn Host, submission: Submission, slip: Slip) -> Result<(), Refusal> {
+    fn enqueue(
+        &mut self,
+        host: &mut dyn Host,
+        submission: Submission,
+        mut slip: Slip,
+    ) -> Result<(), Refusal> {
         let signed = submission.parse()?;
         let home = self.check(&signed)?;
         let group = self.groups.get_mut(&home).expect("a group of the network");
         let has_room = group.saving < CROWDED_SAVING
             || (group.saving < MAX_SAVING && self.senders.is_light(slip.origin));
         let admitted = if has_room { self.senders.admit(slip.origin) } else { Err(CROWDED) };
-        admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
+        slip.pass = admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
         group.saving += 1;
-        group.batch.bundles.push(signed);
-        group.batch.slips.push(slip);
-        if group.batch.bundles.len() == Request::MAX_BUNDLES {
-            self.send_batch(host, home);
+        match slip.pass {
+            Pass::Paid => self.add_to_batch(host, home, signed, slip),
+            Pass::Unproven => {
+                let deadline_ms = group.deadline_ms(slip.arrived_ms, &self.config.network);
+                group.probation.waiting.push_back(Unproven { signed, slip, deadline_ms });
+            }
         }
         Ok(())
+    }
+
+    pub(crate) fn add_to_batch(&mut self, host: &mut dyn Host, home: Name, signed: SignedBundle, slip: Slip) {
+        let batch = &mut self.group(home).batch;
+        batch.bundles.push(signed);
+        batch.slips.push(slip);
+        if batch.bundles.len() == Request::MAX_BUNDLES {
+            self.send_batch(host, home);
+        }
     }
 
     /// Makes the checks that are cheap, and returns the bundle's home. Expiry is not one of them:
@@ -153,7 +172,9 @@ impl Gateway {
 
     /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.
     pub(crate) fn saved(&mut self, home: Name, slips: Vec<Slip>, response: Option<Response>, unsure: bool) {
-        self.group(home).saving -= slips.len();
+        let group = self.group(home);
+        group.saving -= slips.len();
+        group.probation.let_through -= slips.iter().filter(|slip| slip.pass == Pass::Unproven).count();
         match response {
             Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
@@ -194,7 +215,7 @@ impl Gateway {
         report.id
     }
 
-    fn fill(&mut self, slip: &Slip, item: Result<BundleId, ApiError>) {
+    pub(crate) fn fill(&mut self, slip: &Slip, item: Result<BundleId, ApiError>) {
         self.senders.note_answered(slip.origin);
         let sending = self.sendings.get_mut(&slip.call).expect("a call waits for all its bundles");
         sending.items[slip.index] = Item(item);

@@ -110,3 +110,23 @@ fn poor_users_and_the_losers_of_an_on_sale_are_never_throttled() {
     let admitted = play(&[(client(1, 1), 20_000, poor), (client(2, 1), 20_000, |_| Fate::SoldOut)]);
     assert_eq!(admitted, [[20_000; 6]; 2]);
 }
+
+#[test]
+fn a_leader_has_few_unproven_bundles_at_a_time_and_a_wallets_go_past_them() {
+    let mut stage = Stage::new();
+    let flood: Vec<_> =
+        (0..10).map(|call| stage.send((0..2000).map(|salt| payment(call * 2000 + salt)), None)).collect();
+    stage.origin = client(2, 2);
+    stage.send([payment(99_999)], None);
+    stage.pass(2);
+    let mut asked = stage.all_asked(MONEY);
+    let bundles: Vec<_> = asked.iter().flat_map(Asked::bundles).collect();
+    assert!(bundles.len() < 2_100 && bundles.contains(&&payment(99_999)));
+
+    while !asked.is_empty() {
+        asked.iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+        stage.pass(2);
+        asked = stage.all_asked(MONEY);
+    }
+    assert!(flood.iter().all(|call| stage.items(call).iter().all(Result::is_ok)), "waiting is not refusing");
+}
