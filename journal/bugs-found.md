@@ -69,3 +69,17 @@
 - **Cause:** a pong overtook the answer and listed the attempt as forgotten. The caller made a new attempt and threw away the answer to the old one, again and again.
 - **Found by:** the simulator's 2 s check, seeds 36 and 378.
 - **Fix:** the answer to any attempt ends a call.
+
+## A node with a bad certificate never learned why it was turned away
+
+- **Symptom:** it dialed 50 times a second, and logged nothing.
+- **Cause:** in TLS 1.3 a client writes before the server has judged its certificate. The server's hang-up failed that write before its alert had been read.
+- **Found by:** the transport's test of a stranger.
+- **Fix:** after a failed write, the connection is read once more for a reason.
+
+## Overriding one group waited for all the others
+
+- **Symptom:** with two of three hosts lost, the first `admin override` never returned.
+- **Cause:** every change ended by waiting until each group had a leader, and the others were still to be overridden.
+- **Found by:** the test of the override on real processes.
+- **Fix:** a change waits only for the group that it is about.

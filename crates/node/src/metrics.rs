@@ -91,7 +91,9 @@ impl Metrics {
         page.add("gauge", "leading", u8::from(status.role.leading));
         page.add("gauge", "term", status.role.term);
         page.add("gauge", "network_revision", status.revision);
-        status.role.gauges.iter().for_each(|(name, value)| page.add("gauge", name, value));
+        for (name, value) in &status.role.gauges {
+            page.add(if name.ends_with("_total") { "counter" } else { "gauge" }, name, value);
+        }
         page.add("counter", "sent_messages_total", traffic.sent_messages);
         page.add("counter", "sent_bytes_total", traffic.sent_bytes);
         page.add("counter", "dropped_messages_total", traffic.dropped_messages);

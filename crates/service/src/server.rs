@@ -71,11 +71,16 @@ impl<L: Leader> Server<L> {
             time_ms: machine.time_ms,
             ..L::pulse(&machine.core)
         });
+        let oldest_ms = pulse.open.iter().map(|link| link.slot * self.network.slot_ms).min();
         let mut gauges = vec![
             Gauge::new("slot", pulse.slot),
             Gauge::new("height", pulse.height),
             Gauge::new("pending", pulse.pending),
             Gauge::new("open_links", pulse.open.len() as u64),
+            Gauge::new(
+                "oldest_open_link_ms",
+                oldest_ms.map_or(0, |start_ms| pulse.time_ms.saturating_sub(start_ms)),
+            ),
         ];
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
             lead.role.gauges(core, &mut gauges);

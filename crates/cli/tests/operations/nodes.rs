@@ -86,6 +86,28 @@ async fn health_tells_good_from_degraded_from_down() {
 }
 
 #[tokio::test]
+async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(include_str!("../../../../docs/operations.md").contains(&format!("`{alert}`")), "{alert}");
+    }
+    let lab = Lab::start().await;
+    let _load = Load::start(lab.client.clone()).await;
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for metric in words.filter(|word| word.starts_with("superbuilder_")) {
+        let is_served = async || {
+            for node in lab.local.nodes() {
+                if lab.get(node, "/metrics").await.1.contains(&format!("\n{metric}{{")) {
+                    return Some(());
+                }
+            }
+            None
+        };
+        eventually(&format!("a node serves {metric}"), is_served).await;
+    }
+}
+
+#[tokio::test]
 async fn a_full_disk_stops_a_node_and_loses_nothing() {
     let lab = Lab::start().await;
     let load = Load::start(lab.client.clone()).await;

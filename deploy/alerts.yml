@@ -1,0 +1,89 @@
+# Prometheus alert rules. Scrape every node's monitor port under the job `superbuilder`.
+# docs/operations.md says what to do about each. The bounds suit slots of one second.
+groups:
+  - name: superbuilder
+    rules:
+      - alert: GroupHasNoLeader
+        expr: max by (group) (superbuilder_leading{group!="gateway"}) == 0
+        for: 5s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} has no leader, and does nothing" }
+
+      - alert: LedgerMissesSlots
+        expr: max by (group) (delta(superbuilder_height[1m])) < 50 and max by (group) (superbuilder_keys_stored)
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} seals fewer than one block a slot" }
+
+      - alert: LinkStaysOpen
+        expr: superbuilder_oldest_open_link_ms > 5000 and superbuilder_leading == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} has had a link open for {{ $value }} ms" }
+
+      - alert: BadCertificate
+        expr: increase(superbuilder_points_total{point="bad_certificate"}[5m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} has refused a certificate" }
+
+      - alert: BundlesWaitForALedger
+        expr: min_over_time(superbuilder_backlog[1m]) > 1000 and deriv(superbuilder_backlog[1m]) > 50
+        labels: { severity: page }
+        annotations: { summary: "Bundles for {{ $labels.ledger }} pile up in {{ $labels.group }}" }
+
+      - alert: Overloaded
+        expr: rate(superbuilder_bundles_overloaded_total[1m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} tells clients to come back later" }
+
+      - alert: GroupHasNoSpareReplica
+        expr: superbuilder_good_voters < superbuilder_voters
+          and superbuilder_good_voters <= floor(superbuilder_voters / 2) + 1 and superbuilder_leading == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "One more failure stops {{ $labels.group }}" }
+
+      - alert: NodeDown
+        expr: up{job="superbuilder"} == 0 or superbuilder_health == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down" }
+
+      - alert: DiskFillsUp
+        expr: predict_linear(superbuilder_disk_free_bytes[30m], 6 * 3600) < 0 or superbuilder_disk_free_bytes < 2 ^ 30
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.node }} is full within six hours" }
+
+      - alert: DiskIsSlow
+        expr: histogram_quantile(0.99, rate(superbuilder_fsync_ms_bucket[5m])) > 50
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The fsyncs of {{ $labels.node }} take {{ $value }} ms" }
+
+      - alert: DamageFound
+        expr: superbuilder_points_total{point="damage_found"} > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} has found its files damaged" }
+
+      - alert: ClockIsOff
+        expr: abs(superbuilder_group_ahead_of_wall_ms) > 100
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.node }} is {{ $value }} ms from its group's time" }
+
+      - alert: LeadersKeepChanging
+        expr: max by (group) (delta(superbuilder_term[10m])) > 5
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.group }} keeps electing leaders" }
+
+      - alert: NodeMissedAChange
+        expr: superbuilder_network_revision < scalar(max(superbuilder_network_revision))
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} runs on an old network file" }
+
+      - alert: NodeIsTurnedAway
+        expr: increase(superbuilder_refused_connections_total[5m]) > 10
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} and a peer do not accept each other" }

@@ -1,0 +1,32 @@
+# Changing a running network
+
+## One file says how it should be
+
+A change takes minutes and includes a person copying a folder, so it will be interrupted. A script of steps would need a way to resume from
+each. Instead a command edits the operator's network file, and one loop (`admin finish`) compares that with what the nodes report and takes
+the next step. The same file is the list of who is let in, so removing a node revokes its certificate, with no second list to forget.
+
+## Founding
+
+A marker in the host's folder would be copied to a wiped host again. So the first founding is a flag on the command line. A group that is
+added later starts under a `host` that is already running, where there is no command line: the network file names it under `founding` until
+all its replicas are ready, and the next revision drops it.
+
+## A new builder group
+
+An id's group must never change, so the new group takes only bundles that expire beyond the longest lifetime plus a notice. That leaves a node that
+misses the revision: as leader of an old group it would save the new group's bundles. Carrying the routing table in every group's log was set aside
+as a second mechanism for a rare event. The command begins only if every node answers, and suspends any that then fails. This is reasoned, and tested
+only for a node that refuses the revision. It does not cover a network file restored from a backup, or the command being killed while it publishes.
+
+## Restarting in turn
+
+Measured on `tidewell.toml` (50 million accounts, 8,000 tx/s), restarting all 41 nodes during the run. One run each, on a machine at a load average of 60 to 80.
+
+| hand-over | restart took | bundles p99 | bundles max | singles max |
+| --- | --- | --- | --- | --- |
+| at any moment, nodes in order of number | 39 s | 1,676 ms | 2,194 ms | 1,073 ms |
+| in mid-slot, and the leader last | 50 s | 1,083 ms | 1,185 ms | 1,151 ms |
+
+Neither had a gap between blocks of much over a slot, or a violation. The first guess, that a hand-over is too quick to matter, was wrong: some bundles lost a slot.
+Both changes were made at once, so their shares are not known.
