@@ -1,0 +1,233 @@
+//! A ledger: the real [`Chain`], under a leader who may seal with any of the offers that it has.
+
+use std::{rc::Rc, sync::Arc};
+
+use sb_execution::{Verdict, View, keys_of, run};
+use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup};
+use sb_protocol::{CheckedBundle, LinkId, Name, wire};
+use sb_service::{Command, Core};
+use serde::Serialize;
+
+use crate::{
+    Promise, Scenario,
+    group::{Message, Move, Role, Sent, subsets},
+    log::Log,
+    promises::Fate,
+    scenario::{GENESIS, LAST_SLOT, SLOT_MS, Stance, key_of},
+    values::Values,
+};
+
+/// What is the same in every state of a ledger.
+struct Fixed {
+    scenario: Rc<Scenario>,
+    name: Name,
+    /// All that the scenario touches here.
+    opening: Values,
+}
+
+/// A single or a part in the chain, or open.
+#[derive(Clone, Copy, Serialize)]
+struct Entry {
+    bundle: usize,
+    slot: u64,
+    /// While it is open: its link, and its place in the candidate.
+    open: Option<(LinkId, u32)>,
+}
+
+pub(crate) struct Ledger {
+    fixed: Rc<Fixed>,
+    log: Log<Chain>,
+    /// In the order of replay.
+    entries: Vec<Entry>,
+}
+
+impl Ledger {
+    pub(crate) fn new(scenario: Rc<Scenario>, name: Name) -> Self {
+        let (network, rules) = (scenario.network.name, scenario.rules(name));
+        let keys: Vec<_> = scenario.sent.iter().flat_map(|it| keys_of(&*rules, &it.bundle, name)).collect();
+        let genesis = Box::new(|| Ok(GENESIS.clone()));
+        let log = Log::new(ChainSetup {
+            network,
+            ledger: name,
+            slot_ms: SLOT_MS,
+            key: key_of(name),
+            rules,
+            genesis,
+        });
+        let opening = Values(keys.iter().copied().zip(Chain::views(log.core(), &keys)).collect());
+
+        let parts = scenario
+            .sent
+            .iter()
+            .filter(|it| it.id.single_on().is_none() && it.bundle.ledgers().contains(&name));
+        let log = log.with(
+            0,
+            [Command::Own(ChainCommand::Stage { bundles: parts.cloned().collect(), forget: Vec::new() })],
+        );
+        Self { fixed: Rc::new(Fixed { scenario, name, opening }), log, entries: Vec::new() }
+    }
+
+    fn next_slot(&self) -> u64 {
+        self.log.core().sealed_slot() + 1
+    }
+
+    fn views(&self) -> Vec<View> {
+        self.log.core().views(&self.fixed.opening.0.keys().copied().collect::<Vec<_>>())
+    }
+
+    /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
+    fn after_cut(&self, before: Option<Command<ChainCommand>>, after: Option<ChainCommand>) -> Log<Chain> {
+        let slot = self.next_slot();
+        let cut = ChainCommand::Cut { slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
+        self.log
+            .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
+    }
+
+    fn seal(&self, offers: &[Rc<Message>], stance: Stance) -> (Log<Chain>, Vec<Entry>, Sent) {
+        let (slot, Fixed { scenario, name, .. }) = (self.next_slot(), &*self.fixed);
+        let mut candidates: Vec<_> = offers.iter().map(|offer| candidate(offer, stance)).collect();
+        let groups: Vec<_> = scenario.network.builders.iter().map(|builder| builder.name).collect();
+        // As real leaders do, take the groups in an order that rotates with the slot.
+        candidates
+            .sort_by_key(|it| groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group));
+        let seal = ChainCommand::Seal { slot, max_parts: u32::MAX, candidates: candidates.clone() };
+        let log = self.after_cut(None, Some(seal));
+
+        let mut accepted = Vec::new();
+        for Candidate { group, parts, order, .. } in candidates {
+            let link = LinkId { slot, group };
+            let vetoes = &log.core().vote(link).expect("a vote on each candidate").vetoes;
+            for index in order.into_iter().filter(|&index| vetoes.iter().all(|veto| veto.0 != index)) {
+                accepted.push(Entry {
+                    bundle: scenario.place_of(&parts[index as usize]),
+                    slot,
+                    open: Some((link, index)),
+                });
+            }
+        }
+        let vote = |group| Message::Vote {
+            slot,
+            ledger: *name,
+            vote: log.core().vote(LinkId { slot, group }).cloned(),
+        };
+        let votes = groups.iter().map(|&group| (group, Rc::new(vote(group)))).collect();
+        (log, accepted, votes)
+    }
+
+    fn receive(&self, message: &Message) -> Result<Log<Chain>, Promise> {
+        let Message::Certificate(certificate) = message else { return Ok(self.log.with(0, [])) };
+        let settle = self.log.core().check_certificate(certificate, &self.fixed.scenario.network);
+        Ok(self.log.with(0, settle.map_err(|BadCertificate| Promise::Settles)?.map(Command::Own)))
+    }
+
+    /// `entry` as it stands in `log`, unless it is void or has failed.
+    fn follow(&self, log: &Log<Chain>, entry: Entry) -> Option<Entry> {
+        let id = self.fixed.scenario.sent[entry.bundle].id;
+        if Fate::of(log.status(&id), false) == Fate::Landed(entry.slot) {
+            return Some(Entry { open: None, ..entry });
+        }
+        let (link, _) = entry.open?;
+        (log.core().is_open(&id) && log.core().open_links().any(|open| open == link)).then_some(entry)
+    }
+
+    /// Replays the chain for every way that the open parts can go. Nothing may fail, and a reader
+    /// may be told a value only if every way gives it.
+    fn check_replay(&self) -> Result<(), Promise> {
+        let Fixed { scenario, name, opening } = &*self.fixed;
+        let rules = scenario.rules(*name);
+        let open: Vec<_> =
+            (0..self.entries.len()).filter(|&place| self.entries[place].open.is_some()).collect();
+        for void in subsets(&open) {
+            let mut values = opening.clone();
+            for (_, entry) in self.entries.iter().enumerate().filter(|(place, _)| !void.contains(place)) {
+                let Verdict::Yes(effects) = run(&*rules, &scenario.sent[entry.bundle].bundle, *name, &values)
+                else {
+                    return Err(Promise::NoReverts);
+                };
+                effects.into_iter().for_each(|(key, effect)| values.apply(key, effect));
+            }
+            if !values.agree_with(&self.views()) {
+                return Err(Promise::NoReaderSeesHalf);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Role for Ledger {
+    /// Leaves out the blocks' hashes, which record the order of past settlements and decide nothing.
+    fn fingerprint(&self) -> Vec<u8> {
+        wire::encode(&(self.log.core().as_of(), &self.entries, self.views(), self.fates()))
+    }
+
+    fn fates(&self) -> Vec<Fate> {
+        let chain = self.log.core();
+        let fate = |(bundle, sent): (usize, &Arc<CheckedBundle>)| match self
+            .entries
+            .iter()
+            .find(|entry| entry.bundle == bundle && entry.open.is_some())
+        {
+            Some(entry) if chain.is_open(&sent.id) => Fate::Open(entry.slot),
+            _ => Fate::of(self.log.status(&sent.id), chain.pending(&sent.id).is_some()),
+        };
+        self.fixed.scenario.sent.iter().enumerate().map(fate).collect()
+    }
+
+    fn has_reached(&self, message: &Message) -> bool {
+        match message {
+            Message::Offer { link, .. } => link.slot < self.next_slot(),
+            Message::Certificate(certificate) => certificate.link.slot < self.next_slot(),
+            Message::Vote { .. } => unreachable!("ledgers are sent no votes"),
+        }
+    }
+
+    fn moves(&self, inbox: &[Rc<Message>]) -> Vec<Move> {
+        let (slot, Fixed { scenario, name, .. }) = (self.next_slot(), &*self.fixed);
+        if slot > LAST_SLOT {
+            return Vec::new();
+        }
+        let singles = scenario.saved_by(*name).filter(|_| self.log.core().base().is_none());
+        let mut moves: Vec<_> = singles.map(|(single, _)| Move::Cut { single }).collect();
+        let is_due = |it: &&Rc<Message>| matches!(***it, Message::Offer { link, .. } if link.slot == slot);
+        let stances = scenario.stances.iter().filter(|(ledger, _)| ledger == name).map(|&(_, stance)| stance);
+        for offers in subsets(&inbox.iter().filter(is_due).cloned().collect::<Vec<_>>()) {
+            let stances = stances.clone().chain([Stance::AsOffered]);
+            moves.extend(stances.map(|stance| Move::Seal { offers: offers.clone(), stance }));
+        }
+        moves
+    }
+
+    fn after(&self, made: &Move) -> Result<(Rc<dyn Role>, Sent), Promise> {
+        let (log, added, sent) = match made {
+            Move::Receive(message) => (self.receive(message)?, Vec::new(), Sent::new()),
+            Move::Seal { offers, stance } => self.seal(offers, *stance),
+            &Move::Cut { single } => {
+                let log =
+                    self.after_cut(Some(Command::Save(vec![self.fixed.scenario.sent[single].clone()])), None);
+                (log, vec![Entry { bundle: single, slot: self.next_slot(), open: None }], Sent::new())
+            }
+            _ => unreachable!("those are a builder's moves"),
+        };
+        let entries: Vec<_> =
+            self.entries.iter().chain(&added).filter_map(|&it| self.follow(&log, it)).collect();
+        if (1..entries.len())
+            .any(|place| entries[..place].iter().any(|it| it.bundle == entries[place].bundle))
+        {
+            return Err(Promise::Once);
+        }
+        let next = Self { fixed: self.fixed.clone(), log, entries };
+        next.check_replay()?;
+        Ok((Rc::new(next), sent))
+    }
+}
+
+fn candidate(offer: &Message, stance: Stance) -> Candidate {
+    let Message::Offer { link, parts } = offer.clone() else { unreachable!("only offers are sealed") };
+    let (mut vetoes, mut order) = (Vec::new(), Vec::from_iter(0..parts.len() as u32));
+    match stance {
+        Stance::AsOffered => {}
+        Stance::Reversed => order.reverse(),
+        Stance::VetoFirst(veto) => vetoes.push((order.remove(0), veto)),
+    }
+    Candidate { group: link.group, parts, vetoes, order }
+}

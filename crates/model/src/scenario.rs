@@ -1,0 +1,159 @@
+//! The small networks that are checked.
+
+use std::sync::{Arc, LazyLock};
+
+use sb_execution::{Rulebook, Rules};
+use sb_protocol::{
+    BuilderInfo, Bundle, BundleId, CheckedBundle, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, Salt,
+    ScarceEvent, Step, Veto, Wallet, action::kind,
+};
+
+pub(crate) const SLOT_MS: u64 = 1000;
+/// Slots run from 1 to this.
+pub(crate) const LAST_SLOT: u64 = 2;
+/// Every bundle expires just after the last slot.
+pub(crate) const EXPIRY_S: u32 = LAST_SLOT as u32 + 1;
+
+const CASH: Name = Name::new("payments-0");
+const TICKETS: Name = Name::new("ticketing-0");
+const POINTS: Name = Name::new("loyalty-0");
+const OPERA: Name = Name::new("opera");
+const BUILDERS: [Name; 2] = [Name::new("builder-0"), Name::new("builder-1")];
+const SEAT_PRICE: u64 = 60;
+
+/// What a ledger's policy may make of a candidate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Stance {
+    AsOffered,
+    Reversed,
+    VetoFirst(Veto),
+}
+
+/// Three ledgers, two builder groups, and what their clients have sent.
+///
+/// Alice and Bob have 100 in cash and 100 points each. The shop has no cash, and sells the numbered
+/// seats of an opera at 60.
+pub struct Scenario {
+    pub(crate) network: Network,
+    /// Bundles are saved from the start. A single is saved just before any cut, or never.
+    pub(crate) sent: Vec<Arc<CheckedBundle>>,
+    /// What a ledger may do besides taking a candidate as offered.
+    pub(crate) stances: Vec<(Name, Stance)>,
+}
+
+impl Scenario {
+    /// One link holds a bundle over three ledgers and one over two, so it is decided in instalments.
+    /// The ticketing ledger may veto.
+    pub fn instalments() -> Self {
+        let stances =
+            vec![(TICKETS, Stance::VetoFirst(Veto::NotNow)), (TICKETS, Stance::VetoFirst(Veto::Never))];
+        Self::new(stances)
+            .with(BUILDERS[0], &alice(), [checkout(&alice()), vec![tip(POINTS, &alice())]].concat())
+            .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), tip(POINTS, &bob())])
+    }
+
+    /// Two groups want one seat, and a single wants the money that one of them pays for it.
+    pub fn rivals() -> Self {
+        Self::new(Vec::new())
+            .with(BUILDERS[0], &alice(), [checkout(&alice()), vec![tip(POINTS, &alice())]].concat())
+            .with(BUILDERS[1], &bob(), checkout(&bob()))
+            .with(CASH, &alice(), vec![Step::transfer(CASH, alice().address(), bob().address(), SEAT_PRICE)])
+    }
+
+    /// Two groups want one seat, and one of their links also holds a bundle that can be decided first.
+    pub fn rivals_in_instalments() -> Self {
+        Self::new(Vec::new())
+            .with(BUILDERS[0], &alice(), checkout(&alice()))
+            .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), tip(POINTS, &bob())])
+            .with(BUILDERS[1], &bob(), checkout(&bob()))
+    }
+
+    /// A bundle and a single each spend what the shop has only if a sale lands. The payments ledger
+    /// may reorder.
+    pub fn refund() -> Self {
+        let refund = |ledger| Step::transfer(ledger, shop().address(), bob().address(), SEAT_PRICE);
+        Self::new(vec![(CASH, Stance::Reversed)])
+            .with(BUILDERS[0], &alice(), checkout(&alice()))
+            .with(BUILDERS[0], &shop(), vec![refund(CASH), refund(POINTS)])
+            .with(CASH, &shop(), vec![refund(CASH)])
+    }
+
+    fn new(stances: Vec<(Name, Stance)>) -> Self {
+        let kinds = [(CASH, kind::PAYMENTS), (TICKETS, kind::TICKETING), (POINTS, kind::LOYALTY)];
+        let ledger = |(name, kind)| LedgerInfo { name, kind, key: key_of(name).public(), members: vec![0] };
+        let builder =
+            |name| BuilderInfo { name, key: key_of(name).public(), members: vec![0], from_expiry_s: 0 };
+        let network = Network {
+            name: Name::new("model"),
+            revision: 1,
+            slot_ms: SLOT_MS,
+            delay_ms: 0,
+            max_lifetime_s: Network::LONGEST_LIFETIME_S,
+            retention_s: None,
+            ledgers: kinds.map(ledger).into(),
+            builders: BUILDERS.map(builder).into(),
+            gateways: Vec::new(),
+        };
+        Self { network, sent: Vec::new(), stances }
+    }
+
+    /// Adds a bundle, with a salt that makes `home` the group that saves it.
+    fn with(mut self, home: Name, signer: &Wallet, steps: Vec<Step>) -> Self {
+        let salted = (0u64..).map(|salt| {
+            let (network, salt) = (self.network.name, Salt(salt.to_be_bytes()));
+            let bundle = Bundle { network, steps: steps.clone(), expires_at: EXPIRY_S, salt };
+            signer.sign(bundle).check(&self.network).expect("a well-formed bundle")
+        });
+        let at_home = salted.take(64).find(|bundle| self.network.home(&bundle.id) == Some(home));
+        self.sent.push(Arc::new(at_home.expect("a group that can be its home")));
+        self
+    }
+
+    /// What `group` saves, each with its place among all that was sent.
+    pub(crate) fn saved_by(&self, group: Name) -> impl Iterator<Item = (usize, &Arc<CheckedBundle>)> {
+        self.sent.iter().enumerate().filter(move |(_, sent)| self.network.home(&sent.id) == Some(group))
+    }
+
+    pub(crate) fn place_of(&self, id: &BundleId) -> usize {
+        self.sent.iter().position(|sent| sent.id == *id).expect("a bundle of the scenario")
+    }
+
+    pub(crate) fn rules(&self, ledger: Name) -> Arc<dyn Rules> {
+        Rulebook::standard().of(&self.network, ledger).expect("a built-in kind").clone()
+    }
+}
+
+pub(crate) fn key_of(group: Name) -> GroupKey {
+    GroupKey::from_secret(Hasher::new("key").name(group).finish().0)
+}
+
+pub(crate) static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
+    let organizer = shop().address();
+    let opera =
+        ScarceEvent { name: OPERA, ledger: TICKETS, organizer, seats: 9, numbered: true, price: SEAT_PRICE };
+    let users = vec![alice().address(), bob().address()];
+    Genesis { users, merchants: vec![organizer], balance: 100, events: vec![opera], ..Genesis::default() }
+});
+
+fn alice() -> Wallet {
+    Wallet::derive(0, "user", 0)
+}
+
+fn bob() -> Wallet {
+    Wallet::derive(0, "user", 1)
+}
+
+fn shop() -> Wallet {
+    Wallet::derive(0, "merchant", 0)
+}
+
+/// Buys the first seat.
+fn checkout(buyer: &Wallet) -> Vec<Step> {
+    let payment = Step::transfer(CASH, buyer.address(), shop().address(), SEAT_PRICE);
+    vec![payment, Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), OPERA, 1, 1) }]
+}
+
+/// So little that it could land twice.
+fn tip(ledger: Name, giver: &Wallet) -> Step {
+    Step::transfer(ledger, giver.address(), shop().address(), 1)
+}

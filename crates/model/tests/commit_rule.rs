@@ -1,0 +1,34 @@
+//! Every promise holds in every state, and every ending that should be possible is reached.
+
+use std::collections::BTreeSet;
+
+use sb_model::{Scenario, check};
+
+/// An ending has a 1 for each bundle that has landed, in the scenario's order.
+fn holds(scenario: Scenario, endings: &[&str]) {
+    let explored = check(scenario).unwrap_or_else(|violation| panic!("{violation}"));
+    let (states, transitions, steps_run) = (explored.states, explored.transitions, explored.steps_run);
+    println!("{states} states, {transitions} transitions, {steps_run} steps on the real machines");
+    let parse = |ending: &&str| ending.chars().map(|digit| digit == '1').collect();
+    assert_eq!(explored.endings, endings.iter().map(parse).collect::<BTreeSet<_>>());
+}
+
+#[test]
+fn each_bundle_of_a_link_has_a_fate_of_its_own() {
+    holds(Scenario::instalments(), &["00", "01", "10", "11"]);
+}
+
+#[test]
+fn neither_a_seat_nor_the_money_for_it_goes_twice() {
+    holds(Scenario::rivals(), &["000", "001", "010", "011", "100"]);
+}
+
+#[test]
+fn money_is_refunded_once_and_only_after_it_was_paid() {
+    holds(Scenario::refund(), &["000", "100", "101", "110"]);
+}
+
+#[test]
+fn a_seat_goes_once_while_its_link_is_decided_in_instalments() {
+    holds(Scenario::rivals_in_instalments(), &["000", "001", "010", "011", "100", "110"]);
+}
