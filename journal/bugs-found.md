@@ -83,3 +83,16 @@
 - **Cause:** every change ended by waiting until each group had a leader, and the others were still to be overridden.
 - **Found by:** the test of the override on real processes.
 - **Fix:** a change waits only for the group that it is about.
+## An old disk split a group in two
+
+- **Symptom:** two leaders in one term, a forked chain, lost and half-applied bundles.
+- **Cause:** after an override, the survivor was grown to three again, and later restarted on a copy of its disk from when it had been alone. By that disk it had nobody to ask, so it took itself for the whole group.
+- **Found by:** the simulator, seeds 963 and 1435.
+- **Fix:** a replica whose log says that it is alone also waits for every member in the network's description.
+
+## A leader on a lossy link kept the lead for too long
+
+- **Symptom:** singles took up to 2.6 s while the leader's messages, and no other replica's, were lost and reordered.
+- **Cause:** loss was measured over 20 pings, which took 2 s, and an overtaken ping did not count. The hand-over then waited out the least time for a lead, and for the successor to catch up over the same bad link.
+- **Found by:** the simulator's 2 s check, seeds 46, 2700 and 2916.
+- **Fix:** an overtaken ping counts as lost; after a loss pings come every 20 ms; and a leader that is outdone while it loses pings tells its successor to campaign at once.

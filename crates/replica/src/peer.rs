@@ -10,8 +10,8 @@ use crate::{
 const SILENCE_MS: u64 = 500;
 /// Loss is measured over this many pings.
 const LOSS_WINDOW: u32 = 20;
-/// This many unanswered pings in a row are an outage, which says nothing about the link after it.
-const OUTAGE_PINGS: u64 = 8;
+/// So long without an answer is an outage, which says nothing about the link after it.
+const OUTAGE_MS: u64 = 800;
 /// What each lost ping in the window adds to a peer's distance.
 const LOSS_PENALTY_MS: u64 = 25;
 /// A pong slower than the best by more than this waited somewhere, and would skew the clock.
@@ -34,7 +34,8 @@ pub(crate) struct Peer {
     /// Only an answer to a later ping is fresh.
     pings_at_probe: u64,
     newest_answer: u64,
-    /// Bit `n` is set if the ping `n` before the newest answered one has not been answered.
+    /// Bit `n` is set if the ping `n` before the newest answered one was lost or overtaken. Either
+    /// costs the log a round trip, and a machine that is merely busy does neither.
     unanswered: u32,
     round_trips_ms: Samples<4>,
 }
@@ -67,8 +68,13 @@ impl Peer {
             self.incarnation = pong.from;
             self.pings_at_adoption = self.pings;
             (self.unanswered, self.round_trips_ms) = (0, Samples::default());
-        } else if !self.count_answer(number) {
+        } else if number <= self.newest_answer {
             return News::Stale;
+        } else if now_ms > self.heard_at_ms + OUTAGE_MS {
+            self.unanswered = 0;
+        } else {
+            let step = (number - self.newest_answer).min(LOSS_WINDOW.into());
+            self.unanswered = (self.unanswered << step) | ((1 << step) - 2);
         }
         self.newest_answer = number;
         self.heard_at_ms = now_ms;
@@ -89,17 +95,6 @@ impl Peer {
         } else {
             self.clock_offset_ms.unwrap_or(own_offset_ms).clamp(if_read_at(now_ms), if_read_at(sent_ms))
         });
-    }
-
-    /// Notes that ping `number` was answered. Returns whether no later one had been.
-    fn count_answer(&mut self, number: u64) -> bool {
-        if number <= self.newest_answer {
-            self.unanswered &= !1u32.unbounded_shl((self.newest_answer - number).min(32) as u32);
-            return false;
-        }
-        let step = number - self.newest_answer;
-        self.unanswered = if step > OUTAGE_PINGS { 0 } else { (self.unanswered << step) | ((1 << step) - 2) };
-        true
     }
 
     /// From now on, only the answer to a ping not yet sent is fresh.
@@ -131,8 +126,12 @@ impl Peer {
 
     /// About how long it takes to have an entry acknowledged by this peer. `None` if it is silent.
     pub(crate) fn distance_ms(&self, now_ms: u64) -> Option<u64> {
-        let lost = u64::from((self.unanswered & ((1 << LOSS_WINDOW) - 1)).count_ones());
         let fsync_ms = self.recent_report(now_ms)?.fsync_ms;
-        Some(fsync_ms.saturating_add(self.round_trip_ms() + lost * LOSS_PENALTY_MS))
+        Some(fsync_ms.saturating_add(self.round_trip_ms() + self.pings_lost(now_ms)? * LOSS_PENALTY_MS))
+    }
+
+    /// How many of the last few pings were lost or overtaken. `None` if it is silent.
+    pub(crate) fn pings_lost(&self, now_ms: u64) -> Option<u64> {
+        self.recent_report(now_ms).map(|_| (self.unanswered & ((1 << LOSS_WINDOW) - 1)).count_ones().into())
     }
 }

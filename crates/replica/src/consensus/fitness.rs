@@ -68,13 +68,15 @@ impl Consensus {
         }
         let spare_ms = self.lag_ms(now_ms).saturating_sub(MARGIN_MS);
         let fitter = self.fittest_peer(now_ms).filter(|&(lag_ms, _)| lag_ms.saturating_mul(2) < spare_ms);
+        // Being busy loses no pings, and over a link that does, the usual courtesies take too long.
+        let is_urgent = self.for_quorum(|voter| self.peers.get(&voter)?.pings_lost(now_ms)) > Some(0);
         let lead = self.lead.as_mut().expect("it has an opening");
         lead.outdone_since_ms = fitter.and(lead.outdone_since_ms.or(Some(now_ms)));
         if let Some((_, successor)) = fitter
             && lead.outdone_since_ms.is_some_and(|since_ms| now_ms >= since_ms + OUTDONE_FOR_MS)
-            && now_ms >= lead.since_ms + MIN_LEAD_MS
+            && (is_urgent || now_ms >= lead.since_ms + MIN_LEAD_MS)
         {
-            self.hand_over(host, successor);
+            self.hand_over(host, successor, is_urgent);
         }
     }
 }

@@ -149,6 +149,11 @@ impl Consensus {
         let members = self.newest_members();
         let mut witnesses = self.nominees();
         witnesses.extend(&members.voters);
+        // The disk may be from a time when this replica was alone, as after an override. Then only
+        // the operator's list can say who else may know better.
+        if members.voters.len() == 1 {
+            witnesses.extend(&self.config.members);
+        }
         let reports = members.voters.iter().filter_map(|voter| self.peers.get(voter)?.report.as_ref());
         witnesses.extend(reports.flat_map(|report| &report.nominees));
         witnesses.retain(|number| *number != self.me() && !members.retired.contains(number));
