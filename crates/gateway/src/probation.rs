@@ -6,7 +6,10 @@ use sb_client::ApiError;
 use sb_host::Host;
 use sb_protocol::{Name, SignedBundle};
 
-use crate::{Gateway, sends::Slip};
+use crate::{
+    Gateway,
+    sends::{CROWDED, Slip},
+};
 
 /// The most unproven bundles that a leader has at a time: 80 ms of one core's signature checks.
 const MAX_LET_THROUGH: usize = 2_048;
@@ -39,9 +42,11 @@ impl Gateway {
         for home in waiting.map(|(&name, _)| name).collect::<Vec<_>>() {
             while let Some(Unproven { signed, slip, deadline_ms }) = self.group(home).probation.next(now_ms) {
                 if deadline_ms <= now_ms {
-                    self.turn_back(home, &slip, ApiError::Unavailable);
+                    // A client tries again at once after *unavailable*, which a busy leader can do without.
+                    let error =
+                        self.caller.leader(host, home).map_or(ApiError::Unavailable, |_| CROWDED.into());
+                    self.turn_back(home, &slip, error);
                 } else if let Err(refusal) = self.senders.confirm(slip.origin) {
-                    self.counts.refuse(&refusal);
                     self.turn_back(home, &slip, refusal.into());
                 } else {
                     self.group(home).probation.let_through += 1;
@@ -52,6 +57,9 @@ impl Gateway {
     }
 
     fn turn_back(&mut self, home: Name, slip: &Slip, error: ApiError) {
+        if let ApiError::Refused(refusal) = &error {
+            self.counts.refuse(refusal);
+        }
         self.group(home).saving -= 1;
         self.fill(slip, Err(error));
     }

@@ -17,7 +17,7 @@ const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 const MAX_SAVING: usize = 65_536;
 /// From here on, only light senders' bundles are taken.
 const CROWDED_SAVING: usize = MAX_SAVING * 3 / 4;
-const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
+pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 
 /// A client's call whose bundles are not all answered yet.
 pub(crate) struct Sending {

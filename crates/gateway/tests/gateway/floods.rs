@@ -1,3 +1,4 @@
+use sb_client::ApiError;
 use sb_gateway::Origin;
 use sb_protocol::{BundleId, Failure, Reason, Refusal, SignedBundle, Status};
 use sb_service::Response;
@@ -129,4 +130,12 @@ fn a_leader_has_few_unproven_bundles_at_a_time_and_a_wallets_go_past_them() {
         asked = stage.all_asked(MONEY);
     }
     assert!(flood.iter().all(|call| stage.items(call).iter().all(Result::is_ok)), "waiting is not refusing");
+}
+
+#[test]
+fn an_unproven_bundle_for_which_a_live_leader_has_no_time_is_refused_for_overload() {
+    let mut stage = Stage::new();
+    let calls: Vec<_> = (0..3).map(|_| stage.send((0..2000).map(payment), None)).collect();
+    stage.pass(2100);
+    assert!(matches!(stage.items(&calls[2])[0], Err(ApiError::Refused(Refusal::Overloaded { .. }))));
 }
