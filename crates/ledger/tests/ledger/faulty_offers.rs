@@ -47,9 +47,11 @@ fn a_bundle_that_its_owner_did_not_sign() {
 fn a_bundle_signed_for_another_network() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
-    let foreign = ALICE.sign(Bundle { network: Name::new("elsewhere"), ..sale.bundle.clone() });
-    is_not_kept(&mut net, &foreign);
-    is_not_kept(&mut net, &SignedBundle { bundle: sale.bundle.clone(), ..foreign });
+    let foreign = Bundle { network: Name::new("elsewhere"), ..sale.bundle.clone() };
+    let renamed = SignedBundle { bundle: sale.bundle.clone(), ..ALICE.sign(foreign.clone()) };
+    is_not_kept(&mut net, &renamed);
+    let as_signed = ALICE.sign(net.salt_for(BUILDER.group, foreign));
+    is_not_kept(&mut net, &as_signed);
     lands(&mut net, &sale);
 }
 
@@ -59,7 +61,8 @@ fn a_ticket_with_no_payment_or_two_for_one() {
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
     let [payment, purchase] = [0, 1].map(|step| sale.bundle.steps[step].clone());
     let twice = vec![payment.clone(), purchase.clone(), purchase.clone()];
-    is_not_kept(&mut net, &ALICE.sign(Bundle { steps: twice, ..sale.bundle.clone() }));
+    let twice = net.salt_for(BUILDER.group, Bundle { steps: twice, ..sale.bundle.clone() });
+    is_not_kept(&mut net, &ALICE.sign(twice));
 
     let unpaid = net.sign(&ALICE, vec![payment, Step { payment: 0, ..purchase }]);
     assert!(!net.stage(TICKETS, unpaid.to_signed()));

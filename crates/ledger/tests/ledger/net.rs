@@ -136,12 +136,17 @@ impl Net {
         steps: Vec<Step>,
     ) -> CheckedBundle {
         let expires_at = self.slot() as u32 + lifetime_s;
+        let bundle = Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() };
+        wallet.sign(self.salt_for(group, bundle)).check(&self.network).unwrap()
+    }
+
+    /// `bundle` with a fresh salt, under which its home is `group` unless it is a single.
+    pub(crate) fn salt_for(&mut self, group: Name, mut bundle: Bundle) -> Bundle {
         loop {
             self.serial += 1;
-            let salt = Salt(self.serial.to_be_bytes());
-            let bundle = Bundle { network: NETWORK, steps: steps.clone(), expires_at, salt };
-            let bundle = wallet.sign(bundle).check(&self.network).unwrap();
-            if bundle.id.single_on().is_some() || self.network.home(&bundle.id) == Some(group) {
+            bundle.salt = Salt(self.serial.to_be_bytes());
+            let id = bundle.id(&self.network).unwrap();
+            if id.single_on().is_some() || self.network.home(&id) == Some(group) {
                 return bundle;
             }
         }
