@@ -43,6 +43,8 @@ pub(crate) struct Injuries {
     pub(crate) struck: Vec<Struck>,
     /// Faults that did not go as written.
     pub(crate) warnings: Vec<String>,
+    /// Nodes that did not do as they were told.
+    pub(crate) problems: Vec<String>,
 }
 
 pub(crate) struct Injector<'a> {
@@ -143,7 +145,7 @@ impl<'a> Injector<'a> {
             leader = self.network.trap(point, traps) => {
                 let leader = leader?;
                 if !blow.hits_if_leading(leader) {
-                    self.apply_switches(leader).await?;
+                    self.apply_switches(leader).await;
                 }
                 Ok(Some(blow.victims(self, Some(leader)).await))
             }
@@ -175,7 +177,7 @@ impl<'a> Injector<'a> {
                 spawn_blocking(damage).await?.with_context(|| format!("cannot damage the disk of {node}"))?;
             }
             Effect::Cut | Effect::Delay | Effect::Loss | Effect::SlowDisk | Effect::Skew | Effect::Veto => {
-                self.apply_switches(node).await?;
+                self.apply_switches(node).await;
             }
         }
         Ok(())
@@ -187,13 +189,17 @@ impl<'a> Injector<'a> {
             self.network.restart(node)?;
             self.network.resume(node).await?;
         }
-        self.apply_switches(node).await
+        self.apply_switches(node).await;
+        Ok(())
     }
 
-    async fn apply_switches(&self, node: NodeId) -> Result<()> {
+    /// A node that cannot be told has crashed or hangs, which is a finding and no reason to stop.
+    async fn apply_switches(&self, node: NodeId) {
         let _turn = self.turns[&node].at_switches.lock().await;
         let switches = self.afflictions().switches(node);
-        self.network.set_switches(node, switches).await
+        if let Err(error) = self.network.set_switches(node, switches).await {
+            self.injuries().problems.push(format!("a fault could not be set or undone: {error:#}"));
+        }
     }
 
     /// How long after `undone_us` the node was in good standing, and had applied all that its group

@@ -151,6 +151,7 @@ impl Run<'_> {
         };
         (findings.samples, findings.effort, findings.struck) = (samples, effort, injuries.struck);
         findings.warnings.extend(injuries.warnings);
+        findings.problems.extend(injuries.problems);
         findings.costs = Some(meter.finish(local, &self.workspace.record()).await);
         Ok((schedule, record))
     }
