@@ -14,7 +14,9 @@ export async function openPage(browser, url, options = {}) {
   page.setDefaultTimeout(PATIENCE_MS)
   page.on('pageerror', (error) => seen.errors.push(error))
   page.on('request', (request) => seen.urls.push(request.url()))
-  page.on('websocket', (socket) => socket.on('framesent', ({ payload }) => seen.methods.add(JSON.parse(payload).method)))
+  page.on('websocket', (socket) =>
+    socket.on('framesent', ({ payload }) => seen.methods.add(JSON.parse(payload).method)),
+  )
   await page.goto(url)
   return { page, seen }
 }

@@ -1,7 +1,8 @@
-// The README's examples, as they are: stock tools, and nothing of ours.
+// The documents' examples, run as they are written.
 
 import assert from 'node:assert/strict'
 import { execFile } from 'node:child_process'
+import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import { promisify } from 'node:util'
 import { Status, connect } from '@superbuilder/sdk'
@@ -12,6 +13,7 @@ const network = await startNetwork()
 after(() => network.stop())
 const client = await connect(network.gateways)
 
+const run = promisify(execFile)
 const examples = [
   ['viem', process.execPath, 'examples/checkout.mjs'],
   ['eth-account', process.env.PYTHON ?? 'python3', 'examples/checkout.py'],
@@ -20,7 +22,7 @@ const examples = [
 for (const [number, [tool, program, file]] of examples.entries()) {
   test(`a bundle signed by plain ${tool} pays for a ticket`, async () => {
     const env = { ...process.env, KEY: network.keys[number], GATEWAY: network.gateways[0] }
-    const { stdout } = await promisify(execFile)(program, [file], { cwd: ROOT, env })
+    const { stdout } = await run(program, [file], { cwd: ROOT, env })
 
     assert.match(stdout, /status'?: 200/)
     assert.equal((await client.status(stdout.match(/0x[0-9a-f]{64}/)[0])).status, Status.applied)
@@ -30,3 +32,10 @@ for (const [number, [tool, program, file]] of examples.entries()) {
     assert.deepEqual([money.value, tickets.value], [1_000_000 - 120, 1])
   })
 }
+
+test("the SDK's README buys a ticket", async () => {
+  const [, code] = readFileSync(`${ROOT}/sdk/README.md`, 'utf8').match(/```js\n([^]*?)```/)
+  const env = { ...process.env, KEY: network.keys[2], GATEWAY: network.gateways.join(',') }
+  const { stdout } = await run(process.execPath, ['--input-type=module', '--eval', code], { cwd: ROOT, env })
+  assert.match(stdout, /^paid and ticketed in slot \d+\n$/)
+})

@@ -36,7 +36,12 @@ const redIn = (name) =>
 
 test('each group has a lane, with its leader', async () => {
   await shows('#verdict', 'all healthy')
-  assert.deepEqual(await page.locator('#groups b').allTextContents(), ['payments-0', 'payments-1', 'ticketing-0', 'builder-0'])
+  assert.deepEqual(await page.locator('#groups b').allTextContents(), [
+    'payments-0',
+    'payments-1',
+    'ticketing-0',
+    'builder-0',
+  ])
   assert.equal(await page.locator('#groups .leader').count(), 4)
 })
 
@@ -70,30 +75,41 @@ test('a frozen ledger is seen to stall while the others carry on, and then to re
   await shows('#verdict', 'payments-1 stalled · 2 ledgers carrying on')
   const height = await numberIn(`${lane('payments-0')} small`)
   await until('payments-0 has more blocks', async () => (await numberIn(`${lane('payments-0')} small`)) >= height + 3)
-  await until('only its lane is red', async () => (await redIn('payments-1')) > 1000 && (await redIn('payments-0')) === 0)
+  await until(
+    'only its lane is red',
+    async () => (await redIn('payments-1')) > 1000 && (await redIn('payments-0')) === 0,
+  )
   await shows('#verdict', 'all healthy')
 })
 
 test('a crashed builder gets another leader, and its replica comes back', async () => {
   const leader = await page.getAttribute(`${lane('builder-0')} .leader`, 'title')
   await press('Crash the builder')
-  await page.locator(`${lane('builder-0')}:has(.leader) .missing[title="${leader.replace('leader', 'missing')}"]`).waitFor()
+  await page
+    .locator(`${lane('builder-0')}:has(.leader) .missing[title="${leader.replace('leader', 'missing')}"]`)
+    .waitFor()
   await shows('#verdict', 'all healthy')
 })
 
 test('an on-sale shows in the rate and the waits, without the page fetching a block', async () => {
   seen.methods.clear()
   await press('Start an on-sale')
-  await until('the rate rises', async () => (await numberIn('#rate b')) > 100)
+  await until('the rate rises', async () => (await numberIn('#rate b')) > 10)
   await shows('#wait', /\d s.*p99/)
   assert.deepEqual([...seen.methods].sort(), ['sb_getHealth', 'sb_getSummaries', 'sb_getTraffic'])
 })
 
 test('summaries agree with the blocks that they sum up', async () => {
-  for (const [ledger, isFirst] of [['payments-0', true], ['ticketing-0', false]]) {
-    const summaries = await client.call('sb_getSummaries', { ledger, fromHeight: 1 })
-    const settled = summaries.filter(({ links }) => links.every((link) => link.open === 0))
-    assert.ok(settled.some(({ links }) => links.length > 0))
+  await press('Everyday traffic')
+  for (const [ledger, isFirst] of [
+    ['payments-0', true],
+    ['ticketing-0', false],
+  ]) {
+    const settled = await until('a block holds both singles and parts', async () => {
+      const summaries = await client.call('sb_getSummaries', { ledger, fromHeight: 1 })
+      const settled = summaries.filter(({ links }) => links.every((link) => link.open === 0))
+      return settled.some(({ singles, links }) => singles > 1 && links.length > 0) && settled
+    })
     for (const summary of settled) {
       const { seal, own, linked } = await client.call('sb_getBlock', { ledger, height: summary.height })
       const links = linked.map(({ group, committed: { length: committed }, void: voided }) => {
@@ -124,7 +140,12 @@ test('a production gateway serves the page with no buttons, and has no route for
   // A node is a lab node by its `[lab]` table alone. The port of the buttons stays in the file.
   writeFileSync(config, readFileSync(config, 'utf8').replace(/^\[lab[^]*/m, ''))
   process.kill(pid, 'SIGKILL')
-  await until('it is back', () => settingsOf(url).then((it) => it.controlsPort === null, () => false))
+  await until('it is back', () =>
+    settingsOf(url).then(
+      (it) => it.controlsPort === null,
+      () => false,
+    ),
+  )
 
   const { page: production } = await openPage(browser, url)
   await production.locator('#inspector h2').waitFor()

@@ -17,9 +17,22 @@ const [alice, bob] = network.keys.map((key) => privateKeyToAccount(key))
 const client = await connect(network.gateways[1])
 const { value: event } = await client.call('sb_getEvent', { ledger: 'ticketing-0', event: 'cup-final' })
 
-beforeEach(() => until('gateway 0 is ready', () => fetch(`${network.gateways[0]}/readyz`).then((it) => it.ok, () => false)))
+beforeEach(() =>
+  until('gateway 0 is ready', () =>
+    fetch(`${network.gateways[0]}/readyz`).then(
+      (it) => it.ok,
+      () => false,
+    ),
+  ),
+)
 
-const pay = (payer, to, amount, ledger = 'payments-0') => ({ ledger, action: 'transfer', from: payer.address, to, amount })
+const pay = (payer, to, amount, ledger = 'payments-0') => ({
+  ledger,
+  action: 'transfer',
+  from: payer.address,
+  to,
+  amount,
+})
 
 const checkout = (buyer, ledger) => [
   pay(buyer, event.organizer, event.price, ledger),
@@ -43,7 +56,11 @@ async function buys(tickets, work, ledger = 'payments-0') {
 async function meddler(t, answer) {
   const server = createServer(async (request, response) => {
     const body = await text(request)
-    const real = await fetch(network.gateways[1], { method: 'POST', headers: { 'content-type': 'application/json' }, body })
+    const real = await fetch(network.gateways[1], {
+      method: 'POST',
+      headers: { 'content-type': 'application/json' },
+      body,
+    })
     const told = JSON.parse(body).method === 'sb_sendBundle' ? answer(await real.json()) : await real.json()
     told ? response.end(JSON.stringify(told)) : response.destroy()
   })
@@ -105,7 +122,10 @@ test('a bundle that waits for a frozen ledger is cancelled, and one that has lan
   assert.equal((await client.cancel(landed.id, alice)).status, Status.applied)
 })
 
-for (const [fate, signal] of [['frozen', 'SIGSTOP'], ['killed', 'SIGKILL']]) {
+for (const [fate, signal] of [
+  ['frozen', 'SIGSTOP'],
+  ['killed', 'SIGKILL'],
+]) {
   test(`a send gets past a ${fate} gateway, and lands once`, () =>
     buys(1, async () => {
       const [both, signed] = [await connect(network.gateways), await signedCheckout()]
@@ -124,7 +144,9 @@ for (const [fate, signal] of [['frozen', 'SIGSTOP'], ['killed', 'SIGKILL']]) {
 test('with its only gateway frozen a send ends as outcome unknown, and sending again lands once', () =>
   buys(1, async () => {
     const [one, signed] = [await connect(network.gateways[0], { patienceMs: 2000 }), await signedCheckout()]
-    await network.struck('SIGSTOP', ['gateway/0'], () => assert.rejects(one.send(signed), { code: Code.outcomeUnknown }))
+    await network.struck('SIGSTOP', ['gateway/0'], () =>
+      assert.rejects(one.send(signed), { code: Code.outcomeUnknown }),
+    )
     assert.equal((await client.sendAndWait(signed)).status, Status.applied)
   }))
 

@@ -14,14 +14,26 @@ export async function showBlock(panel, ledger, height) {
   const summary = panel.model.ledgers.find(({ name }) => name === ledger)?.blocks.find((block) => block.hash === hash)
   const frame = (counts, ...body) => {
     const status = counts && (counts.open ? pill('warn', 'open') : pill('good', 'settled'))
-    panel.show(make('h2', `${ledger}, block ${number(height)}`, status), make('code.quiet', hash), facts(header, counts), ...body)
+    panel.show(
+      make('h2', `${ledger}, block ${number(height)}`, status),
+      make('code.quiet', hash),
+      facts(header, counts),
+      ...body,
+    )
   }
   const counts = summary && countsOfSummary(summary)
   const load = async () => {
     frame(counts, make('p.quiet', 'Fetching…'))
     try {
       const block = await call('sb_getBlock', { ledger, height })
-      frame(countsOfBlock(block), list('Parts of bundles', block.linked.flatMap((it) => it.committed)), list('Singles', block.own))
+      frame(
+        countsOfBlock(block),
+        list(
+          'Parts of bundles',
+          block.linked.flatMap((it) => it.committed),
+        ),
+        list('Singles', block.own),
+      )
     } catch (error) {
       frame(counts, make('p.quiet', error.message), button)
     }
@@ -51,7 +63,10 @@ function facts({ ledger, height, slot, sealedAtMs, parent, links }, counts) {
     ['Parts void', counts?.void && number(counts.void)],
     ['Parts open', counts?.open && number(counts.open)],
   ]
-  return make('dl', rows.flatMap(([name, value]) => (value ? [make('dt', name), make('dd', value)] : [])))
+  return make(
+    'dl',
+    rows.flatMap(([name, value]) => (value ? [make('dt', name), make('dd', value)] : [])),
+  )
 }
 
 function list(title, bundles) {

@@ -41,7 +41,12 @@ export async function showBundle(panel, id) {
   const headers = receipt.parts.map((part) => part.block.header)
   panel.select({ slot: report.slot, ledgers: headers.map((header) => header.ledger) })
   const stages = landing(receipt.commit, headers, report.slot * network.slotMs)
-  frame(pill('good', 'applied'), journey(stages, final), make('h3', 'Steps'), make('ol.rows', receipt.bundle.steps.map(step)))
+  frame(
+    pill('good', 'applied'),
+    journey(stages, final),
+    make('h3', 'Steps'),
+    make('ol.rows', receipt.bundle.steps.map(step)),
+  )
 }
 
 function stage(title, detail, { tone = 'good', time } = {}) {
@@ -55,18 +60,21 @@ function saved({ ledgers }, id) {
 
 function failure({ reason, step, ledger }) {
   const where = step ? `step ${step}, on ${ledger}. ` : ''
-  return stage(`Failed: ${reason.replaceAll('_', ' ')}`, `${where}It is in no block, and cost nothing.`, { tone: 'bad' })
+  return stage(`Failed: ${reason.replaceAll('_', ' ')}`, `${where}It is in no block, and cost nothing.`, {
+    tone: 'bad',
+  })
 }
 
 function landing(commit, headers, slotStartMs) {
-  const seals = headers.map(({ ledger, height, sealedAtMs }) => {
+  const inOrder = headers.toSorted((one, other) => one.sealedAtMs - other.sealedAtMs)
+  const seals = inOrder.map(({ ledger, height, sealedAtMs }) => {
     const block = blockLink(ledger, height, `${ledger}, block ${number(height)}`)
     return stage('Sealed', block, { time: `+${number(sealedAtMs - slotStartMs)} ms` })
   })
   const time = preciseClock(slotStartMs)
   if (!commit) return [stage('Cut', 'run in the block’s own section', { time }), ...seals]
-  const certified = stage('Certified', `all ${headers.length} ledgers voted for it`)
-  return [stage('Linked', `by ${commit.link.group}, in the slot that began then`, { time }), ...seals, certified]
+  const certified = stage('Certified', 'each of its ledgers voted for it')
+  return [stage('Linked', `by ${commit.link.group}, in slot ${commit.link.slot}`, { time }), ...seals, certified]
 }
 
 function step({ ledger, action, amount, asset, from }) {

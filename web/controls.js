@@ -11,7 +11,8 @@ export async function startControls(model) {
   ledgers.append(...model.ledgers.map(({ name }) => make('option', name)))
   for (const button of document.querySelectorAll('#controls button')) {
     const { path } = button.dataset
-    button.onclick = () => press(button, `http://127.0.0.1:${controlsPort}/${path === 'freeze' ? `freeze/${ledgers.value}` : path}`)
+    button.onclick = () =>
+      press(button, `http://127.0.0.1:${controlsPort}/${path === 'freeze' ? `freeze/${ledgers.value}` : path}`)
   }
   find('#controls').hidden = false
 }

@@ -14,7 +14,9 @@ class Figure {
   constructor(id, title, colour) {
     this.#chart.style.color = `var(${colour})`
     this.#chart.append(svg('path'), svg('polyline'))
-    find('#figures').append(make('div.card.figure', { id }, make('h2', title), make('p', this.#value, this.#note), this.#chart))
+    find('#figures').append(
+      make('div.card.figure', { id }, make('h2', title), make('p', this.#value, this.#note), this.#chart),
+    )
   }
 
   show(value, note, series) {
@@ -36,20 +38,33 @@ function svg(tag, attributes = {}) {
 export class Figures {
   #rate = new Figure('rate', 'Applied, on all ledgers', '--kind-0')
   #wait = new Figure('wait', 'Median wait, at this gateway', '--kind-2')
-  #pending = new Figure('pending', 'Pending', '--link')
+  #pending = new Figure('pending', 'Saved, not yet final', '--link')
   #failed = new Figure('failed', 'Failed, at this gateway', '--kind-3')
 
   show(model) {
     const rates = ratesOf(model)
     this.#rate.show(number(sum(rates.slice(-WINDOW), Number) / WINDOW), 'a second', rates)
-    this.#pending.show(number(model.pending), 'saved, not yet final', model.samples.slice(-POINTS).map((it) => it.pending))
+    const pending = model.samples.slice(-POINTS).map((sample) => sample.pending)
+    this.#pending.show(number(pending.at(-1) ?? 0), 'at the slot’s peak', pending)
 
-    const windows = model.samples.slice(1).map((later, place) => between(model.samples[Math.max(0, place + 1 - WINDOW)], later))
+    const windows = model.samples
+      .slice(1)
+      .map((later, place) => between(model.samples[Math.max(0, place + 1 - WINDOW)], later))
     const [last, recent] = [windows.at(-1), windows.slice(-POINTS)]
     if (!last) return
-    const wait = last.medianMs === undefined ? ['–', 'no outcomes just now'] : [seconds(last.medianMs), `p99 ${seconds(last.p99Ms)}`]
-    this.#wait.show(...wait, recent.map((it) => it.medianMs ?? 0))
-    this.#failed.show(number(last.failedPerS), `a second, ${number(last.refusedPerS)} refused`, recent.map((it) => it.failedPerS))
+    const wait =
+      last.medianMs === undefined
+        ? ['–', 'no outcomes just now']
+        : [seconds(last.medianMs), `p99 ${seconds(last.p99Ms)}`]
+    this.#wait.show(
+      ...wait,
+      recent.map((it) => it.medianMs ?? 0),
+    )
+    this.#failed.show(
+      number(last.failedPerS),
+      `a second, ${number(last.refusedPerS)} refused`,
+      recent.map((it) => it.failedPerS),
+    )
   }
 }
 
@@ -58,7 +73,8 @@ function ratesOf({ ledgers, dueSlot, network }) {
   const rates = Array(POINTS).fill(0)
   for (const block of ledgers.flatMap((ledger) => ledger.blocks)) {
     const place = POINTS - 1 - (dueSlot - block.slot)
-    if (place in rates) rates[place] += ((block.singles + sum(block.links, (link) => link.first)) * 1000) / network.slotMs
+    if (place in rates)
+      rates[place] += ((block.singles + sum(block.links, (link) => link.first)) * 1000) / network.slotMs
   }
   return rates
 }

@@ -36,7 +36,12 @@ function label({ group, tone, note }) {
     return make(`i.${role}`, { title: `${group.name}/${member}: ${role}` })
   }
   const words = make('div', make('b', group.name), make('small', note))
-  const row = make('li', { 'data-name': group.name, 'data-tone': tone }, words, make('span.replicas', group.members.map(replica)))
+  const row = make(
+    'li',
+    { 'data-name': group.name, 'data-tone': tone },
+    words,
+    make('span.replicas', group.members.map(replica)),
+  )
   row.style.setProperty('--colour', group.colour)
   return row
 }

@@ -14,7 +14,8 @@ export function startInspector(model, lanes) {
     const panel = (current = {
       model,
       isCurrent: () => current === panel,
-      show: (...children) => panel.isCurrent() && find('#inspector').replaceChildren(...children.flat().filter(Boolean)),
+      show: (...children) =>
+        panel.isCurrent() && find('#inspector').replaceChildren(...children.flat().filter(Boolean)),
       select: (selection) => panel.isCurrent() && (lanes.selection = selection),
     })
     panel.select(null)
@@ -23,7 +24,10 @@ export function startInspector(model, lanes) {
   addEventListener('hashchange', inspect)
   find('#search').onsubmit = (event) => {
     event.preventDefault()
-    location.hash = event.target.query.value.trim().toLowerCase().replace(/[\s#/]+/, '/')
+    location.hash = event.target.query.value
+      .trim()
+      .toLowerCase()
+      .replace(/[\s#/]+/, '/')
   }
   inspect()
 }
@@ -58,8 +62,14 @@ const notice = (title, text) => [make('h2', title), make('p.quiet', text)]
 
 const welcome = () => [
   make('h2', 'Reading the lanes'),
-  make('p.quiet', 'Each lane is a ledger, which seals one block in each slot. The more a block holds, the taller it is.'),
-  make('p.quiet', 'A gold thread is a link. It ties together the blocks that hold the parts of one slot’s bundles, and each bundle lands on all its ledgers or on none.'),
+  make(
+    'p.quiet',
+    'Each lane is a ledger, which seals one block in each slot. The more a block holds, the taller it is.',
+  ),
+  make(
+    'p.quiet',
+    'A gold thread is a link. It ties together the blocks that hold the parts of one slot’s bundles, and each bundle lands on all its ledgers or on none.',
+  ),
   make('p.quiet', 'A ledger that stalls delays only the bundles that touch it. The others carry on.'),
   make('p', `Click a block to look inside. ${HOW_TO_ASK}`),
 ]

@@ -3,14 +3,16 @@
 import { clock, count, find, styleOf, sum } from './dom.js'
 import { partsOf } from './model.js'
 
-const COLUMN = 32
+const COLUMN = 36
 const OWN_WIDTH = 13
 const PARTS_WIDTH = 4
 /** From a column's left edge to the first link's thread, and the room that several threads share. */
-const THREAD = 25
-const THREAD_ROOM = 6
+const THREAD = 26
+const THREAD_ROOM = 7
 /** From the line of the present to the right edge, where the newest block is born. */
-const AHEAD = 44
+const AHEAD = 50
+/** In columns, from the present slot's to where a stall that goes on must end to touch that line. */
+const NOW = 1.2
 const SLOTS_PER_LABEL = 5
 
 export class Lanes {
@@ -44,10 +46,10 @@ export class Lanes {
   #x = (slot) => this.#view.width - AHEAD - (this.#view.now - slot) * COLUMN
   #y = (lane) => this.#axis + (lane + 0.5) * this.#view.lane
 
-  /** Grows with the logarithm: 1 and 100,000 must both be seen. */
+  /** Grows with the logarithm, up to 10,000, so that one transaction can be told from none. */
   #heightOf(transactions) {
-    const most = Math.min(this.#view.lane - 8, 44)
-    return transactions ? 6 + (most - 6) * Math.min(1, (Math.log10(transactions) / 4) ** 1.3) : 6
+    const most = Math.min(this.#view.lane - 6, 44)
+    return transactions ? 6 + (most - 6) * Math.min(1, Math.log10(1 + transactions) / 4) : 6
   }
 
   #draw() {
@@ -87,19 +89,23 @@ export class Lanes {
       this.#text(clock(slot * network.slotMs), this.#colours.quiet, this.#x(slot) + OWN_WIDTH / 2, this.#axis / 2)
     }
     this.#box(this.#colours.text, 0.18, [this.#x(now) + COLUMN, this.#axis, 1, height])
-    this.#text('now', this.#colours.text, this.#x(now) + COLUMN - 6, this.#axis / 2)
+    this.#text('now', this.#colours.text, this.#x(now) + COLUMN - 8, this.#axis / 2)
   }
 
-  /** The spans of slots, as `[from, until]`, that a ledger skipped or a builder group spent leaderless. */
+  /** Where a ledger skipped slots, or a builder group had no leader: between which columns, and for how long. */
   #stallsOf(group) {
     const { slotMs } = this.#model.network
-    if (!group.isLedger) return group.outages.map(({ fromMs, untilMs }) => [fromMs / slotMs, untilMs / slotMs + 0.5])
-    const stalls = group.blocks.flatMap((block, place) => {
+    if (!group.isLedger) {
+      return group.outages.map(({ fromMs, untilMs }) => [fromMs / slotMs + 1, untilMs / slotMs + NOW, untilMs - fromMs])
+    }
+    const stalls = group.blocks.flatMap(({ height, slot }, place) => {
       const parent = group.blocks[place - 1]
-      return parent?.height === block.height - 1 && parent.slot < block.slot - 1 ? [[parent.slot + 1, block.slot]] : []
+      const skipped = parent?.height === height - 1 ? slot - parent.slot - 1 : 0
+      return skipped ? [[slot - skipped, slot, skipped * slotMs]] : []
     })
-    if (this.#model.isStalled(group)) stalls.push([(group.health.pulse?.slot ?? 0) + 1, this.#view.now + 1.2])
-    return stalls
+    if (!this.#model.isStalled(group)) return stalls
+    const from = (group.health.pulse?.slot ?? 0) + 1
+    return [...stalls, [from, this.#view.now + NOW, from > 1 ? (this.#view.now - from) * slotMs : undefined]]
   }
 
   #drawStalls(group, lane) {
@@ -123,14 +129,13 @@ export class Lanes {
   }
 
   #labelStall(group, lane) {
-    for (const [from, until] of this.#stallsOf(group)) {
+    for (const [from, until, lengthMs] of this.#stallsOf(group)) {
       const [left, right] = [Math.max(this.#x(from), 0), this.#x(until)]
       if (right - left < 4 * COLUMN) continue
-      const lengthS = ((Math.min(until, this.#view.now) - from) * this.#model.network.slotMs) / 1000
       const label = group.isLedger ? 'no block' : 'no leader'
       const [x, y] = [(left + right) / 2 - 5, this.#y(lane)]
       this.#box('#2a1620', 1, [x - 54, y - 10, 108, 20], 10)
-      this.#text(from > 1 ? `${label} for ${Math.floor(lengthS)} s` : label, '#ff97a3', x, y)
+      this.#text(lengthMs ? `${label} for ${Math.floor(lengthMs / 1000)} s` : label, '#ff97a3', x, y)
     }
   }
 
@@ -153,7 +158,7 @@ export class Lanes {
     const isOpen = ends.some((end) => end.open > 0)
     const isPicked = this.selection?.slot === slot
     pen.setLineDash(isOpen ? [3, 3] : [])
-    this.#stroke(colour, isPicked ? 1 : Math.max(0.3, 1.4 / ends.length), isPicked ? 1.5 : 1, () => {
+    this.#stroke(colour, isPicked ? 1 : 0.5, isPicked ? 1.5 : 1, () => {
       for (const { lane } of ends) {
         pen.moveTo(this.#x(slot) + OWN_WIDTH + PARTS_WIDTH + 1, this.#y(lane))
         pen.quadraticCurveTo(x, this.#y(lane), x, this.#y(lane) + 10)
@@ -164,7 +169,13 @@ export class Lanes {
     pen.setLineDash([])
     const radius = 2.5 + this.#heightOf(sum(ends, (end) => end.first)) / 4.5
     this.#stroke(colour, 1, 1.5, () => {
-      for (const [across, down] of [[0, -1], [1, 0], [0, 1], [-1, 0]]) pen.lineTo(x + across * radius, bottom + down * radius)
+      for (const [across, down] of [
+        [0, -1],
+        [1, 0],
+        [0, 1],
+        [-1, 0],
+      ])
+        pen.lineTo(x + across * radius, bottom + down * radius)
       pen.closePath()
     })
     pen.fillStyle = isOpen ? this.#colours.card : colour
@@ -187,11 +198,14 @@ export class Lanes {
     const [parts, colour] = [partsOf(block), this.#colours.link]
     const height = this.#heightOf(parts)
     if (block.links.some((link) => link.open > 0)) {
-      return this.#stroke(colour, 1, 1, () => this.#pen.roundRect(x + 0.5, y - height / 2, PARTS_WIDTH - 1, height, 1.5))
+      return this.#stroke(colour, 1, 1, () =>
+        this.#pen.roundRect(x + 0.5, y - height / 2, PARTS_WIDTH - 1, height, 1.5),
+      )
     }
     this.#box(colour, 1, [x, y - height / 2, PARTS_WIDTH, height], 1.5)
     const voided = sum(block.links, (link) => link.void)
-    if (voided) this.#box(this.#colours.bad, 1, [x, y - height / 2, PARTS_WIDTH, Math.max(3, (height * voided) / parts)], 1.5)
+    if (voided)
+      this.#box(this.#colours.bad, 1, [x, y - height / 2, PARTS_WIDTH, Math.max(3, (height * voided) / parts)], 1.5)
   }
 
   #drawSelection() {

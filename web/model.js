@@ -57,8 +57,9 @@ export class Model {
   network
   /** The ledgers, then the builder groups. */
   groups = []
-  /** The gateway's counts, and how many bundles were pending, once a second. */
+  /** Once a second: the gateway's counts, and the most bundles that were pending since the last time. */
   samples = []
+  #mostPending = 0
   #heard = { timeMs: 0, atMs: -Infinity }
 
   get ledgers() {
@@ -74,10 +75,6 @@ export class Model {
     return this.#heard.timeMs + (this.isLost ? 0 : performance.now() - this.#heard.atMs)
   }
 
-  get pending() {
-    return sum(this.groups, (group) => group.health.pulse?.pending ?? 0)
-  }
-
   /** The last slot whose blocks should all be sealed by now. */
   get dueSlot() {
     return Math.floor((this.nowMs - SEALED_WITHIN_MS) / this.network.slotMs)
@@ -87,14 +84,14 @@ export class Model {
     return isLedger ? (health.pulse?.slot ?? 0) < this.dueSlot : health.leader === null
   }
 
-  /** Keeps itself up to date for ever, and calls `changed` after each attempt. */
-  follow(changed) {
+  /** Keeps itself up to date for ever, and calls `show` several times a second. */
+  follow(show) {
     const repeat = async (everyMs, refresh) => {
       for (;;) await Promise.all([refresh().catch(() => {}), sleep(everyMs)])
     }
     repeat(HEALTH_EVERY_MS, () => this.#refreshHealth())
     repeat(TRAFFIC_EVERY_MS, () => this.#refreshTraffic())
-    setInterval(changed, HEALTH_EVERY_MS)
+    setInterval(show, HEALTH_EVERY_MS)
   }
 
   async #refreshHealth() {
@@ -105,6 +102,10 @@ export class Model {
     const isOnTime = Math.abs(timeMs - this.nowMs) < HEALTH_EVERY_MS / 2 && !this.isLost
     this.#heard = { timeMs: isOnTime ? this.#heard.timeMs + atMs - this.#heard.atMs : timeMs, atMs }
     for (const health of groups) this.groups.find((group) => group.name === health.name).hear(health, timeMs)
+    this.#mostPending = Math.max(
+      this.#mostPending,
+      sum(groups, ({ pulse }) => pulse?.pending ?? 0),
+    )
   }
 
   async #refreshNetwork() {
@@ -120,7 +121,8 @@ export class Model {
     const traffic = await call('sb_getTraffic')
     const hasRestarted = ['applied', 'failed', 'refused'].some((key) => traffic[key] < this.samples.at(-1)?.[key])
     const earlier = hasRestarted ? [] : this.samples.slice(1 - MAX_SAMPLES)
-    this.samples = [...earlier, { ...traffic, pending: this.pending, atMs: performance.now() }]
+    this.samples = [...earlier, { ...traffic, pending: this.#mostPending, atMs: performance.now() }]
+    this.#mostPending = 0
   }
 }
 

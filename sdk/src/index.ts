@@ -1,4 +1,12 @@
-export { type BuildOptions, type Signer, buildBundle, bundleId, signBundle, signCancellation, signersOf } from './bundle.js'
+export {
+  type BuildOptions,
+  type Signer,
+  buildBundle,
+  bundleId,
+  signBundle,
+  signCancellation,
+  signersOf,
+} from './bundle.js'
 export { type Client, type ClientOptions, connect } from './client.js'
 export { ApiError, Code } from './errors.js'
 export * from './types.js'

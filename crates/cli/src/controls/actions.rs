@@ -17,7 +17,7 @@ use super::crowd::Crowd;
 use crate::up::cup_final;
 
 const EVERYDAY_FOR: Duration = Duration::from_secs(120);
-const EVERYDAY_PER_S: u32 = 800;
+const EVERYDAY_PER_S: u32 = 500;
 const ON_SALE_FOR: Duration = Duration::from_secs(12);
 const ON_SALE_PER_S: u32 = 2_000;
 /// They are gone before the buyers are.

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use rand::seq::IndexedRandom;
 use sb_client::{Client, api::SendBundles};
 use sb_protocol::{
-    Address, Bundle, Genesis, Name, Network, Salt, ScarceEvent, SignedBundle, Step, Wallet,
+    Address, Bundle, Genesis, LedgerInfo, Name, Network, Salt, ScarceEvent, SignedBundle, Step, Wallet,
     action::{self, kind},
 };
 use tokio::{task::JoinSet, time::MissedTickBehavior};
@@ -16,7 +16,7 @@ const LIFETIME_S: u32 = 60;
 const BATCHES_PER_S: u32 = 20;
 /// With this many batches unanswered, the crowd holds back.
 const MAX_BATCHES: usize = 100;
-/// The share of errands that touch several ledgers.
+/// The share of errands outside the payments ledgers that come with a payment.
 const LINKED_SHARE: f64 = 0.2;
 
 pub(super) struct Crowd {
@@ -65,7 +65,8 @@ impl Crowd {
     /// Someone does something on any one ledger, and now and then pays for it on another.
     pub(super) fn errand(&self) -> SignedBundle {
         let (wallet, from) = self.any_user();
-        let ledger = self.network.ledgers.choose(&mut rand::rng()).expect("a network has a ledger");
+        let ledger = self.network.ledgers.choose_weighted(&mut rand::rng(), |it| self.popularity(it));
+        let ledger = ledger.expect("a network has a ledger");
         let number = rand::random_range(0..self.merchants.len());
         let (to, asset) = (self.merchants[number], Genesis::merchant_asset(number));
         let one = |action, asset| Step { asset, amount: 1, ..Step::new(ledger.name, action, *from) };
@@ -85,6 +86,13 @@ impl Crowd {
             _ => vec![Step::transfer(ledger.name, *from, to, 1)],
         };
         self.sign(wallet, steps)
+    }
+
+    /// Payments are the busiest, and each further ledger of a kind is quieter than the one before.
+    fn popularity(&self, ledger: &LedgerInfo) -> f64 {
+        let earlier = self.network.ledgers.iter().take_while(|it| it.name != ledger.name);
+        let rank = 1 + earlier.filter(|it| it.kind == ledger.kind).count();
+        (if ledger.kind == kind::PAYMENTS { 8.0 } else { 1.0 }) / rank.pow(2) as f64
     }
 
     fn any_user(&self) -> &(Wallet, Address) {

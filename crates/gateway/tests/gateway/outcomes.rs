@@ -1,6 +1,6 @@
 use sb_client::{
     ApiError, Report,
-    api::{WaitForHeight, WaitForOutcome, WatchOutcomes},
+    api::{GetTraffic, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
 };
 use sb_gateway::FeedId;
 use sb_protocol::{BundleId, Status, WaitingFor};
@@ -38,6 +38,19 @@ fn an_outcome_is_told_once_however_often_it_was_sent_and_noticed() {
     stage.notify(MONEY, vec![(id, APPLIED)]);
     assert_eq!(stage.told(), [(feed, id, APPLIED)]);
     assert_eq!(stage.watched(), 0);
+}
+
+#[test]
+fn a_wait_is_counted_once_from_the_first_arrival_and_rounded_up() {
+    let (mut stage, _, id) = watching();
+    stage.pass(500);
+    save(&mut stage, PENDING);
+    stage.pass(500);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    let traffic = stage.call(GetTraffic {});
+    let expected = Traffic { refused: 0, applied: 1, failed: 0, waits_ms: vec![(1008, 1)] };
+    assert_eq!(stage.answer(&traffic), Some(Ok(expected)));
 }
 
 #[test]
