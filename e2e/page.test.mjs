@@ -5,7 +5,7 @@ import { readFileSync, writeFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import { Status, connect } from '@superbuilder/sdk'
 import { openPage, startBrowser } from './browser.mjs'
-import { startNetwork, until } from './network.mjs'
+import { replicasOf, startNetwork, until } from './network.mjs'
 
 const [network, browser] = await Promise.all([startNetwork(), startBrowser()])
 after(() => Promise.all([browser.close(), network.stop()]))
@@ -47,7 +47,7 @@ test('each group has a lane, with its leader', async () => {
 
 test('a ticket is bought and followed from saved to final, into its block and back', async () => {
   await press('Buy a ticket')
-  await shows('.journey', /Saved.*Linked.*payments-\d, block.*ticketing-0, block.*Certified.*Final/)
+  await shows('.journey', /Saved.*Linked.*(payments-\d.*ticketing-0|ticketing-0.*payments-\d).*Certified.*Final/)
   const id = await page.textContent('#inspector > code')
   assert.equal((await client.status(id)).status, Status.applied)
 
@@ -55,6 +55,15 @@ test('a ticket is bought and followed from saved to final, into its block and ba
   await shows('#inspector dl', /Singles0Parts committed1$/)
   await page.locator(`#inspector a[href="#${id}"]`).click()
   await shows('#inspector .rows', 'buy-ticket 1 cup-final')
+})
+
+test('an applied bundle is shown as such while one of its ledgers is frozen, and in full afterwards', async () => {
+  await network.struck('SIGSTOP', replicasOf('ticketing-0'), async () => {
+    await page.reload()
+    await shows('#inspector', /applied.*Saved.*Final.*No answer yet/)
+  })
+  await shows('#inspector', /Certified.*Steps/)
+  await shows('#verdict', 'all healthy')
 })
 
 test('a block is found by its height or its hash, and what is not there is said not to be', async () => {
@@ -67,6 +76,14 @@ test('a block is found by its height or its hash, and what is not there is said 
   await shows('#inspector', 'payments-1, block 1')
   await search('payments-1 999999')
   await shows('#inspector', 'not found')
+})
+
+test('a click on a lane opens the block under it', async () => {
+  const [canvas, row] = await Promise.all(['canvas', lane('payments-0')].map((it) => page.locator(it).boundingBox()))
+  await until('a block is hit', async () => {
+    await page.mouse.click(canvas.x + canvas.width - 120, row.y + row.height / 2)
+    return /^payments-0, block \d+/.test(await page.textContent('#inspector h2'))
+  })
 })
 
 test('a frozen ledger is seen to stall while the others carry on, and then to recover', async () => {

@@ -96,3 +96,10 @@
 - **Cause:** loss was measured over 20 pings, which took 2 s, and an overtaken ping did not count. The hand-over then waited out the least time for a lead, and for the successor to catch up over the same bad link.
 - **Found by:** the simulator's 2 s check, seeds 46, 2700 and 2916.
 - **Fix:** an overtaken ping counts as lost; after a loss pings come every 20 ms; and a leader that is outdone while it loses pings tells its successor to campaign at once.
+
+## The live page showed a new block without its contents
+
+- **Symptom:** a block opened within 200 ms of its seal showed no counts, and never did.
+- **Cause:** the view took the block's summary from the lanes, which had not yet fetched it.
+- **Found by:** the page's test in Chromium, which clicks faster than a person.
+- **Fix:** the view asks for the summary itself.

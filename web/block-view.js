@@ -10,8 +10,8 @@ const MAX_LISTED = 40
 
 export async function showBlock(panel, ledger, height) {
   const { header, hash } = await call('sb_getHeader', { ledger, height })
+  const summary = (await call('sb_getSummaries', { ledger, fromHeight: height })).find((it) => it.hash === hash)
   panel.select({ slot: header.slot, ledgers: [ledger] })
-  const summary = panel.model.ledgers.find(({ name }) => name === ledger)?.blocks.find((block) => block.hash === hash)
   const frame = (counts, ...body) => {
     const status = counts && (counts.open ? pill('warn', 'open') : pill('good', 'settled'))
     panel.show(

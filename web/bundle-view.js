@@ -16,7 +16,8 @@ const WAITING_FOR = {
 /** Follows it until it is no longer pending. */
 export async function showBundle(panel, id) {
   const { network } = panel.model
-  const frame = (status, ...body) => panel.show(make('h2', 'Bundle', status), make('code.quiet', id), ...body)
+  const framed = (status, ...body) => [make('h2', 'Bundle', status), make('code.quiet', id), ...body.flat()]
+  const frame = (...contents) => panel.show(framed(...contents))
   const journey = (...stages) => [make('h3', 'Journey'), make('ol.journey', saved(network, id), ...stages)]
 
   let report = await call('sb_getStatus', { id })
@@ -33,11 +34,9 @@ export async function showBundle(panel, id) {
 
   // The outcome needs only the bundle's home. The receipt needs each of its ledgers, so it may come later.
   const final = stage('Final', 'applied on all its ledgers')
-  frame(pill('good', 'applied'), journey(final))
-  const receipt = await call('sb_getReceipt', { id }).catch((error) => error)
-  if (receipt instanceof Error) {
-    return frame(pill('good', 'applied'), journey(final), make('p.quiet', `No receipt just now: ${receipt.message}`))
-  }
+  panel.known = framed(pill('good', 'applied'), journey(final))
+  panel.show(panel.known)
+  const receipt = await call('sb_getReceipt', { id })
   const headers = receipt.parts.map((part) => part.block.header)
   panel.select({ slot: report.slot, ledgers: headers.map((header) => header.ledger) })
   const stages = landing(receipt.commit, headers, report.slot * network.slotMs)

@@ -13,6 +13,8 @@ export function startInspector(model, lanes) {
   const inspect = () => {
     const panel = (current = {
       model,
+      /** What stays on show if the rest cannot be had. */
+      known: [],
       isCurrent: () => current === panel,
       show: (...children) =>
         panel.isCurrent() && find('#inspector').replaceChildren(...children.flat().filter(Boolean)),
@@ -49,7 +51,7 @@ async function persist(panel, view) {
       return await view(panel)
     } catch (error) {
       const isTransient = TRANSIENT.includes(error.code)
-      panel.show(notice(isTransient ? 'No answer yet' : 'Nothing to show', error.message))
+      panel.show(panel.known, notice(isTransient ? 'No answer yet' : 'No answer', error.message))
       if (!isTransient) return
       await sleep(ASK_AGAIN_AFTER_MS)
     }
