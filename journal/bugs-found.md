@@ -103,3 +103,10 @@
 - **Cause:** the view took the block's summary from the lanes, which had not yet fetched it.
 - **Found by:** the page's test in Chromium, which clicks faster than a person.
 - **Fix:** the view asks for the summary itself.
+
+## An unfunded flood pushed honest clients past 2 s
+
+- **Symptom:** 118 of 14,000 honest transactions took over 2 s during a flood.
+- **Cause:** a gateway learns that bundles are unfunded only at the next cut, and until then passed on all of them.
+- **Found by:** the flood benchmark.
+- **Fix:** a leader gets only 2,048 bundles at a time from senders with no standing. See `edge.md`.
