@@ -225,18 +225,10 @@ impl Queue {
         self.turns.is_empty()
     }
 
-    /// The pending bundles that may be linked, in line, each with its turn.
-    pub fn free(&self) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
-        self.head
-            .line
-            .iter()
-            .filter(|(_, pending)| pending.is_free())
-            .map(|(&turn, pending)| (turn, &pending.bundle))
-    }
-
-    /// All pending bundles, in line.
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Arc<CheckedBundle>> {
-        self.head.line.values().map(|pending| &pending.bundle)
+    /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
+    pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
+        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free());
+        free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
     /// Whether the bundle `id` is undecided in a link.

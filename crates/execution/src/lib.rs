@@ -18,5 +18,5 @@ mod scratch;
 pub use access::{Access, Effect, Effects, Halt};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
-pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, keys_of, run};
-pub use scratch::Scratch;
+pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run};
+pub use scratch::{Footprint, PartKeys, Scratch};

@@ -142,17 +142,23 @@ pub enum Verdict {
     Depends(u8),
 }
 
-/// The keys that the part of `bundle` on `ledger` touches, perhaps with repeats.
-pub fn keys_of<'a>(rules: &'a dyn Rules, bundle: &'a Bundle, ledger: Name) -> impl Iterator<Item = Key> + 'a {
-    bundle.part(ledger).flat_map(move |(_, step)| rules.keys(step, bundle.payment_of(step)))
-}
-
 /// Runs the part of `bundle` on `ledger`, changing nothing.
 pub fn run(rules: &dyn Rules, bundle: &Bundle, ledger: Name, state: &dyn State) -> Verdict {
+    run_with(rules, bundle, ledger, state, |step, payment| rules.keys(step, payment))
+}
+
+/// As [`run`], for a caller that has each step's keys at hand.
+pub(crate) fn run_with(
+    rules: &dyn Rules,
+    bundle: &Bundle,
+    ledger: Name,
+    state: &dyn State,
+    mut keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+) -> Verdict {
     let mut access = Access::new(state);
     for (number, step) in bundle.part(ledger) {
         let payment = bundle.payment_of(step);
-        match rules.execute(step, payment, &rules.keys(step, payment), &mut access) {
+        match rules.execute(step, payment, &keys(step, payment), &mut access) {
             Ok(()) => {}
             Err(Halt::No(reason)) => return Verdict::No(Failure::at(number, ledger, reason)),
             Err(Halt::Depends) => return Verdict::Depends(number),

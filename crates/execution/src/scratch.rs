@@ -1,26 +1,100 @@
 //! A copy of a few keys of a ledger, to simulate on.
+//!
+//! Finding a part's keys can be done at leisure, as bundles arrive; running it has to wait for the
+//! ledger's answer, and is then urgent. So a [`Footprint`] notes where each step's keys will be, and
+//! a [`Scratch`] runs it with no hashing or searching left to do.
+
+use std::iter;
 
 use hashbrown::HashMap;
-use sb_protocol::sabotage::Bug;
+use sb_protocol::{Bundle, Name, sabotage::Bug};
 
-use crate::{CellView, Effect, Effects, Key, Range, State, View};
+use crate::{CellView, Effect, Effects, Key, Range, Rules, State, Verdict, View, rules::run_with};
 
-/// The keys that some bundles touch, as their ledger reported them.
+/// Names one part that was added to a [`Footprint`].
+#[derive(Debug, Clone, Copy)]
+pub struct PartKeys {
+    steps: (u32, u32),
+}
+
+/// The keys that some parts on one ledger touch.
 #[derive(Debug, Default)]
-pub struct Scratch(HashMap<Key, View>);
+pub struct Footprint {
+    keys: Vec<Key>,
+    place_of: HashMap<Key, u32>,
+    /// Each step's keys in turn, as places in `keys`.
+    places: Vec<u32>,
+    /// Where in `places` each step's end.
+    step_ends: Vec<u32>,
+}
 
-impl Scratch {
-    /// A copy from the ledger's answer, unless that does not fit the keys asked for.
-    pub fn new(keys: &[Key], views: Vec<View>) -> Option<Self> {
-        let fits = keys.len() == views.len()
-            && keys.iter().zip(&views).all(|(key, view)| key.is_cell() == matches!(view, View::Cell(_)));
-        fits.then(|| Self(keys.iter().copied().zip(views).collect()))
+impl Footprint {
+    /// Adds the part of `bundle` on `ledger`.
+    pub fn add(&mut self, rules: &dyn Rules, bundle: &Bundle, ledger: Name) -> PartKeys {
+        let first = self.step_ends.len() as u32;
+        for (_, step) in bundle.part(ledger) {
+            for key in rules.keys(step, bundle.payment_of(step)) {
+                self.places.push(*self.place_of.entry(key).or_insert_with(|| {
+                    self.keys.push(key);
+                    self.keys.len() as u32 - 1
+                }));
+            }
+            self.step_ends.push(self.places.len() as u32);
+        }
+        PartKeys { steps: (first, self.step_ends.len() as u32) }
     }
 
-    /// Counts an admitted part as open, for the parts simulated after it.
-    pub fn hold(&mut self, effects: &Effects) {
+    /// The keys to ask the ledger for, each once.
+    pub fn keys(&self) -> &[Key] {
+        &self.keys
+    }
+
+    /// The copy that the ledger's answer makes, unless that does not fit the keys.
+    pub fn fill(self, views: Vec<View>) -> Option<Scratch> {
+        let fits = self.keys.len() == views.len()
+            && iter::zip(&self.keys, &views)
+                .all(|(key, view)| key.is_cell() == matches!(view, View::Cell(_)));
+        fits.then_some(Scratch { footprint: self, views })
+    }
+
+    /// The places of the keys of the steps from `first` up to `end`.
+    fn places(&self, (first, end): (u32, u32)) -> &[u32] {
+        let end_before =
+            |step: u32| step.checked_sub(1).map_or(0, |last| self.step_ends[last as usize] as usize);
+        &self.places[end_before(first)..end_before(end)]
+    }
+
+    fn place(&self, part: PartKeys, key: &Key) -> usize {
+        let mut places = self.places(part.steps).iter().map(|&place| place as usize);
+        places.find(|&place| self.keys[place] == *key).expect("a part touches only the keys that it declared")
+    }
+}
+
+/// A [`Footprint`]'s keys, as their ledger reported them.
+#[derive(Debug)]
+pub struct Scratch {
+    footprint: Footprint,
+    views: Vec<View>,
+}
+
+impl Scratch {
+    /// Runs a part, changing nothing. `part` is what [`Footprint::add`] gave for these arguments.
+    pub fn run(&self, rules: &dyn Rules, bundle: &Bundle, ledger: Name, part: PartKeys) -> Verdict {
+        let mut step = part.steps.0;
+        run_with(rules, bundle, ledger, &PartState { scratch: self, part }, |_, _| {
+            step += 1;
+            self.footprint
+                .places((step - 1, step))
+                .iter()
+                .map(|&at| self.footprint.keys[at as usize])
+                .collect()
+        })
+    }
+
+    /// Counts an admitted part as open, for the parts that are run after it.
+    pub fn hold(&mut self, part: PartKeys, effects: &Effects) {
         for (key, effect) in effects {
-            match (self.0.get_mut(key).expect("a part touches only the keys it declared"), effect) {
+            match (&mut self.views[self.footprint.place(part, key)], effect) {
                 (View::Counter(range), &Effect::Add(delta)) if delta < 0 => range.low -= delta.unsigned_abs(),
                 (View::Counter(range), Effect::Add(delta)) => {
                     range.high += delta.unsigned_abs();
@@ -34,14 +108,23 @@ impl Scratch {
     }
 }
 
-impl State for Scratch {
+struct PartState<'a> {
+    scratch: &'a Scratch,
+    part: PartKeys,
+}
+
+impl State for PartState<'_> {
     fn counter(&self, key: &Key) -> Range {
-        let Some(View::Counter(range)) = self.0.get(key) else { panic!("counter {key} was not declared") };
-        *range
+        match &self.scratch.views[self.scratch.footprint.place(self.part, key)] {
+            View::Counter(range) => *range,
+            View::Cell(_) => unreachable!("views fit their keys"),
+        }
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        let Some(View::Cell(cell)) = self.0.get(key) else { panic!("cell {key} was not declared") };
-        CellView::clone(cell)
+        match &self.scratch.views[self.scratch.footprint.place(self.part, key)] {
+            View::Cell(cell) => CellView::clone(cell),
+            View::Counter(_) => unreachable!("views fit their keys"),
+        }
     }
 }

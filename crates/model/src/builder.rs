@@ -33,7 +33,7 @@ impl Builder {
     }
 
     fn open(&self, slot: u64, places: &[usize]) -> QueueCommand {
-        let free = self.log.core().free();
+        let free = self.log.core().free_from(0);
         let (turns, bundles): (_, Vec<_>) =
             free.filter(|(_, it)| places.contains(&self.scenario.place_of(&it.id))).unzip();
         // A ledger has one base in a slot, so the slot is enough to tell a stale one.

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc};
 
-use sb_execution::{Verdict, View, keys_of, run};
+use sb_execution::{Footprint, Verdict, View, run};
 use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup};
 use sb_protocol::{CheckedBundle, LinkId, Name, wire};
 use sb_service::{Command, Core};
@@ -44,7 +44,11 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub(crate) fn new(scenario: Rc<Scenario>, name: Name) -> Self {
         let (network, rules) = (scenario.network.name, scenario.rules(name));
-        let keys: Vec<_> = scenario.sent.iter().flat_map(|it| keys_of(&*rules, &it.bundle, name)).collect();
+        let mut footprint = Footprint::default();
+        for sent in &scenario.sent {
+            footprint.add(&*rules, &sent.bundle, name);
+        }
+        let keys = footprint.keys().to_vec();
         let genesis = Box::new(|| Ok(GENESIS.clone()));
         let log = Log::new(ChainSetup {
             network,

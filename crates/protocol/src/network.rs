@@ -114,9 +114,19 @@ impl Network {
 
     /// The slot's deadlines. Short slots keep the order of the steps, with less room for each.
     pub fn timing(&self) -> Timing {
+        self.timing_with(0)
+    }
+
+    /// The deadlines of a slot whose link is large enough to need `extra_ms`.
+    pub fn timing_with(&self, extra_ms: u64) -> Timing {
+        let extra_ms = extra_ms.min(self.slot_ms);
         let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
             (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
         };
-        Timing { read_ms: allow(200, 4, 45), grace_ms: allow(400, 7, 80), close_ms: allow(600, 10, 150) }
+        Timing {
+            read_ms: allow(200 + extra_ms / 2, 4, 45),
+            grace_ms: allow(400 + extra_ms, 7, 85),
+            close_ms: allow(600 + extra_ms, 10, 150),
+        }
     }
 }

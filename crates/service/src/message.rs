@@ -107,8 +107,9 @@ pub enum Request {
     /// Builder to a ledger: check and keep these `bundles`, which will be offered by id, and `forget`
     /// those that have failed.
     Stage { bundles: Vec<SignedBundle>, forget: Vec<BundleId> },
-    /// Builder to a ledger: these `keys` at the base of `slot`.
-    Read { slot: u64, keys: Vec<Key> },
+    /// Builder to a ledger: these `keys` at the base of `slot`. The link is large enough to need
+    /// `extra_ms` more grace, which the ledger grants within its own bound.
+    Read { slot: u64, keys: Vec<Key>, extra_ms: u64 },
     /// Builder to a ledger: its candidate, which was simulated on `base`.
     Offer { base: Base, parts: Vec<BundleId> },
     /// Builder to a ledger: it has no parts in this `slot`.

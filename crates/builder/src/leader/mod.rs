@@ -1,7 +1,8 @@
 //! What a builder group's leader does.
 
+mod caps;
 mod certificates;
-mod room;
+mod draft;
 mod round;
 mod simulation;
 mod staging;
@@ -14,28 +15,27 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, NodeId, Refusal, Status
 use sb_replica::Ticket;
 use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response};
 
-use self::{certificates::Certificates, round::Round, staging::Staging};
+use self::{certificates::Certificates, round::Round, simulation::Doubtful, staging::Staging};
 use crate::{Queue, QueueEvent};
 
 type Context<'a> = sb_service::Context<'a, BuilderLeader>;
 type Ledgers = Caller<Asked>;
 
 /// The most bundles that may be pending, whatever the reason.
-const MAX_PENDING: usize = 2_000_000;
-/// The most that may be pending on a ledger that is down, or that it could not take in the last
-/// slot. Each ledger has its own, so that one in trouble never crowds out the rest.
-const MAX_STUCK: usize = 100_000;
+const MAX_PENDING: usize = 600_000;
+/// New bundles are refused for a ledger that kept this many from landing in the last slot.
+const MAX_LEFT_OVER: usize = 48_000;
 
 /// Why a ledger was called.
 enum Asked {
     /// To stage these bundles.
     Stage(Vec<BundleId>),
-    Read,
+    /// For the keys of the sheet at this place in the draft.
+    Read(usize),
     Offer,
     Pass,
     Settle,
-    /// To learn whether these bundles, which did not get into the link, now surely fail.
-    Judge(Vec<BundleId>),
+    Judge(Doubtful),
 }
 
 /// A builder group's leader.
@@ -67,7 +67,7 @@ impl Leader for BuilderLeader {
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
         let has_room =
-            |ledger| self.staging.has_room(cx, ledger) && self.round.rooms.left_over(ledger) < MAX_STUCK;
+            |ledger| self.staging.has_room(cx, ledger) && self.round.left_over(ledger) < MAX_LEFT_OVER;
         cx.core().len() < MAX_PENDING && bundle.ledgers().into_iter().all(has_room)
     }
 
@@ -123,11 +123,8 @@ impl Leader for BuilderLeader {
 
     fn advance(&mut self, cx: &mut Context) -> u64 {
         self.follow_network(cx);
-        let round_ms = self.round.advance(cx, &mut self.ledgers, &self.staging);
-        // The slot's path comes first: the rest waits while ledgers' answers are on their way.
-        if !self.round.is_busy() {
-            self.staging.advance(cx, &self.ledgers);
-        }
+        let round_ms = self.round.advance(cx, &mut self.ledgers, &mut self.staging);
+        self.staging.sweep(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
         round_ms.min(self.ledgers.advance(cx.host))
@@ -177,13 +174,11 @@ impl BuilderLeader {
     ) {
         match (asked, request) {
             (Asked::Stage(ids), _) => self.staging.answered(ledger, &ids, response),
-            (Asked::Read, Request::Read { keys, .. }) => self.round.was_read(ledger, keys, response),
+            (Asked::Read(place), _) => self.round.was_read(place, response),
             (Asked::Offer, Request::Offer { base, parts }) => {
                 self.round.voted(cx, &mut self.ledgers, (ledger, base.slot, parts), response);
             }
-            (Asked::Judge(ids), Request::Look { keys, .. }) => {
-                simulation::judge(cx, ledger, (ids, keys), response)
-            }
+            (Asked::Judge(doubtful), _) => doubtful.judge(cx, ledger, response),
             (Asked::Settle, _) => self.certificates.answered(cx, ledger),
             _ => {}
         }

@@ -1,46 +1,52 @@
 //! The leader's slot: read, simulate, open, offer, and gather the votes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem};
 
 use hashbrown::{HashMap, HashSet};
-use sb_execution::{Key, Rules, Scratch};
 use sb_host::Point;
-use sb_protocol::{BundleId, CheckedBundle, Name, sabotage::Bug};
-use sb_service::{CallId, Core, Request, Response};
+use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
+use sb_service::{CallId, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
-    room::Rooms,
-    simulation::{LedgerCopy, Simulated, Wanted, simulate},
+    caps::Caps,
+    draft::{Draft, Drafted, Sheet},
+    simulation::{Doubtful, LedgerCopy, Simulated, simulate},
     staging::Staging,
 };
 use crate::QueueCommand;
 
+/// How many bundles are drafted between two looks at what has arrived.
+const DRAFT_STEP: usize = 4096;
+/// The slot's deadlines move out by a millisecond for this many bundles. With fixed ones, a link
+/// too large for them would miss, and leave a larger one for the next slot.
+const BUNDLES_PER_EXTRA_MS: usize = 125;
+
 /// A slot whose reads are out.
 struct Reading {
-    bundles: Vec<(u64, Arc<CheckedBundle>)>,
-    awaited: BTreeMap<Name, Arc<dyn Rules>>,
+    /// By place in the draft.
+    awaited: BTreeMap<usize, Sheet>,
+    copies: Vec<Option<LedgerCopy>>,
     /// Every ledger that was asked, and so still expects a word.
     asked: Vec<Name>,
-    copies: HashMap<Name, LedgerCopy>,
 }
 
 /// A link whose candidates are out.
 struct Voting {
     slot: u64,
-    awaited: BTreeSet<Name>,
+    /// With the size of each one's candidate.
+    awaited: BTreeMap<Name, usize>,
     /// The uptime at which to stop waiting. `None` once the close is on its way through the log.
     close_at_ms: Option<u64>,
     calls: Vec<CallId>,
 }
 
 pub(super) struct Round {
-    /// The last slot that was begun, or passed over.
+    /// The last slot that was begun, or passed over, and its deadlines.
     slot: u64,
+    timing: Timing,
+    /// Its bundles. They are kept until the link is decided, so that freeing them is not in its way.
+    bundles: Vec<Drafted>,
     reading: Option<Reading>,
     /// Whether a link is on its way through the log.
     opening: bool,
@@ -50,114 +56,116 @@ pub(super) struct Round {
     /// The bundles that depended on others, by the ledger on which they did.
     held: BTreeMap<Name, Vec<BundleId>>,
     all_held: HashSet<BundleId>,
-    pub(super) rooms: Rooms,
+    /// How many bundles each ledger has kept from landing in this slot.
+    left_over: HashMap<Name, usize>,
+    caps: Caps,
+    next: Draft,
 }
 
 impl Round {
     pub(super) fn new(cx: &Context) -> Self {
         Self {
             slot: cx.core().last_slot(),
+            timing: cx.network.timing(),
+            bundles: Vec::new(),
             reading: None,
             opening: false,
             voting: None,
             calls: Vec::new(),
             held: BTreeMap::new(),
             all_held: HashSet::new(),
-            rooms: Rooms::default(),
+            left_over: HashMap::new(),
+            caps: Caps::default(),
+            next: Draft::default(),
         }
-    }
-
-    /// Whether it is in the midst of a slot's work.
-    pub(super) fn is_busy(&self) -> bool {
-        self.reading.is_some() || self.opening
     }
 
     pub(super) fn is_held(&self, id: &BundleId) -> bool {
         self.all_held.contains(id)
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, staging: &Staging) -> u64 {
-        let read_ms = cx.network.timing().read_ms;
-        let mut wake_ms = self.collect_votes(cx, ledgers);
-        let now = cx.slot();
-        if now > self.slot && !self.is_busy() {
-            if cx.since_ms(now) >= read_ms {
-                self.begin(cx, ledgers, now, false);
-            } else if cx.core().may_open() {
-                self.begin(cx, ledgers, now, true);
-            } else {
-                wake_ms = wake_ms.min(cx.uptime_at(now, read_ms));
-            }
-        }
-        let is_over = |reading: &mut Reading| reading.awaited.is_empty() || cx.since_ms(self.slot) >= read_ms;
-        if let Some(reading) = self.reading.take_if(is_over) {
-            self.open(cx, ledgers, reading, staging);
-        }
-        if self.reading.is_some() {
-            wake_ms = wake_ms.min(cx.uptime_at(self.slot, read_ms));
-        }
-        wake_ms.min(cx.uptime_at(now + 1, 0))
+    pub(super) fn left_over(&self, ledger: Name) -> usize {
+        self.left_over.get(&ledger).copied().unwrap_or(0)
     }
 
-    /// Asks each ledger that is up for the keys of the bundles in line, and tells the others, or
-    /// all if the slot is not `in_time`, not to wait.
-    fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, in_time: bool) {
-        self.slot = slot;
+    pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, staging: &mut Staging) -> u64 {
+        let now = cx.slot();
+        let mut wake_ms = self.collect_votes(cx, ledgers).min(cx.uptime_at(now + 1, 0));
+        if self.reading.is_none() && !self.opening {
+            // A void bundle keeps its turn, so drafting waits until the last link is decided.
+            let is_ready = cx.core().may_open() && {
+                self.bundles.clear();
+                let is_drafted = self.next.extend(cx, (ledgers, &self.caps, staging), DRAFT_STEP);
+                wake_ms = if is_drafted { wake_ms } else { 0 };
+                is_drafted
+            };
+            let last_moment_ms = cx.network.timing().read_ms;
+            if now > self.slot && cx.since_ms(now) >= last_moment_ms {
+                self.begin(cx, ledgers, now, Draft::default());
+            } else if now > self.slot && is_ready {
+                let draft = mem::take(&mut self.next);
+                self.begin(cx, ledgers, now, draft);
+            } else if now > self.slot {
+                wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));
+            }
+        }
+        let is_over =
+            |it: &mut Reading| it.awaited.is_empty() || cx.since_ms(self.slot) >= self.timing.read_ms;
+        if let Some(reading) = self.reading.take_if(is_over) {
+            self.open(cx, ledgers, reading, staging);
+            return 0;
+        }
+        if self.reading.is_some() { cx.uptime_at(self.slot, self.timing.read_ms) } else { wake_ms }
+    }
+
+    /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
+    fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, draft: Draft) {
+        let Draft { bundles, sheets, .. } = draft;
+        let extra_ms = (bundles.len() / BUNDLES_PER_EXTRA_MS) as u64;
+        (self.slot, self.timing, self.bundles) = (slot, cx.network.timing_with(extra_ms), bundles);
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
-        let network = cx.network;
-        let names = || network.ledgers.iter().map(|ledger| ledger.name);
-        let up = names().filter(|&name| in_time && ledgers.leader(cx.host, name).is_some());
-        let mut wanted: HashMap<_, _> = up.filter_map(|name| Some((name, Wanted::new(cx, name)?))).collect();
-
-        let mut bundles = Vec::new();
-        self.rooms.start_slot();
-        for (turn, bundle) in cx.core().free() {
-            let touched = bundle.bundle.ledgers();
-            let may_run = !bundle.id.is_expired_at(slot * network.slot_ms)
-                && touched.iter().all(|it| wanted.contains_key(it));
-            if may_run && self.rooms.take(&touched) {
-                touched.iter().for_each(|&name| wanted.get_mut(&name).expect("it is up").add(bundle, name));
-                bundles.push((turn, bundle.clone()));
-            }
+        if !sheets.is_empty() || cx.core().is_empty() {
+            self.left_over = sheets.iter().map(|sheet| (sheet.ledger, sheet.left_over)).collect();
         }
 
-        let mut awaited = BTreeMap::new();
-        for name in names() {
-            if let Some(Wanted { rules, keys, .. }) =
-                wanted.remove(&name).filter(|_| self.rooms.has_taken(name))
-            {
-                self.calls.push(ledgers.call(cx.host, name, Request::Read { slot, keys }, Asked::Read));
-                awaited.insert(name, rules);
-            } else {
-                self.pass(cx, ledgers, name);
-            }
+        let copies = sheets.iter().map(|_| None).collect();
+        let is_wanted = |sheet: &Sheet| sheet.parts > 0 && ledgers.leader(cx.host, sheet.ledger).is_some();
+        let awaited: BTreeMap<_, _> =
+            sheets.into_iter().enumerate().filter(|(_, it)| is_wanted(it)).collect();
+        for (&place, sheet) in &awaited {
+            let read = Request::Read { slot, keys: sheet.footprint.keys().to_vec(), extra_ms };
+            self.calls.push(ledgers.call(cx.host, sheet.ledger, read, Asked::Read(place)));
         }
-        let asked = awaited.keys().copied().collect();
-        self.reading = Some(Reading { bundles, awaited, asked, copies: HashMap::new() });
+        let asked: Vec<_> = awaited.values().map(|sheet| sheet.ledger).collect();
+        for ledger in cx.network.ledgers.iter().filter(|ledger| !asked.contains(&ledger.name)) {
+            self.pass(cx, ledgers, ledger.name);
+        }
+        self.reading = Some(Reading { awaited, copies, asked });
     }
 
     fn pass(&mut self, cx: &mut Context, ledgers: &mut Ledgers, ledger: Name) {
         self.calls.push(ledgers.call(cx.host, ledger, Request::Pass { slot: self.slot }, Asked::Pass));
     }
 
-    pub(super) fn was_read(&mut self, ledger: Name, keys: &[Key], response: Response) {
+    pub(super) fn was_read(&mut self, place: usize, response: Response) {
         let Some(reading) = &mut self.reading else { return };
-        let (Some(rules), Response::Base { base, views }) = (reading.awaited.remove(&ledger), response)
-        else {
-            return;
-        };
-        if let Some(state) = Scratch::new(keys, views).filter(|_| base.slot == self.slot) {
-            reading.copies.insert(ledger, LedgerCopy { rules, base, state });
+        let Some(Sheet { ledger, rules, footprint, .. }) = reading.awaited.remove(&place) else { return };
+        if let Response::Base { base, views } = response
+            && base.slot == self.slot
+        {
+            reading.copies[place] =
+                footprint.fill(views).map(|state| LedgerCopy { ledger, rules, base, state });
         }
     }
 
     fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
-        let Reading { bundles, awaited, asked, copies } = reading;
-        awaited.into_keys().for_each(|late| self.rooms.missed(late));
+        let Reading { awaited, mut copies, asked } = reading;
+        awaited.values().for_each(|late| self.caps.missed(late.ledger, late.parts));
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
-        let Simulated { linked, bases, failed, held } =
-            simulate(&bundles, copies, |id| staging.is_staged(id, now_ms));
-        if !bundles.is_empty() {
+        let may_link =
+            |id: &BundleId| !id.is_expired_at(slot * cx.network.slot_ms) && staging.is_staged(id, now_ms);
+        let Simulated { linked, bases, failed, held } = simulate(&self.bundles, &mut copies, may_link);
+        if !self.bundles.is_empty() {
             let simulated_ms = cx.since_ms(slot);
             cx.host.observe("read_ms", read_ms);
             cx.host.observe("simulated_ms", simulated_ms);
@@ -172,13 +180,13 @@ impl Round {
             cx.propose(QueueCommand::Fail(failed));
         }
         unused.into_iter().for_each(|ledger| self.pass(cx, ledgers, ledger));
-        held.iter().for_each(|(&ledger, ids)| self.rooms.leave_over(ledger, ids.len()));
+        held.iter().for_each(|(&ledger, ids)| *self.left_over.entry(ledger).or_default() += ids.len());
         self.all_held = held.values().flatten().copied().collect();
         self.held = held;
     }
 
     pub(super) fn opened(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
-        self.opening = false;
+        (self.opening, self.next) = (false, Draft::default());
         let opened_ms = cx.since_ms(self.slot);
         cx.host.observe("opened_ms", opened_ms);
         cx.host.reach(Point::AfterOpen);
@@ -194,11 +202,13 @@ impl Round {
             over.calls.into_iter().for_each(|call| drop(ledgers.cancel(call)));
         }
         let Some(slot) = open else { return u64::MAX };
-        let voting = self.voting.get_or_insert_with(|| offer(cx, ledgers, slot));
+        let voting = self.voting.get_or_insert_with(|| offer(cx, ledgers, slot, self.timing));
         if voting.close_at_ms.take_if(|due_ms| cx.host.uptime_ms() >= *due_ms).is_some()
             && !Bug::LinkOpenBundle.is_planted()
         {
-            mem::take(&mut voting.awaited).into_iter().for_each(|late| self.rooms.missed(late));
+            mem::take(&mut voting.awaited)
+                .into_iter()
+                .for_each(|(late, parts)| self.caps.missed(late, parts));
             cx.propose(QueueCommand::Close { slot });
         }
         voting.close_at_ms.unwrap_or(u64::MAX)
@@ -213,42 +223,37 @@ impl Round {
     ) {
         self.voting.as_mut().map(|voting| voting.awaited.remove(&ledger));
         let Response::Vote(vote) = response else {
-            self.rooms.missed(ledger);
+            self.caps.missed(ledger, parts.len());
             cx.propose(QueueCommand::Vote { slot, ledger, vote: None });
             return;
         };
-        self.rooms.kept_up(ledger);
-        self.rooms.leave_over(ledger, vote.vetoes.len());
+        self.caps.kept_up(ledger);
+        *self.left_over.entry(ledger).or_default() += vote.vetoes.len();
         // What another group's bundles got first may be gone for good, too.
-        let mut doubtful = self.held.remove(&ledger).unwrap_or_default();
-        doubtful.extend(vote.vetoes.iter().filter_map(|&(index, _)| parts.get(index as usize)));
+        let mut ids = self.held.remove(&ledger).unwrap_or_default();
+        ids.extend(vote.vetoes.iter().filter_map(|&(index, _)| parts.get(index as usize)));
         cx.propose(QueueCommand::Vote { slot, ledger, vote: Some(vote) });
-
-        if let Some(mut wanted) = Wanted::new(cx, ledger).filter(|_| !doubtful.is_empty()) {
-            doubtful
-                .retain(|id| cx.core().pending(id).inspect(|bundle| wanted.add(bundle, ledger)).is_some());
-            let look = Request::Look { keys: wanted.keys, patient: true };
-            self.calls.push(ledgers.call(cx.host, ledger, look, Asked::Judge(doubtful)));
+        if let Some(doubtful) = Doubtful::new(cx, ledger, ids) {
+            self.calls.push(ledgers.call(cx.host, ledger, doubtful.request(), Asked::Judge(doubtful)));
         }
     }
 }
 
 /// Hands out the candidates of the open link that have no vote in the log.
-fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64) -> Voting {
-    let offers: Vec<_> = cx.core().undecided().expect("a link is open").offers().collect();
-    let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeSet::new(), Vec::new());
-    for (ledger, base, parts) in
-        offers.into_iter().filter(|(ledger, ..)| cx.network.ledger(*ledger).is_some())
-    {
+fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> Voting {
+    let mut offers: Vec<_> = cx.core().undecided().expect("a link is open").offers().collect();
+    offers.retain(|(ledger, ..)| cx.network.ledger(*ledger).is_some());
+    // The largest takes longest to seal.
+    offers.sort_by_key(|(_, _, parts)| std::cmp::Reverse(parts.len()));
+    let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeMap::new(), Vec::new());
+    for (ledger, base, parts) in offers {
+        awaited.insert(ledger, parts.len());
         calls.push(ledgers.call(cx.host, ledger, Request::Offer { base, parts }, Asked::Offer));
-        awaited.insert(ledger);
         if awaited.len() == half {
             cx.host.reach(Point::MidOffer);
         }
     }
     // A link found in the log may be long overdue, and its votes are still worth a short wait.
-    let timing = cx.network.timing();
-    let close_at_ms =
-        cx.uptime_at(slot, timing.close_ms).max(cx.host.uptime_ms() + timing.close_ms - timing.grace_ms);
-    Voting { slot, awaited, close_at_ms: Some(close_at_ms), calls }
+    let soonest_ms = cx.host.uptime_ms() + timing.close_ms - timing.grace_ms;
+    Voting { slot, awaited, close_at_ms: Some(cx.uptime_at(slot, timing.close_ms).max(soonest_ms)), calls }
 }

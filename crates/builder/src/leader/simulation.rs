@@ -2,39 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hashbrown::{HashMap, HashSet};
-use sb_execution::{Effects, Key, Rules, Scratch, Verdict, keys_of, run};
+use sb_execution::{Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, CheckedBundle, Failure, Name, sabotage::Bug};
-use sb_service::{Core, Response};
-use smallvec::SmallVec;
+use sb_protocol::{Base, BundleId, Failure, Name, sabotage::Bug};
+use sb_service::{Core, Request, Response};
 
-use super::Context;
+use super::{Context, draft::Drafted};
 use crate::QueueCommand;
-
-/// The keys to ask one ledger for, each once.
-pub(super) struct Wanted {
-    pub(super) rules: Arc<dyn Rules>,
-    pub(super) keys: Vec<Key>,
-    seen: HashSet<Key>,
-}
-
-impl Wanted {
-    pub(super) fn new(cx: &Context, ledger: Name) -> Option<Self> {
-        Some(Self {
-            rules: cx.settings.of(cx.network, ledger)?.clone(),
-            keys: Vec::new(),
-            seen: HashSet::new(),
-        })
-    }
-
-    pub(super) fn add(&mut self, bundle: &CheckedBundle, ledger: Name) {
-        self.keys.extend(keys_of(&*self.rules, &bundle.bundle, ledger).filter(|&key| self.seen.insert(key)));
-    }
-}
 
 /// One ledger's base, as far as the slot's bundles touch it.
 pub(super) struct LedgerCopy {
+    pub(super) ledger: Name,
     pub(super) rules: Arc<dyn Rules>,
     pub(super) base: Base,
     pub(super) state: Scratch,
@@ -53,65 +31,81 @@ pub(super) struct Simulated {
     pub(super) held: BTreeMap<Name, Vec<BundleId>>,
 }
 
-/// Runs `bundles` in order. Each that is linked counts as open for those after it. One with a ledger
-/// that did not answer, or that `is_staged` denies, stays as it is.
+/// Runs `bundles` in order, on a copy for each sheet of their draft whose ledger answered. Each that
+/// is linked counts as open for those after it. One that `may_link` denies stays as it is.
 pub(super) fn simulate(
-    bundles: &[(u64, Arc<CheckedBundle>)],
-    mut ledgers: HashMap<Name, LedgerCopy>,
-    is_staged: impl Fn(&BundleId) -> bool,
+    bundles: &[Drafted],
+    copies: &mut [Option<LedgerCopy>],
+    may_link: impl Fn(&BundleId) -> bool,
 ) -> Simulated {
     let mut result = Simulated::default();
-    let mut used = HashSet::new();
-    'bundles: for (turn, bundle) in bundles {
-        let mut parts = SmallVec::<[(Name, Effects); 4]>::new();
-        let (mut held_on, mut complete) = (None, true);
-        for name in bundle.bundle.ledgers() {
-            match ledgers.get(&name).map(|ledger| run(&*ledger.rules, &bundle.bundle, name, &ledger.state)) {
-                None => complete = false,
-                Some(_) if Bug::InclusionOnly.is_planted() => parts.push((name, Effects::new())),
-                Some(Verdict::Yes(effects)) => parts.push((name, effects)),
-                Some(Verdict::Depends(_)) => held_on = held_on.or(Some(name)),
-                Some(Verdict::No(failure)) => {
-                    result.failed.push((bundle.id, failure));
+    let mut used = vec![false; copies.len()];
+    let mut admitted = Vec::new();
+    'bundles: for Drafted { turn, id, bundle, parts } in bundles {
+        admitted.clear();
+        let mut held_on = None;
+        for &(place, keys) in parts {
+            let Some(copy) = &copies[usize::from(place)] else { continue };
+            match copy.state.run(&*copy.rules, &bundle.bundle, copy.ledger, keys) {
+                _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
+                Verdict::Yes(effects) => admitted.push(effects),
+                Verdict::Depends(_) => held_on = held_on.or(Some(copy.ledger)),
+                Verdict::No(failure) => {
+                    result.failed.push((*id, failure));
                     continue 'bundles;
                 }
             }
         }
         if let Some(ledger) = held_on {
-            result.held.entry(ledger).or_default().push(bundle.id);
-        } else if complete && is_staged(&bundle.id) {
-            for (name, effects) in &parts {
-                ledgers.get_mut(name).expect("it answered").state.hold(effects);
-                used.insert(*name);
+            result.held.entry(ledger).or_default().push(*id);
+        } else if admitted.len() == parts.len() && may_link(id) {
+            for (&(place, keys), effects) in parts.iter().zip(&admitted) {
+                copies[usize::from(place)].as_mut().expect("it answered").state.hold(keys, effects);
+                used[usize::from(place)] = true;
             }
             result.linked.push(*turn);
         }
     }
-    result.bases = used.into_iter().map(|name| (name, ledgers[&name].base)).collect();
+    let used = copies.iter().zip(used).filter_map(|(copy, used)| copy.as_ref().filter(|_| used));
+    result.bases = used.map(|copy| (copy.ledger, copy.base)).collect();
     result
 }
 
-/// Fails those of `ids` that surely fail on what `ledger` showed after its link was settled. So the
-/// losers of the last seats hear in the same slot as the winners, and by a state that really was.
-pub(super) fn judge(
-    cx: &mut Context,
-    ledger: Name,
-    (ids, keys): (Vec<BundleId>, &[Key]),
-    response: Response,
-) {
-    let Response::Seen { views, .. } = response else { return };
-    let (Some(state), Some(rules)) = (Scratch::new(keys, views), cx.settings.of(cx.network, ledger)) else {
-        return;
-    };
-    let failures = ids.into_iter().filter_map(|id| {
-        match run(&**rules, &cx.core().pending(&id)?.bundle, ledger, &state) {
-            Verdict::No(failure) => Some((id, failure)),
-            _ => None,
+/// Bundles that did not get into a link because of one ledger, and may surely fail once it has
+/// settled. So the losers of the last seats hear in the same slot as the winners, and by a state
+/// that really was.
+pub(super) struct Doubtful {
+    rules: Arc<dyn Rules>,
+    footprint: Footprint,
+    parts: Vec<(BundleId, PartKeys)>,
+}
+
+impl Doubtful {
+    /// Those of `ids` that are still pending, if any are.
+    pub(super) fn new(cx: &Context, ledger: Name, ids: Vec<BundleId>) -> Option<Self> {
+        let (rules, mut footprint) = (cx.settings.of(cx.network, ledger)?.clone(), Footprint::default());
+        let add = |id| Some((id, footprint.add(&*rules, &cx.core().pending(&id)?.bundle, ledger)));
+        let parts: Vec<_> = ids.into_iter().filter_map(add).collect();
+        (!parts.is_empty()).then_some(Self { rules, footprint, parts })
+    }
+
+    pub(super) fn request(&self) -> Request {
+        Request::Look { keys: self.footprint.keys().to_vec(), patient: true }
+    }
+
+    /// Fails those that surely fail on what `ledger` has shown.
+    pub(super) fn judge(self, cx: &mut Context, ledger: Name, response: Response) {
+        let Response::Seen { views, .. } = response else { return };
+        let Some(state) = self.footprint.fill(views) else { return };
+        let failure =
+            |(id, keys)| match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
+                Verdict::No(failure) => Some((id, failure)),
+                _ => None,
+            };
+        let failures: Vec<_> = self.parts.into_iter().filter_map(failure).collect();
+        if !failures.is_empty() {
+            cx.propose(QueueCommand::Fail(failures));
+            cx.host.reach(Point::JudgedAfterLink);
         }
-    });
-    let failures: Vec<_> = failures.collect();
-    if !failures.is_empty() {
-        cx.propose(QueueCommand::Fail(failures));
-        cx.host.reach(Point::JudgedAfterLink);
     }
 }

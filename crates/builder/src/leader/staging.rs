@@ -15,18 +15,21 @@ use sb_protocol::{BundleId, CheckedBundle, Name, Reason, Status};
 use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
-use super::{Asked, Context, Ledgers, MAX_STUCK};
+use super::{Asked, Context, Ledgers};
 
 /// The most bundles that one ledger has been sent and has not yet answered for.
 const MAX_IN_FLIGHT: usize = 8192;
+/// The most bundles that may be pending on a ledger that is down. Each ledger has its own bound, so
+/// that one in trouble never crowds out the rest.
+const MAX_BACKLOG: usize = 100_000;
 /// New bundles are refused for a ledger that is up, once its bundles wait this long to be sent.
 const MAX_DELAY_MS: u64 = 400;
 /// A bundle is sent again after this long, and counts as staged for a little longer, which is still
 /// well short of the time for which a ledger keeps it.
 const RENEW_AFTER_MS: u64 = 15_000;
 const TRUST_BEYOND_MS: u64 = 5000;
-/// Those are looked for this far into each second, away from the slot's own work.
-const RENEWAL_OFFSET_MS: u64 = 450;
+/// Bundles that have gone are looked for this far into each second, away from the slot's own work.
+const SWEEP_OFFSET_MS: u64 = 750;
 
 /// One pending bundle. Bit `n` of a mask stands for `ledgers[n]`.
 struct Tracked {
@@ -39,8 +42,8 @@ struct Tracked {
 /// What goes to one ledger.
 #[derive(Default)]
 struct Outbox {
-    /// Each with the uptime since which it has waited.
-    bundles: VecDeque<(u64, Arc<CheckedBundle>)>,
+    /// Each with the uptime since which it has waited, and its id.
+    bundles: VecDeque<(u64, BundleId, Arc<CheckedBundle>)>,
     forget: Vec<BundleId>,
     in_flight: usize,
     /// The pending bundles that touch the ledger.
@@ -52,7 +55,7 @@ struct Outbox {
 pub(super) struct Staging {
     tracked: HashMap<BundleId, Tracked>,
     outboxes: BTreeMap<Name, Outbox>,
-    renewed_second: u64,
+    swept_second: u64,
 }
 
 impl Staging {
@@ -65,8 +68,8 @@ impl Staging {
     pub(super) fn has_room(&self, cx: &Context, ledger: Name) -> bool {
         let Some(outbox) = self.outboxes.get(&ledger) else { return true };
         match (outbox.up_since_ms, outbox.bundles.front()) {
-            (None, _) => outbox.backlog < MAX_STUCK,
-            (Some(up_ms), Some(&(since_ms, _))) => cx.host.uptime_ms() < up_ms.max(since_ms) + MAX_DELAY_MS,
+            (None, _) => outbox.backlog < MAX_BACKLOG,
+            (Some(up_ms), Some(&(since_ms, ..))) => cx.host.uptime_ms() < up_ms.max(since_ms) + MAX_DELAY_MS,
             (Some(_), None) => true,
         }
     }
@@ -97,36 +100,38 @@ impl Staging {
         for (bit, ledger) in
             tracked.ledgers.iter().enumerate().filter(|(bit, _)| tracked.on_the_way & (1 << bit) == 0)
         {
-            self.outboxes.get_mut(ledger).expect("counted above").bundles.push_back((now_ms, bundle.clone()));
+            self.outboxes.get_mut(ledger).expect("counted above").bundles.push_back((
+                now_ms,
+                bundle.id,
+                bundle.clone(),
+            ));
             tracked.staged &= !(1 << bit);
         }
         tracked.on_the_way = u16::MAX;
         tracked.renew_at_ms = now_ms + RENEW_AFTER_MS;
     }
 
-    pub(super) fn advance(&mut self, cx: &Context, ledgers: &Ledgers) {
-        let second = cx.time_ms().saturating_sub(RENEWAL_OFFSET_MS) / 1000;
-        if mem::replace(&mut self.renewed_second, second) != second {
-            self.renew(cx, ledgers);
+    /// Sends a pending bundle that this leader has not sent yet. If it `can_land`, also sends again
+    /// one that a ledger is about to drop, or did not keep.
+    pub(super) fn keep(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64, can_land: bool) {
+        if self.tracked.get(&bundle.id).is_none_or(|tracked| can_land && now_ms >= tracked.renew_at_ms) {
+            self.enqueue(bundle, now_ms);
         }
     }
 
-    /// Sends again what ledgers are about to drop or did not keep, and drops what was never saved.
-    fn renew(&mut self, cx: &Context, ledgers: &Ledgers) {
-        let (now_ms, time_ms) = (cx.host.uptime_ms(), cx.time_ms());
-        let all_up =
-            |it: &Tracked| it.ledgers.iter().all(|&ledger| ledgers.leader(cx.host, ledger).is_some());
-        for bundle in cx.core().all() {
-            if self.tracked.get(&bundle.id).is_none_or(|it| now_ms >= it.renew_at_ms && all_up(it)) {
-                self.enqueue(bundle, now_ms);
-            }
+    /// Once a second, drops what was never saved, and what ended while its ledger was down.
+    pub(super) fn sweep(&mut self, cx: &Context) {
+        let time_ms = cx.time_ms();
+        let second = time_ms.saturating_sub(SWEEP_OFFSET_MS) / 1000;
+        if mem::replace(&mut self.swept_second, second) == second {
+            return;
         }
         let unsaved = |id: &&BundleId| id.is_expired_at(time_ms) && cx.core().pending(id).is_none();
         for id in self.tracked.keys().filter(unsaved).copied().collect::<Vec<_>>() {
             self.untrack(id, false);
         }
         for outbox in self.outboxes.values_mut() {
-            outbox.bundles.retain(|(_, bundle)| self.tracked.contains_key(&bundle.id));
+            outbox.bundles.retain(|(_, id, _)| self.tracked.contains_key(id));
         }
     }
 
@@ -159,7 +164,7 @@ impl Staging {
             {
                 let batch = outbox.bundles.drain(..outbox.bundles.len().min(Request::MAX_BUNDLES));
                 let (ids, bundles): (Vec<_>, _) =
-                    batch.map(|(_, bundle)| (bundle.id, bundle.to_signed())).unzip();
+                    batch.map(|(_, id, bundle)| (id, bundle.to_signed())).unzip();
                 outbox.in_flight += ids.len();
                 let request = Request::Stage { bundles, forget: mem::take(&mut outbox.forget) };
                 ledgers.call(cx.host, ledger, request, Asked::Stage(ids));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use sb_execution::{CellView, Effect, Effects, Holds, Key, Range, Rules, State, Verdict, keys_of, run};
+use sb_execution::{CellView, Effect, Effects, Footprint, Holds, Key, Range, Rules, State, Verdict, run};
 use sb_protocol::{Failure, Genesis, Name, Reason, Step, wire};
 use serde::Serialize;
 
@@ -52,7 +52,9 @@ impl Books {
     }
 
     pub(crate) fn keys(&self, steps: &[Step]) -> Vec<Key> {
-        keys_of(&*self.rules, &bundle(steps), self.ledger).collect()
+        let mut footprint = Footprint::default();
+        footprint.add(&*self.rules, &bundle(steps), self.ledger);
+        footprint.keys().to_vec()
     }
 
     pub(crate) fn run(&self, steps: &[Step]) -> Verdict {

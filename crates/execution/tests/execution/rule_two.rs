@@ -12,9 +12,8 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    Effects, Key, Scratch, State, Verdict, View,
+    Effects, Footprint, Key, PartKeys, Scratch, State, Verdict, View,
     kinds::{Marketplace, Money, Ticketing},
-    run,
 };
 use sb_protocol::{Address, MAX_AMOUNT, Name, Step};
 
@@ -55,21 +54,37 @@ struct History {
     keys: Vec<Key>,
     /// A builder's copy, read when the state last changed and kept up with the parts admitted since.
     copy: Scratch,
+    /// Every part that the history will offer, and where the copy has its keys.
+    parts: Vec<(Vec<Step>, PartKeys)>,
 }
 
-fn copy_of(books: &Books, keys: &[Key]) -> Scratch {
-    Scratch::new(keys, keys.iter().map(|key| books.view(key)).collect()).expect("a view for each key")
+fn copy_of<'a>(
+    books: &Books,
+    offered: impl Iterator<Item = &'a Vec<Step>>,
+) -> (Scratch, Vec<(Vec<Step>, PartKeys)>) {
+    let mut footprint = Footprint::default();
+    let parts =
+        offered.map(|steps| (steps.clone(), footprint.add(&*books.rules, &bundle(steps), books.ledger)));
+    let parts = parts.collect();
+    let views = footprint.keys().iter().map(|key| books.view(key)).collect();
+    (footprint.fill(views).expect("a view for each key"), parts)
 }
 
 impl History {
     fn new(opening: &Books, moves: &[Move]) -> Self {
-        let touched = moves.iter().flat_map(|it| match it {
-            Move::Single(steps) | Move::Part(steps) => opening.keys(steps),
-            Move::Settle { .. } => Vec::new(),
+        let offered = moves.iter().filter_map(|it| match it {
+            Move::Single(steps) | Move::Part(steps) => Some(steps),
+            Move::Settle { .. } => None,
         });
+        let touched = offered.clone().flat_map(|steps| opening.keys(steps));
         let keys: Vec<_> = touched.collect::<BTreeSet<_>>().into_iter().collect();
-        let (copy, now, futures) = (copy_of(opening, &keys), opening.clone(), vec![opening.clone()]);
-        Self { opening: opening.clone(), now, chain: Vec::new(), futures, keys, copy }
+        let ((copy, parts), now, futures) =
+            (copy_of(opening, offered), opening.clone(), vec![opening.clone()]);
+        Self { opening: opening.clone(), now, chain: Vec::new(), futures, keys, copy, parts }
+    }
+
+    fn read_again(&mut self) {
+        (self.copy, self.parts) = copy_of(&self.now, self.parts.iter().map(|(steps, _)| steps));
     }
 
     fn open_places(&self) -> Vec<usize> {
@@ -91,7 +106,6 @@ impl History {
 
     fn offer(&mut self, steps: Vec<Step>, open: bool, tally: &mut Tally) {
         let verdict = self.now.run(&steps);
-        assert_eq!(run(&*self.now.rules, &bundle(&steps), self.now.ledger, &self.copy), verdict);
         let under_holds = usize::from(self.futures.len() > 1);
         match verdict {
             Verdict::No(_) => {
@@ -108,10 +122,12 @@ impl History {
                 tally.yes += under_holds;
                 if open {
                     self.now.holds.hold(&effects);
-                    self.copy.hold(&effects);
+                    let (_, keys) =
+                        self.parts.iter().find(|(part, _)| *part == steps).expect("it was foreseen");
+                    self.copy.hold(*keys, &effects);
                 } else {
                     self.now.apply(&effects);
-                    self.copy = copy_of(&self.now, &self.keys);
+                    self.read_again();
                 }
                 self.chain.push(Admitted { steps, effects, open });
                 self.replay();
@@ -127,7 +143,7 @@ impl History {
         } else {
             self.chain.remove(place);
         }
-        self.copy = copy_of(&self.now, &self.keys);
+        self.read_again();
         self.replay();
     }
 
@@ -138,6 +154,10 @@ impl History {
         };
         self.futures = (0..1 << open.len()).map(|bits| self.replay_with(&subset(bits))).collect();
         self.keys.iter().for_each(|key| self.check_view(key));
+        for (steps, keys) in &self.parts {
+            let on_copy = self.copy.run(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
+            assert_eq!(on_copy, self.now.run(steps), "the builder and the ledger agree on every part");
+        }
         assert!(!open.is_empty() || self.now.holds.keys_held() == 0, "a hold outlived its part");
     }
 
@@ -155,7 +175,6 @@ impl History {
     /// A view spans exactly the values that the key may come to have.
     fn check_view(&self, key: &Key) {
         let view = self.now.view(key);
-        assert_eq!(self.copy.view(key), view);
         let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
         assert_eq!(view.is_certain(), agreed, "{view:?}");
         if let View::Counter(range) = view {

@@ -10,9 +10,8 @@ use sb_client::{
     },
 };
 use sb_execution::{
-    Key, Scratch, Verdict, View, keys_of,
+    Footprint, Key, Verdict, View,
     kinds::{self, Marketplace, Money, Terms, Ticketing},
-    run,
 };
 use sb_protocol::{
     Bundle, Name, Network,
@@ -93,19 +92,19 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
     config.rulebook.check(&config.network, &bundle)?;
     let part = |ledger| {
         let rules = config.rulebook.of(&config.network, ledger).expect("the bundle was checked").clone();
-        (ledger, keys_of(&*rules, &bundle, ledger).collect::<Vec<_>>(), rules)
+        let mut footprint = Footprint::default();
+        (ledger, footprint.add(&*rules, &bundle, ledger), footprint, rules)
     };
     let parts: Vec<_> = bundle.ledgers().into_iter().map(part).collect();
-    let questions =
-        parts.iter().map(|(ledger, keys, _)| (*ledger, Request::Look { keys: keys.clone(), patient: true }));
-    let questions = questions.collect();
+    let look = |footprint: &Footprint| Request::Look { keys: footprint.keys().to_vec(), patient: true };
+    let questions = parts.iter().map(|(ledger, _, footprint, _)| (*ledger, look(footprint))).collect();
     let sequel = move |heard: Vec<Heard>| {
         let (mut as_of, mut failures, mut trouble) = (BTreeMap::new(), Vec::new(), None);
-        for ((ledger, keys, rules), heard) in parts.into_iter().zip(heard) {
+        for ((ledger, keys, footprint, rules), heard) in parts.into_iter().zip(heard) {
             let verdict = heard.and_then(|response| {
                 let Response::Seen { as_of: point, views } = response else { return Err(MISFIT) };
                 as_of.insert(ledger, point);
-                Ok(run(&*rules, &bundle, ledger, &Scratch::new(&keys, views).ok_or(MISFIT)?))
+                Ok(footprint.fill(views).ok_or(MISFIT)?.run(&*rules, &bundle, ledger, keys))
             });
             match verdict {
                 Ok(Verdict::Yes(_)) => {}

@@ -77,7 +77,10 @@ impl Leader for LedgerLeader {
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
-            Request::Read { slot, keys } => self.slot.read(cx, call, slot, keys),
+            Request::Read { slot, keys, extra_ms } => {
+                self.slot.allow(call.from.group, slot, extra_ms);
+                self.slot.read(cx, call, slot, keys);
+            }
             Request::Offer { base, parts } => self.slot.offer(cx, call, base, parts),
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
             Request::Settle(certificate) => self.settle(cx, call, &certificate),

@@ -26,6 +26,8 @@ struct Builder {
     heard_ms: u64,
     /// It will offer nothing more for slots up to this one.
     done_through: u64,
+    /// The last slot for which it asked for more grace, and how much.
+    extra: (u64, u64),
     /// Its read of a base that is yet to be cut.
     early_read: Option<(Call, u64, Vec<Key>)>,
     /// Its candidate for the block that is cut.
@@ -58,6 +60,10 @@ impl Slot {
 
     fn builder(&mut self, group: Name) -> &mut Builder {
         self.builders.entry(group).or_default()
+    }
+
+    pub(super) fn allow(&mut self, group: Name, slot: u64, extra_ms: u64) {
+        self.builder(group).extra = (slot, extra_ms);
     }
 
     pub(super) fn read(&mut self, cx: &mut Context, call: Call, slot: u64, keys: Vec<Key>) {
@@ -133,8 +139,7 @@ impl Slot {
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
         let now = cx.slot();
         if let Some(Base { slot, .. }) = cx.core().base().filter(|base| base.slot > self.sealing) {
-            let grace_ms = cx.network.timing().grace_ms;
-            if cx.since_ms(slot) < grace_ms && self.awaits_offers(cx, slot) {
+            if let Some(grace_ms) = self.grace_ms(cx, slot).filter(|&grace_ms| cx.since_ms(slot) < grace_ms) {
                 return cx.uptime_at(slot, grace_ms);
             }
             self.seal(cx, slot);
@@ -151,11 +156,14 @@ impl Slot {
         cx.uptime_at(now + 1, 0)
     }
 
-    fn awaits_offers(&self, cx: &Context, slot: u64) -> bool {
+    /// How long to wait in `slot`, if there is any live builder group left to wait for.
+    fn grace_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
         let start_ms = slot * cx.network.slot_ms;
-        self.builders
-            .values()
-            .any(|it| it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS >= start_ms)
+        let is_awaited =
+            |it: &&Builder| it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS >= start_ms;
+        let extra_ms = |it: &Builder| if it.extra.0 == slot { it.extra.1 } else { 0 };
+        let extra_ms = self.builders.values().filter(is_awaited).map(extra_ms).max()?;
+        Some(cx.network.timing_with(extra_ms).grace_ms)
     }
 
     fn seal(&mut self, cx: &mut Context, slot: u64) {

@@ -225,7 +225,7 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let (before, slot) = (net.picture(), net.next_slot());
     let requests = [
         Request::Stage { bundles: vec![sale.to_signed()], forget: vec![sale.id] },
-        Request::Read { slot, keys: Vec::new() },
+        Request::Read { slot, keys: Vec::new(), extra_ms: 0 },
         Request::Offer { base: net.base(CASH), parts: vec![sale.id] },
         Request::Pass { slot },
     ];

@@ -77,7 +77,7 @@ impl Net {
     }
 
     pub(crate) fn base(&mut self, ledger: Name) -> Base {
-        match self.ask(BUILDER, ledger, Request::Read { slot: self.slot(), keys: Vec::new() }) {
+        match self.ask(BUILDER, ledger, Request::Read { slot: self.slot(), keys: Vec::new(), extra_ms: 0 }) {
             Response::Base { base, .. } => base,
             other => panic!("{other:?}"),
         }

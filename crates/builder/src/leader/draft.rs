@@ -1,0 +1,107 @@
+//! The bundles for the next slot, and the keys to ask each ledger for.
+//!
+//! It is drawn up little by little as bundles arrive, so that next to nothing is left to do when the
+//! slot begins, and so that no backlog ever keeps the leader from its followers for long.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use hashbrown::HashMap;
+use sb_execution::{Footprint, PartKeys, Rules};
+use sb_protocol::{BundleId, CheckedBundle, Name};
+use smallvec::SmallVec;
+
+use super::{Context, Ledgers, caps::Caps, staging::Staging};
+
+/// The most bundles in one link.
+const MAX_BUNDLES: usize = 96_000;
+
+/// One ledger's side of a draft.
+pub(super) struct Sheet {
+    pub(super) ledger: Name,
+    pub(super) rules: Arc<dyn Rules>,
+    pub(super) footprint: Footprint,
+    pub(super) parts: usize,
+    cap: usize,
+    /// The bundles that were left out for want of room.
+    pub(super) left_over: usize,
+}
+
+pub(super) struct Drafted {
+    pub(super) turn: u64,
+    pub(super) id: BundleId,
+    pub(super) bundle: Arc<CheckedBundle>,
+    /// Each with its place in [`Draft::sheets`].
+    pub(super) parts: SmallVec<[(u16, PartKeys); 4]>,
+}
+
+#[derive(Default)]
+pub(super) struct Draft {
+    pub(super) bundles: Vec<Drafted>,
+    pub(super) sheets: Vec<Sheet>,
+    places: HashMap<Name, u16>,
+    /// The ledgers that were down, and whose bundles were therefore passed over.
+    down: BTreeSet<Name>,
+    /// The first turn that has not been looked at.
+    next_turn: u64,
+}
+
+impl Draft {
+    /// Looks at up to `most` more bundles of the line, and says whether that was all of them.
+    pub(super) fn extend(
+        &mut self,
+        cx: &Context,
+        (ledgers, caps, staging): (&Ledgers, &Caps, &mut Staging),
+        most: usize,
+    ) -> bool {
+        if self.down.iter().any(|&ledger| ledgers.leader(cx.host, ledger).is_some()) {
+            // Its bundles are ahead in line of those drafted since.
+            *self = Self::default();
+        }
+        let now_ms = cx.host.uptime_ms();
+        let mut line = cx.core().free_from(self.next_turn);
+        for (turn, bundle) in line.by_ref().take(most) {
+            self.next_turn = turn + 1;
+            let sheet_of = |ledger| self.sheet_of(cx, ledgers, caps, ledger);
+            let places: Option<SmallVec<[u16; 4]>> =
+                bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
+            staging.keep(bundle, now_ms, places.is_some());
+            if let Some(places) = places {
+                self.add(turn, bundle, &places);
+            }
+        }
+        line.next().is_none()
+    }
+
+    /// The place of the ledger's sheet, unless the ledger is down.
+    fn sheet_of(&mut self, cx: &Context, ledgers: &Ledgers, caps: &Caps, ledger: Name) -> Option<u16> {
+        if let Some(&place) = self.places.get(&ledger) {
+            return Some(place);
+        }
+        if self.down.contains(&ledger) || ledgers.leader(cx.host, ledger).is_none() {
+            self.down.insert(ledger);
+            return None;
+        }
+        let (rules, place) = (cx.settings.of(cx.network, ledger)?.clone(), self.sheets.len() as u16);
+        let (footprint, cap) = (Footprint::default(), caps.of(ledger));
+        self.sheets.push(Sheet { ledger, rules, footprint, parts: 0, cap, left_over: 0 });
+        self.places.insert(ledger, place);
+        Some(place)
+    }
+
+    fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
+        let is_full = |sheet: &Sheet| sheet.parts >= sheet.cap || self.bundles.len() >= MAX_BUNDLES;
+        if let Some(full) =
+            places.iter().map(|&place| usize::from(place)).find(|&at| is_full(&self.sheets[at]))
+        {
+            self.sheets[full].left_over += 1;
+            return;
+        }
+        let parts = places.iter().map(|&place| {
+            let sheet = &mut self.sheets[usize::from(place)];
+            sheet.parts += 1;
+            (place, sheet.footprint.add(&*sheet.rules, &bundle.bundle, sheet.ledger))
+        });
+        let parts = parts.collect();
+        self.bundles.push(Drafted { turn, id: bundle.id, bundle: bundle.clone(), parts });
+    }
+}
