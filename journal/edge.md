@@ -76,3 +76,4 @@ calls, five sixths is on the JSON workers, and a third of the whole is the parse
 
 Holding batches for up to 8 ms while the slot's end is far made 2.6 times fewer of them, but the gateways' CPU was 10.8 s against 8.7 and 11.4 s, so
 the gap stays at 2 ms. Two JSON workers in place of four gave 9.4 and 9.2 s with that gap: within the noise.
+A second run with the long gap and four workers fell behind (bundles' p99 8.4 s, 1,898 singles refused); the cause was not looked for.
