@@ -3,12 +3,12 @@
 use std::{num::NonZero, process::ExitCode, thread};
 
 use anyhow::Result;
-use sb_sim::{Outcome, Tally};
+use sb_sim::{Focus, Outcome, Tally};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Run this one seed.
-    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    /// Run this one seed alone.
+    #[arg(long)]
     seed: Option<u64>,
     /// How many seeds to run.
     #[arg(long, default_value_t = 100)]
@@ -22,9 +22,11 @@ pub(crate) struct Arguments {
     /// Log the seed's faults. `--log debug` adds what nodes reach and clients see, `--log trace` each message.
     #[arg(long, requires = "seed")]
     verbose: bool,
+#[command(flatten)]
+focus: Focus,
 }
 
-pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose }: Arguments) -> Result<ExitCode> {
+pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Arguments) -> Result<ExitCode> {
     let first = seed.or(from).unwrap_or_else(|| rand::random::<u32>().into());
     let seeds = first..first.saturating_add(seed.map_or(seeds, |_| 1));
     let (mut tally, mut failed) = (Tally::default(), Vec::new());
@@ -35,9 +37,9 @@ pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose }: Arguments) -> 
     };
     println!("running seeds {seeds:?}");
     if verbose {
-        take(sb_sim::run(first));
+        take(sb_sim::run(first, &focus));
     } else {
-        sb_sim::run_many(seeds, jobs.map_or_else(thread::available_parallelism, Ok)?.get(), take);
+        sb_sim::run_many(seeds, &focus, jobs.map_or_else(thread::available_parallelism, Ok)?.get(), take);
     }
     println!("{tally}");
     failed.sort_unstable();
@@ -45,6 +47,6 @@ pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose }: Arguments) -> 
         println!("all passed");
         return Ok(ExitCode::SUCCESS);
     };
-    println!("{} FAILED: {failed:?}\nto replay one: superbuilder sim --seed {seed} --verbose", failed.len());
+    println!("{} FAILED: {failed:?}\nto replay one, run this again with `--seed {seed} --verbose`", failed.len());
     Ok(ExitCode::FAILURE)
 }

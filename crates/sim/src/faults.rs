@@ -27,48 +27,38 @@ const SLOT_STEPS: [Point; 6] = [
 ];
 
 /// A kind of fault. Each seed draws some of them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Kind {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultKind {
+    /// The process dies, and later starts again.
     Kill,
-    /// A kill at the moment at which some node next reaches a [`Point`].
+    /// A kill at the moment at which some node next reaches a given point of the protocol.
     CrashAtPoint,
     /// A kill that drops or tears what was not synced.
     PowerLoss,
+    /// The process is frozen.
     Pause,
+    /// A partition, which may be partial or one-way.
     Cut,
     /// Loss, repeats, delay and reordering of what some nodes send.
     BadLink,
     /// The same for all nodes.
     BadWeather,
+    /// Each write takes longer.
     SlowDisk,
+    /// Each check of signatures takes longer.
     SlowChecks,
     /// Writes begin to fail, which stops the node.
     FullDisk,
+    /// A restart on an empty disk.
     Wipe,
+    /// A restart on an earlier copy of the disk.
     RollBack,
+    /// A restart with a few bytes of the disk altered.
     Corrupt,
+    /// The wall clock jumps, and later jumps back.
     ClockJump,
+    /// A ledger says *not now* to some parts, and reverses the rest.
     Veto,
-}
-
-impl Kind {
-    pub(crate) const ALL: [Self; 15] = [
-        Self::Kill,
-        Self::CrashAtPoint,
-        Self::PowerLoss,
-        Self::Pause,
-        Self::Cut,
-        Self::BadLink,
-        Self::BadWeather,
-        Self::SlowDisk,
-        Self::SlowChecks,
-        Self::FullDisk,
-        Self::Wipe,
-        Self::RollBack,
-        Self::Corrupt,
-        Self::ClockJump,
-        Self::Veto,
-    ];
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -113,7 +103,7 @@ pub(crate) struct Faults {
     active: Vec<Fault>,
     next_ms: u64,
     /// A fault that waits for a step of the slot, with how often that had been reached before.
-    ambush: Option<(Kind, Point, u64)>,
+    ambush: Option<(FaultKind, Point, u64)>,
     /// The replicas whose disks have been harmed, and that are not yet back in good standing.
     harmed: BTreeSet<NodeId>,
     backups: BTreeMap<NodeId, MemoryDisk>,
@@ -137,12 +127,12 @@ impl Faults {
 
     pub(crate) fn tick(&mut self, world: &mut World) {
         if let Some(id) = world.trapped.take() {
-            self.stop(world, vec![id], world.plan.faults.contains(&Kind::PowerLoss));
+            self.stop(world, vec![id], world.plan.faults.contains(&FaultKind::PowerLoss));
         }
         if self.active.extract_if(.., |fault| fault.until_ms <= world.now_ms).count() > 0 {
             self.impose(world);
         }
-        if world.now_ms.is_multiple_of(BACKUP_GAP_MS) && world.plan.faults.contains(&Kind::RollBack) {
+        if world.now_ms.is_multiple_of(BACKUP_GAP_MS) && world.plan.faults.contains(&FaultKind::RollBack) {
             let id = self.dice.pick(&world.ids());
             self.backups.insert(id, world.node(id).disk.copy());
         }
@@ -171,31 +161,35 @@ impl Faults {
         self.impose(world);
     }
 
-    fn strike(&mut self, world: &mut World, kind: Kind) {
+    fn strike(&mut self, world: &mut World, kind: FaultKind) {
         let mut nodes = self.draw_target(world);
         let dice = &mut self.dice;
         let ailment = match kind {
-            Kind::Kill | Kind::PowerLoss => return self.stop(world, nodes, kind == Kind::PowerLoss),
-            Kind::Wipe | Kind::RollBack | Kind::Corrupt => return self.harm_disk(world, nodes, kind),
-            Kind::CrashAtPoint => {
+            FaultKind::Kill | FaultKind::PowerLoss => {
+                return self.stop(world, nodes, kind == FaultKind::PowerLoss);
+            }
+            FaultKind::Wipe | FaultKind::RollBack | FaultKind::Corrupt => {
+                return self.harm_disk(world, nodes, kind);
+            }
+            FaultKind::CrashAtPoint => {
                 world.trap =
                     Some(if dice.percent(50) { dice.pick(Point::ALL) } else { dice.pick(&SLOT_STEPS) });
                 return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
             }
-            Kind::Pause => Ailment::Paused,
-            Kind::FullDisk => {
+            FaultKind::Pause => Ailment::Paused,
+            FaultKind::FullDisk => {
                 nodes.retain(|id| !id.is_gateway() && !world.spared.contains(&id.group));
                 Ailment::FailingDisk
             }
-            Kind::Cut => {
+            FaultKind::Cut => {
                 let (outward, inward) =
                     dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
                 let mut others = if dice.percent(60) { world.ids() } else { self.draw_target(world) };
                 others.retain(|other| !nodes.contains(other));
                 Ailment::Cut { others, outward, inward }
             }
-            Kind::BadLink | Kind::BadWeather => {
-                if kind == Kind::BadWeather {
+            FaultKind::BadLink | FaultKind::BadWeather => {
+                if kind == FaultKind::BadWeather {
                     nodes = world.ids();
                 }
                 let mut maybe = |most| if dice.percent(60) { dice.within(0..=most) } else { 0 };
@@ -203,12 +197,12 @@ impl Faults {
                 let (delay_ms, jitter_ms) = (maybe(22).pow(2), maybe(30).pow(2));
                 Ailment::Link { loss_percent, repeat_percent, delay_ms, jitter_ms }
             }
-            Kind::SlowDisk => Ailment::SlowDisk { ms: dice.mostly_small(600) },
-            Kind::SlowChecks => Ailment::SlowChecks { ms: dice.mostly_small(600) },
-            Kind::ClockJump => {
+            FaultKind::SlowDisk => Ailment::SlowDisk { ms: dice.mostly_small(600) },
+            FaultKind::SlowChecks => Ailment::SlowChecks { ms: dice.mostly_small(600) },
+            FaultKind::ClockJump => {
                 Ailment::Skew { ms: dice.mostly_small(MAX_SKEW_MS) as i64 * dice.pick(&[-1, 1]) }
             }
-            Kind::Veto => {
+            FaultKind::Veto => {
                 nodes = world.members(dice.pick(&world.network.ledgers).name);
                 Ailment::Veto { percent: dice.within(10..=100) as u8 }
             }
@@ -252,7 +246,7 @@ impl Faults {
     }
 
     /// Kills `nodes`, and harms the disks of as many as their groups can do without.
-    fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: Kind) {
+    fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: FaultKind) {
         self.harmed.retain(|&id| !world.is_in_good_standing(id));
         nodes.retain(|id| !id.is_gateway() && !world.changing.contains(&id.group));
         nodes.iter().for_each(|&id| world.stop(id));
@@ -266,12 +260,12 @@ impl Faults {
             tracing::info!("{} ms: {kind:?} the disk of {id}", world.now_ms);
             self.harmed.insert(id);
             match (kind, self.backups.get(&id)) {
-                (Kind::Corrupt, _) => {
+                (FaultKind::Corrupt, _) => {
                     let count = self.dice.within(1..=6) as usize;
                     let flipped = disk.flip_bytes(count, &mut || self.dice.roll());
                     tracing::info!("{} ms: flipped {flipped:?}", world.now_ms);
                 }
-                (Kind::RollBack, Some(backup)) => {
+                (FaultKind::RollBack, Some(backup)) => {
                     disk.roll_back_to(backup);
                     disk.stop_failing();
                 }

@@ -33,28 +33,36 @@ use std::{
     thread,
 };
 
+pub use faults::FaultKind;
 pub use operator::Change;
 pub use outcome::{Breach, Check, Outcome, Tally};
+pub use plan::Focus;
 use plan::Plan;
 pub use run::run;
 use tracing::subscriber::{self, NoSubscriber};
 
 /// Runs `seeds`, `jobs` at a time and without logs, and shows `each` outcome as it comes.
-pub fn run_many(seeds: impl Iterator<Item = u64> + Send, jobs: usize, each: impl FnMut(Outcome)) {
+pub fn run_many(
+    seeds: impl Iterator<Item = u64> + Send,
+    focus: &Focus,
+    jobs: usize,
+    each: impl FnMut(Outcome),
+) {
     let (seeds, (sender, outcomes)) = (Mutex::new(seeds), mpsc::sync_channel(jobs));
     let next_seed = || seeds.lock().expect("drawing a seed does not panic").next();
     thread::scope(|scope| {
         for sender in vec![sender; jobs] {
-            scope
-                .spawn(move || while next_seed().is_some_and(|seed| sender.send(run_apart(seed)).is_ok()) {});
+            scope.spawn(move || {
+                while next_seed().is_some_and(|seed| sender.send(run_apart(seed, focus.clone())).is_ok()) {}
+            });
         }
         outcomes.into_iter().for_each(each);
     });
 }
 
 /// On a thread of its own, whose name puts the seed in the message of any panic.
-fn run_apart(seed: u64) -> Outcome {
-    let quietly = move || subscriber::with_default(NoSubscriber::new(), || run(seed));
+fn run_apart(seed: u64, focus: Focus) -> Outcome {
+    let quietly = move || subscriber::with_default(NoSubscriber::new(), || run(seed, &focus));
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(quietly);
     thread.expect("a thread can be started").join().unwrap_or_else(|panic| {
         let breach = Breach { check: Check::Panic, detail: message_of(&*panic) };

@@ -19,7 +19,7 @@ use crate::{
 const STEP_EVERY_MS: u64 = 50;
 
 /// A change to a running network.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Change {
     /// A replica's machine dies for good, and a new one takes its place.
     ReplaceMachine,
@@ -33,18 +33,6 @@ pub enum Change {
     RestartInTurn,
     /// All but one of a group's machines die for good, and the group is grown again from that one.
     Override,
-}
-
-impl Change {
-    /// Every change.
-    pub const ALL: [Self; 6] = [
-        Self::ReplaceMachine,
-        Self::AddReplicas,
-        Self::AddLedger,
-        Self::AddBuilder,
-        Self::RestartInTurn,
-        Self::Override,
-    ];
 }
 
 /// One step of a change. It is tried again and again until it is done.

@@ -2,13 +2,25 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
+use clap::ValueEnum;
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
     BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, ScarceEvent, Wallet,
     action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
 };
 
-use crate::{dice::Dice, faults::Kind, operator::Change};
+use crate::{dice::Dice, faults::FaultKind, operator::Change};
+
+/// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct Focus {
+    /// Give every seed these faults, instead of those that it draws.
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Option<Vec<FaultKind>>,
+    /// Have the operator make these changes in every seed, instead of those that it draws.
+    #[arg(long, value_delimiter = ',')]
+    pub changes: Option<Vec<Change>>,
+}
 
 /// One seed's run, in outline.
 pub(crate) struct Plan {
@@ -28,7 +40,7 @@ pub(crate) struct Plan {
     pub(crate) storm_ms: u64,
     pub(crate) transactions_per_s: u64,
     pub(crate) singles_percent: u64,
-    pub(crate) faults: Vec<Kind>,
+    pub(crate) faults: Vec<FaultKind>,
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
     pub(crate) changes: Vec<Change>,
@@ -73,10 +85,15 @@ impl Plan {
             storm_ms: dice.within(10_000..=22_000),
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
-            faults: dice.some_of(Kind::ALL, share_of_faults),
+            faults: dice.some_of(FaultKind::value_variants().to_vec(), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
-            changes: (0..changes).map(|_| dice.pick(&Change::ALL)).collect(),
+            changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }
+    }
+
+    pub(crate) fn narrowed(self, focus: &Focus) -> Self {
+        let Focus { faults, changes } = focus.clone();
+        Self { faults: faults.unwrap_or(self.faults), changes: changes.unwrap_or(self.changes), ..self }
     }
 
     pub(crate) fn policy(&self, ledger: Name) -> StandardPolicy {

@@ -6,9 +6,9 @@ use sb_audit::{Allowances, Options, Setting};
 use sb_protocol::{Failure, Reason, Status};
 
 use crate::{
-    Breach, Check, Outcome, Plan, Tally,
+    Breach, Check, Focus, Outcome, Plan, Tally,
     clients::Clients,
-    faults::{Faults, Kind, MAX_SKEW_MS},
+    faults::{FaultKind, Faults, MAX_SKEW_MS},
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
@@ -31,8 +31,8 @@ struct Run {
 }
 
 /// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
-pub fn run(seed: u64) -> Outcome {
-    let plan = Arc::new(Plan::draw(seed));
+pub fn run(seed: u64, focus: &Focus) -> Outcome {
+    let plan = Arc::new(Plan::draw(seed).narrowed(focus));
     tracing::info!("seed {seed}: {plan}");
     let mut run = Run {
         clients: Clients::new(plan.clone()),
@@ -100,7 +100,8 @@ impl Run {
     fn lands_fresh_bundle(&mut self, deadline_ms: u64) -> bool {
         let id = self.clients.send_fresh_bundle(&mut self.world);
         self.wait(Self::tick, |run| run.clients.unfinished());
-        let may_expire = self.world.plan.faults.contains(&Kind::ClockJump) && self.world.now_ms < deadline_ms;
+        let may_expire =
+            self.world.plan.faults.contains(&FaultKind::ClockJump) && self.world.now_ms < deadline_ms;
         match self.clients.transactions[&id].outcome {
             Some(Status::Applied { .. }) => {}
             None | Some(Status::Failed(Failure { reason: Reason::Expired, .. })) if may_expire => {
@@ -142,7 +143,8 @@ impl Run {
         let Self { mut world, mut clients, operator, monitor } = self;
         let plan = &world.plan;
         let allowances = Allowances {
-            group_clocks_ms: CLOCK_SLACK_MS + u64::from(plan.faults.contains(&Kind::ClockJump)) * MAX_SKEW_MS,
+            group_clocks_ms: CLOCK_SLACK_MS
+                + u64::from(plan.faults.contains(&FaultKind::ClockJump)) * MAX_SKEW_MS,
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

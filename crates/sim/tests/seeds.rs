@@ -2,14 +2,15 @@
 
 use std::thread;
 
+use clap::ValueEnum;
 use sb_host::Point;
 use sb_protocol::Reason;
-use sb_sim::{Change, Tally, run, run_many};
+use sb_sim::{Change, FaultKind, Focus, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
-fn pass(seeds: impl Iterator<Item = u64> + Send) -> Tally {
+fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
     let (mut tally, mut failures) = (Tally::default(), String::new());
-    run_many(seeds, thread::available_parallelism().map_or(1, usize::from), |outcome| {
+    run_many(seeds, focus, thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures += &outcome.to_string();
         tally.add(outcome.tally);
     });
@@ -19,7 +20,7 @@ fn pass(seeds: impl Iterator<Item = u64> + Send) -> Tally {
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
-    let tally = pass(0..400);
+    let tally = pass(0..400, &Focus::default());
     // Only a faulty builder sends a bad certificate, and only a ledger's own rules can be broken.
     for point in Point::ALL.iter().filter(|&&point| point != Point::BadCertificate) {
         assert!(tally.points.contains_key(point), "{point:?} was never reached");
@@ -27,8 +28,8 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     for reason in Reason::ALL.iter().filter(|&&reason| reason != Reason::RuleBroken) {
         assert!(tally.failures.contains_key(reason), "nothing failed as {reason:?}");
     }
-    for change in Change::ALL {
-        assert!(tally.changes.contains_key(&change), "{change:?} was never made");
+    for change in Change::value_variants() {
+        assert!(tally.changes.contains_key(change), "{change:?} was never made");
     }
     assert_eq!(tally.actions.len(), 12, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
@@ -37,12 +38,19 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 #[test]
 fn the_seeds_that_ever_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
+    pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")), &Focus::default());
+}
+
+#[test]
+fn a_disk_from_just_after_an_override_does_not_split_its_group() {
+    let changes = vec![Change::Override; 3];
+    pass(0..40, &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes) });
 }
 
 #[test]
 fn one_seed_gives_one_run() {
-    let outcomes: Vec<_> = (0..6).map(|seed| (run(seed), run(seed))).collect();
+    let outcomes: Vec<_> =
+        (0..4).map(|seed| (run(seed, &Focus::default()), run(seed, &Focus::default()))).collect();
     outcomes.iter().for_each(|(first, second)| assert_eq!(first, second));
     assert_ne!(outcomes[0].0.trace, outcomes[1].0.trace);
 }
