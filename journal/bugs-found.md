@@ -110,3 +110,4 @@
 - **Cause:** a gateway learns that bundles are unfunded only at the next cut, and until then passed on all of them.
 - **Found by:** the flood benchmark.
 - **Fix:** a leader gets only 2,048 bundles at a time from senders with no standing. See `edge.md`.
+- **Fix:** an overtaken ping counts as lost; after a loss pings come every 20 ms; and followers that agree that only the leader loses pings take it for dead. A hurried hand-over was tried first, and still failed 3 of 400 seeds that had bad links alone: it too must cross the bad link, and a successor with a short log loses.

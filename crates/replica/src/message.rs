@@ -100,6 +100,8 @@ pub(crate) struct Report {
     pub(crate) fsync_ms: u64,
     /// About how long a commit would take if it led.
     pub(crate) lag_ms: u64,
+    /// Its leader, if their link is bad while those to a majority are good.
+    pub(crate) doubted_leader: Option<u16>,
 }
 
 /// Those of `raft`'s messages and fields that this crate lets onto the network.

@@ -31,6 +31,10 @@ const MAX_HANDICAP_MS: u64 = 120;
 const FOUNDING_MS: u64 = 1_000;
 /// After a pause, whatever queued up during it gets this long to arrive.
 const GRACE_MS: u64 = 60;
+/// A leader that was silent for this long has had a heartbeat lost or held up...
+const MISSED_HEARTBEAT_MS: u64 = 85;
+/// ...and its link is then watched closely for this long.
+const WARY_FOR_MS: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(super) struct Election {
@@ -38,7 +42,8 @@ pub(super) struct Election {
     /// Whether the replica could campaign at the last turn.
     is_eligible: bool,
     /// The last leader heard, and when.
-    leader: Option<(u16, u64)>,
+    pub(super) leader: Option<(u16, u64)>,
+    pub(super) wary_until_ms: u64,
     /// The term in which this replica last voted, for itself or another.
     voted_term: u64,
     campaigns: u32,
@@ -74,9 +79,20 @@ impl Consensus {
 
     pub(super) fn hear_leader(&mut self, leader: u16, now_ms: u64) {
         self.mend.has_followed = true;
-        self.election.leader = Some((leader, now_ms));
+        let last = self.election.leader.replace((leader, now_ms));
+        if last.is_some_and(|(_, heard_ms)| now_ms >= heard_ms + MISSED_HEARTBEAT_MS) {
+            (self.election.wary_until_ms, self.ping_at_ms) = (now_ms + WARY_FOR_MS, now_ms);
+        }
         self.election.campaigns = 0;
         self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms);
+    }
+
+    /// Takes the leader for dead without waiting for its silence.
+    pub(super) fn desert_leader(&mut self, now_ms: u64) {
+        if std::mem::replace(&mut self.raft.leader_id, raft::INVALID_ID) != raft::INVALID_ID {
+            tracing::warn!(node = %self.config.id, "a majority has a bad link to the leader, and deserts it");
+            self.election.campaign_at_ms = now_ms + self.turn_ms(now_ms);
+        }
     }
 
     /// Whether there is a leader that this replica would not help to depose.

@@ -2,10 +2,14 @@
 //!
 //! Every replica works out how long a commit would take if it led. A slow disk, a delay or a lossy
 //! link raises that figure on the harmed replica alone, since the others have a majority without it.
+//!
+//! A hand-over must itself cross the leader's link. So if that loses messages, which no machine does
+//! by being busy, the followers do not wait for one: they agree to take the leader for dead.
 
 use sb_host::Host;
 
 use super::Consensus;
+use crate::Standing;
 
 /// A peer is clearly fitter if the leader's lag is over twice its own, and this much more.
 const MARGIN_MS: u64 = 60;
@@ -61,6 +65,24 @@ impl Consensus {
         self.healthy_peers(now_ms).filter(|&voter| self.is_close_behind(voter)).filter_map(with_lag).min()
     }
 
+    /// The last leader, if its link loses pings and is clearly worse than the sound ones to a majority.
+    pub(super) fn doubted_leader(&self, now_ms: u64) -> Option<u16> {
+        let (leader, _) = self.election.leader.filter(|_| self.standing() == Standing::Good)?;
+        let loses = |number| Some(self.peers.get(&number)?.pings_lost(now_ms)? > 0);
+        let distance_ms = |number| self.peers.get(&number)?.distance_ms(now_ms);
+        let leader_ms = distance_ms(leader).filter(|_| loses(leader) == Some(true))?;
+        let others_ms =
+            self.for_quorum(|voter| distance_ms(voter).filter(|_| loses(voter) == Some(false)))?;
+        (others_ms.saturating_mul(2) < leader_ms.saturating_sub(MARGIN_MS)).then_some(leader)
+    }
+
+    /// Whether this replica is one of a majority that doubts the leader `number`.
+    pub(super) fn is_shunned(&self, number: u16, now_ms: u64) -> bool {
+        let doubted_by = |voter| self.peers.get(&voter)?.recent_report(now_ms)?.doubted_leader;
+        self.doubted_leader(now_ms) == Some(number)
+            && self.for_quorum(|voter| (doubted_by(voter) == Some(number)).then_some(0)).is_some()
+    }
+
     pub(super) fn consider_fitness(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
         if self.opening().is_none() {
@@ -68,15 +90,13 @@ impl Consensus {
         }
         let spare_ms = self.lag_ms(now_ms).saturating_sub(MARGIN_MS);
         let fitter = self.fittest_peer(now_ms).filter(|&(lag_ms, _)| lag_ms.saturating_mul(2) < spare_ms);
-        // Being busy loses no pings, and over a link that does, the usual courtesies take too long.
-        let is_urgent = self.for_quorum(|voter| self.peers.get(&voter)?.pings_lost(now_ms)) > Some(0);
         let lead = self.lead.as_mut().expect("it has an opening");
         lead.outdone_since_ms = fitter.and(lead.outdone_since_ms.or(Some(now_ms)));
         if let Some((_, successor)) = fitter
             && lead.outdone_since_ms.is_some_and(|since_ms| now_ms >= since_ms + OUTDONE_FOR_MS)
-            && (is_urgent || now_ms >= lead.since_ms + MIN_LEAD_MS)
+            && now_ms >= lead.since_ms + MIN_LEAD_MS
         {
-            self.hand_over(host, successor, is_urgent);
+            self.hand_over(host, successor);
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 const BRISK_PING_MS: u64 = 100;
 /// How often a settled follower does.
 const SETTLED_PING_MS: u64 = 200;
-/// How often any replica does once a ping has been lost, to learn soon how bad the link is.
+/// How often any replica does once a ping or a heartbeat has been lost, to learn soon how bad the link is.
 const WARY_PING_MS: u64 = 20;
 /// An unknown incarnation is pinged at once, but not more often than this.
 const MIN_PING_GAP_MS: u64 = 10;
@@ -24,7 +24,8 @@ impl Consensus {
     pub(super) fn ping_all(&mut self, host: &mut dyn Host) {
         let is_settled = self.lead.is_none() && self.standing() == Standing::Good;
         let now_ms = host.uptime_ms();
-        let is_wary = self.peers.values().any(|peer| peer.pings_lost(now_ms) > Some(0));
+        let is_wary = now_ms < self.election.wary_until_ms
+            || self.peers.values().any(|peer| peer.pings_lost(now_ms) > Some(0));
         let usual_ms = if is_settled { SETTLED_PING_MS } else { BRISK_PING_MS };
         self.ping_at_ms = now_ms + if is_wary { WARY_PING_MS } else { usual_ms };
         for number in self.acquaintances() {
@@ -92,6 +93,7 @@ impl Consensus {
             has_floor: self.floor.is_some(),
             fsync_ms: self.writer.fsync_ms(now_ms),
             lag_ms: self.lag_ms(now_ms),
+            doubted_leader: self.doubted_leader(now_ms),
         }
     }
 

@@ -46,7 +46,6 @@ pub(super) struct Lead {
     barrier_rounds: u64,
     check_quorum_at_ms: u64,
     hand_over_until_ms: Option<u64>,
-    is_hand_over_urgent: bool,
 }
 
 #[derive(Debug, Default)]
@@ -98,7 +97,6 @@ impl Consensus {
             barrier_rounds: 0,
             check_quorum_at_ms: now_ms + self.quorum_timeout_ms() + self.writer.fsync_ms(now_ms),
             hand_over_until_ms: None,
-            is_hand_over_urgent: false,
         });
     }
 
@@ -185,14 +183,12 @@ impl Consensus {
         self.lead.as_ref().and(self.raft.prs().get(raft_id(number))).map(|progress| progress.matched)
     }
 
-    /// Stops taking proposals, and tells `successor` to campaign as soon as it has the whole log. If
-    /// that `is_urgent`, it is told at once: should it lose, a peer with a longer log wins soon after.
-    pub(super) fn hand_over(&mut self, host: &mut dyn Host, successor: u16, is_urgent: bool) {
+    /// Stops taking proposals, and tells `successor` to campaign as soon as it has the whole log.
+    pub(super) fn hand_over(&mut self, host: &mut dyn Host, successor: u16) {
         tracing::info!(node = %self.config.id, successor, "handing over");
         host.reach(Point::HandedOver);
         let until_ms = host.uptime_ms() + HAND_OVER_TIMEOUT_MS + 3 * self.round_trip_ms();
-        let lead = self.lead.as_mut().expect("only a leader hands over");
-        (lead.hand_over_until_ms, lead.is_hand_over_urgent) = (Some(until_ms), is_urgent);
+        self.lead.as_mut().expect("only a leader hands over").hand_over_until_ms = Some(until_ms);
         self.step_locally(MessageType::MsgTransferLeader, raft_id(successor), Vec::new());
     }
 
@@ -256,7 +252,6 @@ impl Consensus {
     fn beat(&mut self, now_ms: u64) {
         let lead = self.lead.as_mut().expect("only a leader beats");
         lead.heartbeat_at_ms = now_ms;
-        let is_urgent = lead.is_hand_over_urgent;
         if lead.hand_over_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
             lead.since_ms = now_ms;
             self.raft.abort_leader_transfer();
@@ -269,7 +264,7 @@ impl Consensus {
                 .raft
                 .prs()
                 .get(successor)
-                .is_some_and(|it| is_urgent || it.matched == self.log().last().index)
+                .is_some_and(|progress| progress.matched == self.log().last().index)
         {
             self.raft.send_timeout_now(successor);
         }

@@ -82,7 +82,7 @@ impl Consensus {
                     Some(wanted) => self.healthy_peers(now_ms).find(|&number| number == wanted),
                     None => self.fittest_peer(now_ms).map(|(_, number)| number),
                 };
-                self.hand_over(host, successor.ok_or(OperationError::NoFitSuccessor)?, false);
+                self.hand_over(host, successor.ok_or(OperationError::NoFitSuccessor)?);
                 Ok(())
             }
         }

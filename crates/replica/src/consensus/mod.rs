@@ -194,6 +194,9 @@ impl Consensus {
             return;
         }
         let (kind, term, is_rejection) = (message.msg_type, message.term, message.reject);
+        if term == self.raft.term && self.is_shunned(from, now_ms) {
+            return self.desert_leader(now_ms);
+        }
         self.raft.step(message).expect("`raft` refuses only proposals");
         self.absorb();
         if term == self.raft.term {
