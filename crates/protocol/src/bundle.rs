@@ -226,15 +226,44 @@ pub struct SignedBundle {
 impl SignedBundle {
     /// Checks its form and its signatures. This is the costly step: about 40 µs a signature.
     pub fn check(self, network: &Network) -> Result<CheckedBundle, Refusal> {
-        self.bundle.check_form(network)?;
+        self.check_form(network)?;
         let digest = eip712::bundle_digest(&self.bundle);
-        let signers = self.bundle.signers();
-        let signed = signers.len() == self.signatures.len()
-            && signers.iter().zip(&self.signatures).all(|(&who, sign)| sign.signer(&digest) == Some(who));
-        if !signed {
+        let signers: SmallVec<[_; 4]> = self.signatures.iter().map(|it| it.signer(&digest)).collect();
+        self.signed_by(&signers, &digest, network)
+    }
+
+    /// [`SignedBundle::check`] for each, at about a quarter of the cost if there are many.
+    pub fn check_all(all: Vec<Self>, network: &Network) -> Vec<Result<CheckedBundle, Refusal>> {
+        let all: Vec<_> = all.into_iter().map(|signed| signed.check_form(network).map(|()| signed)).collect();
+        let digests = eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>());
+        let signed = all.iter().flatten().zip(&digests);
+        let signed = signed.flat_map(|(it, digest)| it.signatures.iter().map(move |one| (one, digest)));
+        let signers = Signature::signers(&signed.collect::<Vec<_>>());
+        let (mut signers, mut digests) = (signers.as_slice(), digests.iter());
+        let judge = |signed: Result<Self, Refusal>| {
+            let signed = signed?;
+            let signers = signers.split_off(..signed.signatures.len()).expect("one for each signature");
+            signed.signed_by(signers, digests.next().expect("one for each of good form"), network)
+        };
+        all.into_iter().map(judge).collect()
+    }
+
+    /// Also bounds the number of signatures, before any work is spent on them.
+    fn check_form(&self, network: &Network) -> Result<(), Refusal> {
+        self.bundle.check_form(network)?;
+        (self.signatures.len() == self.bundle.signers().len()).then_some(()).ok_or(Refusal::BadSignature)
+    }
+
+    fn signed_by(
+        self,
+        signers: &[Option<Address>],
+        digest: &Hash,
+        network: &Network,
+    ) -> Result<CheckedBundle, Refusal> {
+        if !self.bundle.signers().into_iter().map(Some).eq(signers.iter().copied()) {
             return Err(Refusal::BadSignature);
         }
-        let id = self.bundle.id_from(&digest, network).expect("the form was checked");
+        let id = self.bundle.id_from(digest, network).expect("the form was checked");
         Ok(CheckedBundle { id, bundle: self.bundle, signatures: self.signatures })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use keccak_asm::{Digest, Keccak256};
+use sb_wide::{keccak, keccak_all};
 use serde_json::{Value, json};
 
 use crate::{Bundle, BundleId, Hash, Name, Step};
@@ -34,7 +34,7 @@ struct Constants {
     bundle: Word,
     step: Word,
     cancel: Word,
-    empty: Word,
+    no_words: Word,
 }
 
 static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
@@ -48,7 +48,7 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
         bundle: keccak(spell("Bundle", BUNDLE) + &spell("Step", STEP)),
         step: keccak(spell("Step", STEP)),
         cancel: keccak(spell("Cancel", CANCEL)),
-        empty: keccak(""),
+        no_words: keccak(""),
     }
 });
 
@@ -65,58 +65,75 @@ pub fn typed_data() -> Value {
 
 /// What a bundle's signers sign.
 pub fn bundle_digest(bundle: &Bundle) -> Hash {
-    let steps = array(bundle.steps.iter().map(step_hash));
-    let mut salt = [0; 32];
-    salt[..8].copy_from_slice(&bundle.salt.0);
-    digest(&[CONSTANTS.bundle, text(&bundle.network), steps, padded(&bundle.expires_at.to_be_bytes()), salt])
+    bundle_digests(&[bundle])[0]
+}
+
+/// [`bundle_digest`] for each. It goes level by level, since hashes are cheaper many at a time.
+pub fn bundle_digests(bundles: &[&Bundle]) -> Vec<Hash> {
+    let step_hashes = step_hashes(&bundles.iter().flat_map(|bundle| &bundle.steps).collect::<Vec<_>>());
+    let mut rest = step_hashes.as_slice();
+    let fields = bundles.iter().flat_map(|bundle| {
+        let steps = rest.split_off(..bundle.steps.len()).expect("a hash for each step");
+        [bundle.network.as_bytes(), steps.as_flattened()]
+    });
+    let fields = keccak_all(&fields.collect::<Vec<_>>());
+    let structs = bundles.iter().zip(fields.as_chunks().0).map(|(bundle, &[network, steps])| {
+        let mut salt = [0; 32];
+        salt[..8].copy_from_slice(&bundle.salt.0);
+        [CONSTANTS.bundle, network, steps, padded(&bundle.expires_at.to_be_bytes()), salt]
+    });
+    digests(&structs.collect::<Vec<_>>())
 }
 
 /// What a signer signs to cancel the bundle `id`.
 pub fn cancel_digest(network: Name, id: &BundleId) -> Hash {
-    digest(&[CONSTANTS.cancel, text(&network), id.0])
+    digests(&[[CONSTANTS.cancel, keccak(network.as_bytes()), id.0]])[0]
 }
 
-fn step_hash(step: &Step) -> Word {
-    let words = [
-        CONSTANTS.step,
-        text(&step.ledger),
-        text(&step.action),
-        padded(&step.from.0),
-        padded(&step.to.0),
-        text(&step.asset),
-        padded(&step.amount.to_be_bytes()),
-        padded(&step.price.to_be_bytes()),
-        padded(&step.seat.to_be_bytes()),
-        padded(&[step.payment]),
-        if step.accepts.is_empty() { CONSTANTS.empty } else { array(step.accepts.iter().map(text)) },
-    ];
-    keccak(words.as_flattened())
+fn step_hashes(steps: &[&Step]) -> Vec<Word> {
+    let names = steps.iter().flat_map(|step| [&step.ledger, &step.action, &step.asset]).map(Name::as_bytes);
+    let names = keccak_all(&names.collect::<Vec<_>>());
+    let structs = steps.iter().zip(names.as_chunks().0).map(|(step, &[ledger, action, asset])| {
+        [
+            CONSTANTS.step,
+            ledger,
+            action,
+            padded(&step.from.0),
+            padded(&step.to.0),
+            asset,
+            padded(&step.amount.to_be_bytes()),
+            padded(&step.price.to_be_bytes()),
+            padded(&step.seat.to_be_bytes()),
+            padded(&[step.payment]),
+            names_hash(&step.accepts),
+        ]
+    });
+    struct_hashes(&structs.collect::<Vec<_>>())
 }
 
-fn digest(message: &[Word]) -> Hash {
-    let mut hasher = Keccak256::new();
-    hasher.update([0x19, 0x01]);
-    hasher.update(CONSTANTS.domain);
-    hasher.update(keccak(message.as_flattened()));
-    Hash(hasher.finalize().into())
+fn names_hash(names: &[Name]) -> Word {
+    if names.is_empty() {
+        return CONSTANTS.no_words;
+    }
+    keccak(keccak_all(&names.iter().map(Name::as_bytes).collect::<Vec<_>>()).as_flattened())
 }
 
-fn array(words: impl Iterator<Item = Word>) -> Word {
-    let mut hasher = Keccak256::new();
-    words.for_each(|word| hasher.update(word));
-    hasher.finalize().into()
+fn struct_hashes<const WORDS: usize>(structs: &[[Word; WORDS]]) -> Vec<Word> {
+    keccak_all(&structs.iter().map(|words| words.as_flattened()).collect::<Vec<_>>())
 }
 
-fn text(name: &Name) -> Word {
-    if name.is_empty() { CONSTANTS.empty } else { keccak(name.as_bytes()) }
+fn digests<const WORDS: usize>(messages: &[[Word; WORDS]]) -> Vec<Hash> {
+    let enveloped = struct_hashes(messages).into_iter().map(|message| {
+        let mut bytes = [0; 66];
+        bytes[..2].copy_from_slice(&[0x19, 0x01]);
+        bytes[2..].copy_from_slice([CONSTANTS.domain, message].as_flattened());
+        bytes
+    });
+    keccak_all(&enveloped.collect::<Vec<_>>()).into_iter().map(Hash).collect()
 }
 
 fn padded(bytes: &[u8]) -> Word {
     let mut word = [0; 32];
     word[32 - bytes.len()..].copy_from_slice(bytes);
     word
-}
-
-pub(crate) fn keccak(bytes: impl AsRef<[u8]>) -> Word {
-    Keccak256::digest(bytes).into()
 }

@@ -1,9 +1,7 @@
 //! Users' keys: secp256k1, with Ethereum's addresses and signatures.
 
-use secp256k1::{
-    Message, PublicKey, SECP256K1, SecretKey,
-    ecdsa::{RecoverableSignature, RecoveryId},
-};
+use sb_wide::{Claim, Key, keccak, keccak_all, recover_all};
+use secp256k1::{Message, SECP256K1, SecretKey};
 
 use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
 
@@ -20,8 +18,7 @@ byte_string!(
 );
 
 impl Address {
-    fn of(key: &PublicKey) -> Self {
-        let hash = eip712::keccak(&key.serialize_uncompressed()[1..]);
+    fn from_hash_of_key(hash: &[u8; 32]) -> Self {
         Self(*hash.last_chunk().expect("a hash is longer than an address"))
     }
 }
@@ -29,13 +26,26 @@ impl Address {
 impl Signature {
     /// Who made it, if it is a signature of `digest` at all.
     pub fn signer(&self, digest: &Hash) -> Option<Address> {
-        let recovery = match self.0[64] {
-            0 | 27 => RecoveryId::Zero,
-            1 | 28 => RecoveryId::One,
+        Some(Address::from_hash_of_key(&keccak(self.claim(digest)?.recover()?)))
+    }
+
+    /// [`Signature::signer`] for each, at about a quarter of the cost if there are many.
+    pub fn signers(signed: &[(&Self, &Hash)]) -> Vec<Option<Address>> {
+        let claims: Vec<_> = signed.iter().map(|(signature, digest)| signature.claim(digest)).collect();
+        let keys = recover_all(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let hashes = keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
+        let (mut keys, mut addresses) = (keys.iter(), hashes.iter().map(Address::from_hash_of_key));
+        claims.iter().map(|claim| claim.and_then(|_| *keys.next()?).and_then(|_| addresses.next())).collect()
+    }
+
+    fn claim(&self, digest: &Hash) -> Option<Claim> {
+        let [signature @ .., parity] = self.0;
+        let is_odd = match parity {
+            0 | 27 => false,
+            1 | 28 => true,
             _ => return None,
         };
-        let signature = RecoverableSignature::from_compact(&self.0[..64], recovery).ok()?;
-        SECP256K1.recover_ecdsa(Message::from_digest(digest.0), &signature).ok().as_ref().map(Address::of)
+        Some(Claim { digest: digest.0, signature, is_odd })
     }
 }
 
@@ -64,7 +74,7 @@ impl Wallet {
 
     /// Its address. This takes about 20 µs, so keep the answer.
     pub fn address(&self) -> Address {
-        Address::of(&self.0.public_key(SECP256K1))
+        Address::from_hash_of_key(&keccak(&self.0.public_key(SECP256K1).serialize_uncompressed()[1..]))
     }
 
     /// Its signature of `digest`.

@@ -1,8 +1,10 @@
 //! What is refused without looking at any state.
 
-use sb_protocol::{Bundle, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, Step, action, eip712};
+use sb_protocol::{
+    Bundle, MAX_AMOUNT, MAX_STEPS, Name, Refusal, Refusal::*, SignedBundle, Step, action, eip712,
+};
 
-use crate::sample::{checkout, network, wallet};
+use crate::sample::{checkout, network, single, wallet};
 
 const ELSEWHERE: Name = Name::new("elsewhere");
 
@@ -52,7 +54,7 @@ fn every_signer_must_sign_the_whole_bundle_in_order() {
     let sign = |number, bundle: &Bundle| wallet(number).sign_digest(&eip712::bundle_digest(bundle));
     let (first, second) = (sign(1, &bundle), sign(2, &bundle));
     let check = |signatures: &[_]| {
-        sb_protocol::SignedBundle { bundle: bundle.clone(), signatures: signatures.into() }.check(&network())
+        SignedBundle { bundle: bundle.clone(), signatures: signatures.into() }.check(&network())
     };
     assert!(check(&[first, second]).is_ok());
     let wrong: [&[_]; _] = [
@@ -66,5 +68,40 @@ fn every_signer_must_sign_the_whole_bundle_in_order() {
     ];
     for signatures in wrong {
         assert_eq!(check(signatures), Err(BadSignature));
+    }
+}
+
+#[test]
+fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
+    let flaws: [fn(&mut SignedBundle); _] = [
+        |_| {},
+        |signed| signed.bundle.network = ELSEWHERE,
+        |signed| signed.bundle.steps.clear(),
+        |signed| signed.bundle.expires_at += 1,
+        |signed| signed.signatures.clear(),
+        |signed| signed.signatures.reverse(),
+        |signed| signed.signatures[0].0[64] = 2,
+        |signed| signed.signatures[0].0[64] = 55 - signed.signatures[0].0[64],
+        |signed| signed.signatures[0].0[..32].fill(0),
+        |signed| signed.signatures[0].0[0] ^= 1,
+    ];
+    let draw = |number: usize| {
+        let mut bundle = if number.is_multiple_of(3) { single() } else { checkout() };
+        bundle.salt.0 = number.to_le_bytes();
+        let signers = &[1, 2 + number as u8][..bundle.steps.len().min(2)];
+        for (step, &signer) in bundle.steps.iter_mut().zip(signers.iter().cycle()) {
+            step.from = wallet(signer).address();
+        }
+        let digest = eip712::bundle_digest(&bundle);
+        let signatures = signers.iter().map(|&signer| wallet(signer).sign_digest(&digest)).collect();
+        let mut signed = SignedBundle { bundle, signatures };
+        flaws[number % 2 * (number / 2 % flaws.len())](&mut signed);
+        signed
+    };
+    let (all, network): (Vec<_>, _) = ((0..70).map(draw).collect(), network());
+    let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
+    assert!(alone.iter().step_by(2).all(Result::is_ok) && alone.contains(&Err(BadSignature)));
+    for count in 0..=all.len() {
+        assert_eq!(SignedBundle::check_all(all[..count].to_vec(), &network), alone[..count]);
     }
 }

@@ -1,0 +1,45 @@
+//! The vector code, and the only way into it.
+
+mod curve;
+mod field;
+#[cfg(test)]
+mod field_tests;
+mod keccak;
+mod recover;
+#[cfg(test)]
+mod recover_tests;
+mod scalar;
+
+use crate::{Claim, Key};
+
+/// How many 64-bit numbers a vector holds.
+const PLACES: usize = 8;
+
+/// One bit for each place.
+type Mask = u8;
+
+/// Proof that this processor has the instructions.
+#[derive(Clone, Copy)]
+pub(crate) struct Vectors(());
+
+#[allow(unsafe_code, reason = "the compiler cannot know which processor will run the program")]
+impl Vectors {
+    pub(crate) fn detect() -> Option<Self> {
+        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
+    }
+
+    /// The keys of the first claims. `None` says nothing about a claim but that it is not ordinary.
+    pub(crate) fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Key>> {
+        // SAFETY: `detect` has found the instructions, which is all that the function needs.
+        unsafe { recover::ordinary(claims) }
+    }
+
+    pub(crate) fn keccak_all(self, inputs: &[&[u8]]) -> Vec<[u8; 32]> {
+        // SAFETY: as above.
+        unsafe { keccak::hash_all(inputs) }
+    }
+}
+
+fn mask_where(holds: impl Fn(usize) -> bool) -> Mask {
+    (0..PLACES).fold(0, |mask, place| mask | Mask::from(holds(place)) << place)
+}
