@@ -111,3 +111,32 @@
 - **Found by:** the flood benchmark.
 - **Fix:** a leader gets only 2,048 bundles at a time from senders with no standing. See `edge.md`.
 - **Fix:** an overtaken ping counts as lost; after a loss pings come every 20 ms; and followers that agree that only the leader loses pings take it for dead. A hurried hand-over was tried first, and still failed 3 of 400 seeds that had bad links alone: it too must cross the bad link, and a successor with a short log loses.
+
+
+## One ledger's bad answer could stop the builder
+
+- **Symptom:** a panic, "a cell holds what its rules wrote", on a mutated answer to a read.
+- **Cause:** execution took an undecodable cell for a broken invariant, but builders and gateways have their cells from a ledger.
+- **Found by:** fuzzing the messages between roles.
+- **Fix:** such a step *depends*, so its bundle waits and nothing is wrongly failed.
+
+## A manifest could ask for all of a machine's memory
+
+- **Symptom:** a replica that started on a manifest with a good checksum and an absurd stream length was killed for its memory.
+- **Cause:** the read-back after a load, and a fetch, each listed every range that the manifest named.
+- **Found by:** fuzzing the manifest.
+- **Fix:** the read-back walks the ranges without listing them, and a fetch of more than 2^24 ranges stops the node with a message.
+
+## Messages that no replica would send reached panics in `raft`
+
+- **Symptom:** four panics: a slice out of bounds, a commit out of range, a membership with no voter, and a term that overflowed.
+- **Cause:** `raft` takes term 0 to match any index that its log lacks; memberships in entries, and terms in pongs, were not checked.
+- **Found by:** fuzzing the messages of a live group, the rarest about once in ten million inputs. The membership also came from the log and the manifest.
+- **Fix:** such messages are dropped, and a membership with no voter does not decode.
+
+## Two overflows on unchecked numbers
+
+- **Symptom:** panics on a notice with the highest possible count, and on a network file with a huge `slotMs` or `delayMs`.
+- **Cause:** plain arithmetic on numbers from outside.
+- **Found by:** fuzzing the messages between roles, and the network file.
+- **Fix:** the count saturates, and the network file's check names the key.

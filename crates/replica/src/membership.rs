@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// A group's members, as one entry of the log sets them.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,13 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    /// For one that is to take effect: `raft` cannot do without a voter.
+    pub(crate) fn decode_with_voter<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let members = Self::deserialize(deserializer)?;
+        let has_voter = !members.voters.is_subset(&members.learners);
+        has_voter.then_some(members).ok_or_else(|| de::Error::custom("a group needs a voter"))
+    }
+
     /// The voters and the learners.
     pub(crate) fn all(&self) -> impl Iterator<Item = u16> + '_ {
         self.voters.union(&self.learners).copied()

@@ -148,21 +148,18 @@ impl RaftMessage {
         }
     }
 
-    /// `raft` takes term 0 to match any index that its log lacks, and cannot do without a voter.
-    fn has_sound_entries(&self) -> bool {
-        let is_sound = |(term, payload): &(u64, Payload)| {
-            *term != 0
-                && !matches!(payload, Payload::Members(members) if members.voters.is_subset(&members.learners))
-        };
-        self.entries.is_empty()
-            || (self.previous.term != 0 || self.previous.index == 0) && self.entries.iter().all(is_sound)
+    /// `raft` takes term 0 to match any index that its log lacks.
+    fn is_sound_if_append(&self) -> bool {
+        KINDS.get(usize::from(self.kind)) != Some(&MessageType::MsgAppend)
+            || (self.previous.term != 0 || self.previous.index == 0)
+                && self.entries.iter().all(|(term, _)| *term != 0)
     }
 
     /// `None` if no replica could have sent it.
     pub(crate) fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
         let is_sound = (1..MAX_COUNT).contains(&self.term)
             && self.previous.index.max(self.rejected.unwrap_or(0)) < MAX_COUNT
-            && self.has_sound_entries();
+            && self.is_sound_if_append();
         let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| is_sound)?;
         let entries = self.entries.iter().zip(self.previous.index + 1..);
         Some(eraftpb::Message {

@@ -25,6 +25,7 @@ impl Position {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
     pub(crate) position: Position,
+    #[serde(deserialize_with = "Membership::decode_with_voter")]
     pub(crate) members: Membership,
 }
 
@@ -36,7 +37,7 @@ pub(crate) enum Payload {
     /// A command for the machine.
     Command(Bytes),
     /// The members from here on.
-    Members(Membership),
+    Members(#[serde(deserialize_with = "Membership::decode_with_voter")] Membership),
 }
 
 /// One entry. It names the one before it, so a log can be rebuilt from entries found in any order.
