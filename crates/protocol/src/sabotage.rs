@@ -31,11 +31,13 @@ pub enum Bug {
     PaymentBuysTwice,
     /// A plain shared sequencer: every bundle is included everywhere, with no simulation or votes.
     InclusionOnly,
+    /// A ledger begins no block until the parts of its last one are settled.
+    LedgerWaitsForBuilder,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -47,6 +49,7 @@ impl Bug {
         Self::VoteOnOldDisk,
         Self::PaymentBuysTwice,
         Self::InclusionOnly,
+        Self::LedgerWaitsForBuilder,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::Key;
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, LinkId, Name, Veto};
+use sb_protocol::{Base, BundleId, LinkId, Name, Veto, sabotage::Bug};
 use sb_service::{Call, Response};
 
 use super::Context;
@@ -144,7 +144,8 @@ impl Slot {
             }
             self.seal(cx, slot);
         }
-        if !self.cutting && now > self.sealing.max(cx.core().sealed_slot()) {
+        let is_stalled = Bug::LedgerWaitsForBuilder.is_planted() && cx.core().open_links().next().is_some();
+        if !self.cutting && !is_stalled && now > self.sealing.max(cx.core().sealed_slot()) {
             self.cutting = true;
             let next_cut_ms = (now + 1) * cx.network.slot_ms;
             cx.propose(ChainCommand::Cut {

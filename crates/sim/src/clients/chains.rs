@@ -1,5 +1,7 @@
 //! Fetches the ledgers' chains for the check, a block at a time.
 
+use std::collections::btree_map::Entry;
+
 use sb_client::{
     ApiError,
     api::{GetBlock, Reply, Request},
@@ -31,8 +33,8 @@ impl Clients {
     /// Begins to follow each chain that is not yet followed.
     pub(crate) fn follow_chains(&mut self, world: &World) {
         for ledger in &world.network.ledgers {
-            if !self.chains.contains_key(&ledger.name) {
-                self.chains.insert(ledger.name, Fetch::default());
+            if let Entry::Vacant(unfollowed) = self.chains.entry(ledger.name) {
+                unfollowed.insert(Fetch::default());
                 self.put_off(world.now_ms, Errand::Fetch(ledger.name));
             }
         }

@@ -9,6 +9,8 @@
 //!
 //! The number is of slots. `transfers:1` shows a restart.
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark needs a clock")]
+
 mod files;
 mod state;
 
