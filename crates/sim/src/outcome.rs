@@ -15,6 +15,8 @@ pub enum Check {
     Record(Promise),
     /// A single on a healthy ledger is final within 2 s.
     Isolation,
+    /// Without faults a ledger misses no slot, even while it is changed or restarted in turn.
+    EverySlot,
     /// A receipt proves what it is for.
     Receipts,
     /// A term has one leader, and replicas that have applied the same log have the same state.
@@ -34,6 +36,7 @@ impl fmt::Display for Check {
         f.pad(match self {
             Self::Record(promise) => return promise.fmt(f),
             Self::Isolation => "isolation",
+            Self::EverySlot => "every slot",
             Self::Receipts => "receipts",
             Self::Agreement => "agreement",
             Self::Recovery => "recovery",

@@ -14,11 +14,11 @@ use crate::{dice::Dice, faults::FaultKind, operator::Change};
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Focus {
-    /// Give every seed these faults, instead of those that it draws.
-    #[arg(long, value_delimiter = ',')]
+    /// Give every seed these faults, or none, instead of those that it draws.
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<FaultKind>>,
     /// Have the operator make these changes in every seed, instead of those that it draws.
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub changes: Option<Vec<Change>>,
 }
 
@@ -94,6 +94,12 @@ impl Plan {
     pub(crate) fn narrowed(self, focus: &Focus) -> Self {
         let Focus { faults, changes } = focus.clone();
         Self { faults: faults.unwrap_or(self.faults), changes: changes.unwrap_or(self.changes), ..self }
+    }
+
+    /// Whether no machine fails.
+    pub(crate) fn is_calm(&self) -> bool {
+        let loses_machines = |change: &Change| matches!(change, Change::ReplaceMachine | Change::Override);
+        self.faults.is_empty() && !self.changes.iter().any(loses_machines)
     }
 
     pub(crate) fn policy(&self, ledger: Name) -> StandardPolicy {

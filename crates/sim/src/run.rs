@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_audit::{Allowances, Options, Setting};
-use sb_protocol::{Failure, Reason, Status};
+use sb_protocol::{Block, Failure, Header, Reason, Status};
 
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
@@ -156,6 +156,9 @@ impl Run {
             sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
+        if world.plan.is_calm() {
+            breaches.extend(chains.values().find_map(|blocks| missed_slot(blocks)));
+        }
         if world.network.retention_s.is_none() && breaches.is_empty() {
             let unchecked = verdict.unchecked.keys().cloned();
             breaches.extend(unchecked.map(|detail| Breach { check: Check::Unchecked, detail }));
@@ -173,4 +176,10 @@ impl Run {
         clients.transactions.values().for_each(|it| tally.count(&it.signed.bundle, it.outcome));
         Outcome { seed: world.plan.seed, breaches, tally, trace: world.trace.finalize() }
     }
+}
+
+fn missed_slot(blocks: &[Block]) -> Option<Breach> {
+    let pair = blocks.windows(2).find(|pair| pair[1].seal.header.slot > pair[0].seal.header.slot + 1)?;
+    let Header { ledger, slot, .. } = pair[0].seal.header;
+    Some(Breach { check: Check::EverySlot, detail: format!("{ledger} has no block in slot {}", slot + 1) })
 }

@@ -48,6 +48,12 @@ fn a_disk_from_just_after_an_override_does_not_split_its_group() {
 }
 
 #[test]
+fn planned_changes_miss_no_slot() {
+    let changes = vec![Change::RestartInTurn, Change::AddReplicas, Change::RestartInTurn, Change::AddLedger];
+    pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes) });
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let outcomes: Vec<_> =
         (0..4).map(|seed| (run(seed, &Focus::default()), run(seed, &Focus::default()))).collect();
