@@ -2,17 +2,20 @@
 
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
 use sb_host::{Host, Point};
-use sb_protocol::{Bundle, BundleId, Name, Refusal, SignedBundle, Status};
+use sb_protocol::{Bundle, BundleId, Name, Network, Refusal, SignedBundle, Status};
 use sb_service::{Request, Response};
 
 use crate::{
     CallId, FeedId, Gateway, Origin, gateway::Purpose, probation::Unproven, senders::Pass, watches::Watcher,
 };
 
-/// The least time between two batches for a group. A message costs far more than a bundle in it.
-const BATCH_GAP_MS: u64 = 2;
+/// The time between two batches for a group, just before a slot starts and long before.
+const MIN_BATCH_GAP_MS: u64 = 2;
+const MAX_BATCH_GAP_MS: u64 = 16;
 /// The same while the group has no leader, so that its backlog goes out in few messages.
 const LEADERLESS_BATCH_GAP_MS: u64 = 50;
+/// A batch of this many has little to gain by waiting.
+const AMPLE_BATCH_BUNDLES: usize = 64;
 /// The most unacknowledged bundles for one group.
 const MAX_SAVING: usize = 65_536;
 /// From here on, only light senders' bundles are taken.
@@ -151,8 +154,13 @@ impl Gateway {
     /// Returns when the next batch is due.
     pub(crate) fn send_due_batches(&mut self, host: &mut dyn Host) -> u64 {
         let (now_ms, mut next_due_ms, mut due) = (host.uptime_ms(), u64::MAX, Vec::new());
+        let usual_gap_ms = batch_gap_ms(&self.config.network, host.wall_ms());
         for (&name, group) in self.groups.iter().filter(|(_, group)| !group.batch.bundles.is_empty()) {
-            let gap_ms = self.caller.leader(host, name).map_or(LEADERLESS_BATCH_GAP_MS, |_| BATCH_GAP_MS);
+            let gap_ms = match self.caller.leader(host, name) {
+                None => LEADERLESS_BATCH_GAP_MS,
+                Some(_) if group.batch.bundles.len() >= AMPLE_BATCH_BUNDLES => MIN_BATCH_GAP_MS,
+                Some(_) => usual_gap_ms,
+            };
             match group.batch.last_sent_ms + gap_ms {
                 due_ms if due_ms <= now_ms => due.push(name),
                 due_ms => next_due_ms = next_due_ms.min(due_ms),
@@ -225,4 +233,11 @@ impl Gateway {
             self.answer(slip.call, sending.into_answer());
         }
     }
+}
+
+/// A message costs far more than a bundle in it, and signatures are cheaper to check many at a time.
+/// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
+fn batch_gap_ms(network: &Network, time_ms: u64) -> u64 {
+    let until_slot_ms = (network.slot_ms - time_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
+    (until_slot_ms / 8).clamp(MIN_BATCH_GAP_MS, MAX_BATCH_GAP_MS)
 }

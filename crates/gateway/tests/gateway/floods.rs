@@ -93,12 +93,15 @@ fn a_new_connection_does_not_clear_an_addresss_record() {
         stage.origin = client(connection, 1);
         stage.send((0..1000).map(payment), None);
         stage.pass(2);
-        let asked = stage.asked(MONEY);
-        admitted += asked.bundles().len();
-        stage.judge(&asked, &Err(Refusal::BadSignature));
+        for asked in stage.all_asked(MONEY) {
+            admitted += asked.bundles().len();
+            stage.judge(&asked, &Err(Refusal::BadSignature));
+        }
         stage.gateway.hang_up(stage.origin);
     }
-    assert!(admitted < 6_500, "{admitted} of 50,000");
+    stage.pass_batch_gap();
+    admitted += stage.all_asked(MONEY).iter().flat_map(Asked::bundles).count();
+    assert!((1000..6_500).contains(&admitted), "{admitted} of 50,000");
 }
 
 #[test]

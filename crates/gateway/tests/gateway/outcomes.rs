@@ -17,7 +17,7 @@ fn watching() -> (Stage, FeedId, BundleId) {
 }
 
 fn save(stage: &mut Stage, status: Status) {
-    stage.pass(2);
+    stage.pass_batch_gap();
     stage.send([payment(1)], Some(5));
     let asked = stage.asked(MONEY);
     stage.judge(&asked, &Ok(status));
@@ -49,7 +49,7 @@ fn a_wait_is_counted_once_from_the_first_arrival_and_rounded_up() {
     stage.notify(MONEY, vec![(id, APPLIED)]);
     stage.notify(MONEY, vec![(id, APPLIED)]);
     let traffic = stage.call(GetTraffic {});
-    let expected = Traffic { refused: 0, applied: 1, failed: 0, waits_ms: vec![(1008, 1)] };
+    let expected = Traffic { refused: 0, applied: 1, failed: 0, waits_ms: vec![(1024, 1)] };
     assert_eq!(stage.answer(&traffic), Some(Ok(expected)));
 }
 

@@ -71,8 +71,19 @@ fn the_first_bundle_goes_at_once_and_those_close_behind_it_go_together() {
         stage.send([payment(salt)], None);
     }
     assert_eq!(stage.asked(MONEY).bundles(), [payment(0)]);
-    stage.pass(2);
+    stage.pass_batch_gap();
     assert_eq!(stage.asked(MONEY).bundles(), [payment(1), payment(2)]);
+}
+
+#[test]
+fn no_bundle_waits_past_the_start_of_a_slot_for_others_to_join_it() {
+    let mut stage = Stage::new();
+    stage.pass(895);
+    for salt in 0..2 {
+        stage.send([payment(salt)], None);
+    }
+    stage.pass(2);
+    assert_eq!(stage.all_asked(MONEY).len(), 2);
 }
 
 #[test]

@@ -163,6 +163,11 @@ impl Stage {
         self.world.now_ms = until_ms;
     }
 
+    /// Lets as much time pass as a batch may wait.
+    pub(crate) fn pass_batch_gap(&mut self) {
+        self.pass(16);
+    }
+
     pub(crate) fn call<M: Method>(&mut self, call: M) -> Ticket<M> {
         self.calls += 1;
         self.gateway.call(&mut self.world, CallId(self.calls), self.origin, call.into());
