@@ -15,7 +15,7 @@ const HALVING_MS: u64 = 25;
 const SENDER_BUCKETS: usize = 1 << 16;
 
 /// The longest that checked bundles wait for others to share their entry of the log.
-const MAX_GATHER_MS: u64 = 12;
+const MAX_GATHER_MS: u64 = 16;
 /// The most bundles in one entry.
 const MAX_ENTRY_BUNDLES: usize = 4096;
 

@@ -9,6 +9,8 @@ use sb_host::{Done, Job, Lane};
 use crate::mailbox::Mailbox;
 
 const READ_THREADS: usize = 4;
+/// More would outrun the core thread, and each holds memory of its own.
+const MAX_COMPUTE_THREADS: usize = 8;
 /// Signature checks yield to every core thread and log write on the machine.
 const COMPUTE_NICENESS: i32 = 10;
 
@@ -25,7 +27,7 @@ impl Lanes {
             pool("log", 1, 0),
             pool("store", 1, 0),
             pool("read", READ_THREADS, 0),
-            pool("compute", cores, COMPUTE_NICENESS),
+            pool("compute", cores.min(MAX_COMPUTE_THREADS), COMPUTE_NICENESS),
         ])
     }
 
