@@ -1,0 +1,233 @@
+"""What the wallets send and the readers ask. Nothing here judges an answer."""
+import asyncio
+import random
+import time
+
+from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_digest, hexed
+
+MONEY = ["payments-0", "payments-1"]
+TICKETS, MARKET, POINTS = "ticketing-0", "marketplace-0", "loyalty-0"
+WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(303)))}
+ISSUER, SELLER, BANNED, *USERS = WALLETS
+POOR = USERS[:30]
+PRICE, SEATS, SALE_S = 10, 40, 3
+DRAIN_LIMIT_S = 90
+
+
+def step(ledger, action, actor, **fields):
+    return {"ledger": ledger, "action": action, "from": actor} | UNUSED | fields
+
+
+def sign(bundle, digest):
+    return [WALLETS[actor].sign(digest) for actor in dict.fromkeys(step["from"] for step in bundle["steps"])]
+
+
+class Clients:
+    def __init__(self, connections, seed, record):
+        self.connections, self.dice, self.record = connections, random.Random(seed), record
+        self.ids, self.tasks, self.buyers, self.sale = [], set(), [], 0
+
+    def call(self, method, **params):
+        return self.dice.choice(self.connections).call(method, **params)
+
+    async def insist(self, method, **params):
+        for _ in range(20):
+            if "result" in (answer := await self.call(method, **params)):
+                return answer["result"]
+            await asyncio.sleep(0.5)
+        self.record["troubles"].append(f"{method} {params} has no answer on a healed network: {answer.get('error')}")
+
+    def spawn(self, coroutine):
+        task = asyncio.create_task(coroutine)
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+
+    def make(self, steps, life_s=300, network=NETWORK, refusal=None):
+        bundle = {"network": network, "steps": steps, "expiresAt": int(time.time() + life_s),
+                  "salt": hexed(self.dice.randbytes(8))}
+        digest = bundle_digest(bundle)
+        id = bundle_id(bundle, digest, self.ledgers)
+        self.record["bundles"][id] = {"bundle": bundle, "signatures": sign(bundle, digest), "refusal": refusal}
+        self.ids.append(id)
+        return id
+
+    async def send(self, id, connection):
+        """Sends once. Returns the error's code, 0 for an acknowledgement, or 2001 if nothing came back."""
+        signed = {key: self.record["bundles"][id][key] for key in ("bundle", "signatures")}
+        if self.dice.random() < 0.3:
+            call = await connection.call("sb_sendBundles", bundles=[signed], notify=connection.outcomes)
+            answer = call["result"][0] if "result" in call else call
+        else:
+            answer = call = await connection.call("sb_sendBundle", bundle=signed)
+        call["bundle"] = id
+        return 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
+
+    async def submit(self, id):
+        """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
+        connection = self.dice.choice(self.connections)
+        while code := await self.send(id, connection):
+            if 1000 < code < 1013 or self.dice.random() < 0.1:
+                self.record["bundles"][id]["abandoned"] = True
+                return
+            await asyncio.sleep(0.5 if code == 1013 else 0.1)
+            connection = connection if connection.socket else self.dice.choice(self.connections)
+        while True:
+            answer = await connection.call("sb_waitForOutcome", id=id, timeoutMs=5000)
+            if answer.get("result", {"status": 100})["status"] != 100:
+                break
+            await asyncio.sleep(0.1)
+            connection = connection if connection.socket else self.dice.choice(self.connections)
+        if self.dice.random() < 0.2:
+            await self.look_at(id)
+
+    async def land(self, steps):
+        await self.submit(id := self.make(steps))
+        while (await self.insist("sb_getStatus", id=id))["status"] in (0, 100):
+            await self.submit(id)
+
+    async def open(self):
+        self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
+        self.ledgers = [ledger["name"] for ledger in self.record["network"]["ledgers"]]
+        funds = [step(ledger, "issue", ISSUER, to=user, amount=25 if user in POOR else 5000)
+                 for ledger in MONEY for user in [BANNED, *USERS]]
+        await asyncio.gather(*(self.land(funds[start:start + 7]) for start in range(0, len(funds), 7)), self.land([
+            step(POINTS, "issue", ISSUER, to=SELLER, amount=1500),
+            step(POINTS, "run-programme", SELLER, amount=2, price=7, accepts=["payments"])]))
+
+    def open_sale(self):
+        self.sale += 1
+        terms = {"amount": SEATS, "price": PRICE, "accepts": ["payments"]}
+        item = f"item-{self.sale}"
+        for steps in ([step(TICKETS, "create-event", SELLER, asset=f"show-{self.sale}", **terms)],
+                      [step(TICKETS, "create-numbered-event", SELLER, asset=f"hall-{self.sale}", **terms)],
+                      [step(MARKET, "create-item", SELLER, asset=item, amount=SEATS),
+                       step(MARKET, "list", SELLER, asset=item, **terms | {"accepts": MONEY[:1]})]):
+            self.spawn(self.submit(self.make(steps)))
+
+    def user(self): return self.dice.choice(POOR if self.dice.random() < 0.3 else USERS)
+    def on_sale(self): return max(1, self.sale - self.dice.choice([0, 1, 1, 2]))
+
+    def transfer(self, ledger, payer, payee):
+        return step(ledger, "transfer", payer, to=payee, amount=self.dice.randint(1, 30))
+
+    def purchase(self, buyer):
+        dice, amount, sale = self.dice, self.dice.choice([1, 1, 2]), self.on_sale()
+        payment = step(dice.choice(MONEY), "transfer", buyer, to=SELLER, amount=PRICE * amount)
+        payment |= dice.choices([{}, {"amount": 1}, {"to": ISSUER}], [48, 1, 1])[0]
+        paid = {"amount": amount, "payment": 1}
+        goods = dice.choice([step(TICKETS, "buy-ticket", buyer, asset=f"show-{sale}", **paid),
+                             step(TICKETS, "buy-ticket", buyer, asset=f"hall-{sale}", seat=dice.randint(1, SEATS), **paid),
+                             step(MARKET, "buy-item", buyer, to=SELLER, asset=f"item-{sale}", **paid)])
+        self.buyers.append(goods)
+        return [payment, goods] + [step(POINTS, "earn", buyer, payment=1)] * (dice.random() < 0.3)
+
+    def steps(self):
+        dice, one, other = self.dice, self.user(), self.user()
+        kind = dice.choices(["pay", "swap", "buy", "banned", "give", "delist"], [40, 22, 28, 1, 8, 1])[0]
+        if kind == "swap":
+            return [self.transfer(MONEY[0], one, other), self.transfer(MONEY[1], other, one)]
+        if kind in ("buy", "banned"):
+            return self.purchase(one if kind == "buy" else BANNED)
+        if kind == "give" and self.buyers and (goods := dice.choice(self.buyers[-400:]))["ledger"] == TICKETS:
+            gift = goods | {"action": "give-ticket", "to": other, "payment": 0}
+            return [gift] + [self.transfer(MONEY[0], other, goods["from"])] * (dice.random() < 0.5)
+        if kind == "delist":
+            return [step(MARKET, "delist", SELLER, asset=f"item-{self.on_sale()}", amount=3)]
+        return [self.transfer(dice.choice(MONEY * 4 + [POINTS]), one, other)]
+
+    def invalid(self):
+        payment, goods, *_ = self.purchase(self.user())
+        code = self.dice.choice([1003, 1004, 1005, 1007, 1008, 1009, 1009, 1010, 1011])
+        steps = {1004: [payment | {"ledger": "payments-9"}], 1005: [payment | {"action": "steal"}], 1007: [goods],
+                 1008: [payment, goods, goods], 1009: self.dice.choice([[payment], [payment, goods]])}
+        id = self.make(steps.get(code, [payment, goods]), {1010: -30, 1011: 900}.get(code, 300),
+                       "other" if code == 1003 else NETWORK, code)
+        if code == 1009:  # The right signer's signature of a larger bundle: a part must be worthless alone.
+            forged = self.record["bundles"][id]
+            whole = forged["bundle"] | {"steps": [payment, goods, payment]}
+            forged["signatures"] = sign(whole, bundle_digest(whole))
+        return id
+
+    async def cancel(self, id):
+        await asyncio.sleep(self.dice.uniform(0, 1.2))
+        genuine = self.dice.random() < 0.8
+        signer = self.record["bundles"][id]["bundle"]["steps"][-1]["from"] if genuine else ISSUER
+        call = await self.call("sb_cancel", cancellation={"id": id, "signature": WALLETS[signer].sign(cancel_digest(id))})
+        call["genuine"] = genuine
+
+    def recent(self): return self.dice.choice(self.ids[-self.dice.choice([300, 1000, 10**6]):])
+
+    async def look_at(self, id):
+        """Reads a bundle's status and parts one after another, to catch a view that goes back or shows half."""
+        steps = [step for step in self.record["bundles"][id]["bundle"]["steps"] if step["ledger"] in self.ledgers]
+        await self.call("sb_getStatus", id=id)
+        for chosen in self.dice.sample(steps, len(steps)):
+            await self.call("sb_getPart", ledger=chosen["ledger"], id=id)
+        if steps:
+            method, params = self.query(self.dice.choice(steps))
+            await self.call(method, **params)
+
+    def query(self, step):
+        ledger, account, asset = step["ledger"], step["from"], step["asset"]
+        if ledger == MARKET:
+            return "sb_getItems", {"ledger": ledger, "item": asset, "account": account}
+        if ledger != TICKETS:
+            return "sb_getBalance", {"ledger": ledger, "account": account}
+        if step["seat"]:
+            return "sb_getSeatOwner", {"ledger": ledger, "event": asset, "seat": step["seat"]}
+        return self.dice.choice([("sb_getEvent", {"ledger": ledger, "event": asset}),
+                                 ("sb_getTickets", {"ledger": ledger, "event": asset, "account": account})])
+
+    async def look_at_head(self, ledger):
+        if head := (await self.call("sb_getHead", ledger=ledger)).get("result"):
+            for method in ("sb_getHeader", "sb_getBlock"):
+                await self.call(method, ledger=ledger, height=head["height"])
+
+    def act(self):
+        dice = self.dice
+        id = self.make(self.steps(), dice.uniform(1, 4) if dice.random() < 0.08 else 300)
+        self.spawn(self.submit(id))
+        for chance, action in [(0.05, lambda: self.cancel(id)), (0.03, lambda: self.submit(id)),
+                               (0.05, lambda: self.send(self.recent(), dice.choice(self.connections))),
+                               (0.02, lambda: self.submit(self.invalid())), (0.3, lambda: self.look_at(self.recent())),
+                               (0.02, lambda: self.look_at_head(dice.choice(self.ledgers)))]:
+            if dice.random() < chance:
+                self.spawn(action())
+
+    async def load(self, rate, faults):
+        start, sent = time.time(), 0
+        while not faults.done():
+            elapsed_s = time.time() - start
+            if self.sale <= elapsed_s / SALE_S:
+                self.open_sale()
+            for sent in range(sent + 1, min(int(elapsed_s * rate), sent + 100) + 1):
+                self.act()
+            await asyncio.sleep(0.01)
+        await asyncio.wait(self.tasks, timeout=DRAIN_LIMIT_S)
+        for task in list(self.tasks):
+            task.cancel()
+
+    async def close(self):
+        """On the healed network: every status, the last state, some receipts, and then the chains."""
+        last, deadline = self.record["last"], time.time() + 30
+        await asyncio.sleep(3)
+        while (open_ids := [id for id in self.ids if last.get(id, {"status": 100})["status"] == 100]) and time.time() < deadline:
+            for start in range(0, len(open_ids), 1000):
+                answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []
+                last |= {answer["result"]["id"]: answer["result"] for answer in answers if "result" in answer}
+            await asyncio.sleep(1)
+        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in [*MONEY, POINTS] for user in WALLETS]
+        applied = [id for id in last if last[id]["status"] == 200]
+        queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
+        for start in range(0, len(queries), 100):
+            await asyncio.gather(*(self.insist(method, **params) for method, params in queries[start:start + 100]))
+        for connection in self.connections:
+            connection.calls = []  # What is seen from here on could lie beyond the chains that are fetched.
+        await asyncio.sleep(1)
+        for ledger in self.ledgers:
+            heights = range(1, (await self.insist("sb_getHead", ledger=ledger))["height"] + 1)
+            self.record["chains"][ledger] = [await self.insist("sb_getBlock", ledger=ledger, height=height) for height in heights]
+
+    async def health(self):
+        answer = await self.call("sb_getHealth")
+        return {group["name"]: group for group in answer.get("result", {"groups": []})["groups"]}

@@ -1,0 +1,99 @@
+"""A record, put in order: what was seen of each bundle, and each ledger's states by replay of its chain."""
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict, namedtuple
+from itertools import accumulate
+
+from model import run_part
+
+CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
+Seen = namedtuple("Seen", "start end value")
+Send = namedtuple("Send", "start end code gateway answer")
+
+
+def parts_of(block):
+    return block["own"] + [part for section in block["linked"] for part in section["committed"]]
+
+
+class Replay:
+    """One ledger's states. Position n is the state after the first n parts of its chain."""
+
+    def __init__(self, history, ledger):
+        self.history, self.ledger, self.writes, self.reverts = history, ledger, defaultdict(list), []
+        self.slots, self.positions = defaultdict(list), {(0, False): 0, (0, True): 0}
+        earliest, known = [0], []
+        for block in history.chains[ledger]:
+            header = block["seal"]["header"]
+            self.positions[header["height"], False] = len(known) + len(block["own"])
+            for part in parts_of(block):
+                writes, failure = self.run(part["bundle"], len(known))
+                self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
+                self.slots[part["id"]].append(header["slot"])
+                earliest.append(max(history.first_sent(part["id"]), header["slot"] - CLOCK_SLACK_S))
+                known.append(history.known_applied.get(part["id"], math.inf))
+                for key, value in writes.items():
+                    self.writes[key].append((len(known), value))
+            self.positions[header["height"], True] = len(known)
+        self.earliest = list(accumulate(earliest, max))
+        self.latest = list(accumulate(reversed(known + [math.inf]), min))[::-1]
+
+    def last_write(self, key, position):
+        index = bisect_right(self.writes[key], position, key=lambda write: write[0])
+        return self.writes[key][index - 1] if index else (0, None)
+
+    def read(self, key, position): return self.last_write(key, position)[1]
+
+    def run(self, bundle, position):
+        return run_part(bundle, self.ledger, lambda key: self.read(key, position), self.history.issuer)
+
+    def outcomes(self, compute, start, end):
+        """Yields `compute(read)` for each state that can have been the present one between two times.
+
+        A state cannot be before its last part was sent and its slot began, nor after anyone saw a later part applied."""
+        oldest, position = bisect_left(self.latest, start), bisect_right(self.earliest, end) - 1
+        while position >= oldest:
+            keys = []
+            yield compute(lambda key: keys.append(key) or self.read(key, position))
+            position = max((self.last_write(key, position)[0] for key in keys), default=0) - 1
+
+
+class History:
+    def __init__(self, record):
+        vars(self).update(record)
+        self.sends, self.statuses, self.parts = defaultdict(list), defaultdict(list), defaultdict(list)
+        self.known_applied, self.answered = {}, defaultdict(list)
+        for call in self.calls:
+            self.note(call)
+        self.keys = {group["name"]: group["key"] for group in self.network["ledgers"] + self.network["builders"]}
+        self.replays = {ledger: Replay(self, ledger) for ledger in self.chains}
+
+    def note(self, call):
+        method, result, times = call["method"], call.get("result"), (call["start"], call["end"])
+        if "bundle" in call:
+            answer = result[0] if isinstance(result, list) else call
+            code = 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
+            self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], answer.get("result")))
+        if result is None:
+            return
+        self.answered[method].append(call)
+        reports, applied = [], []
+        if method in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel"):
+            reports = [result]
+        elif method == "sb_getStatuses":
+            reports = [item["result"] for item in result if "result" in item]
+        elif method == "sb_outcomes":
+            reports = result
+        elif method == "sb_getPart":
+            self.parts[call["params"]["id"], call["params"]["ledger"]].append(Seen(*times, result))
+            applied = [call["params"]["id"]] if "included" in result else []
+        elif method in ("sb_getBlock", "sb_block"):
+            applied = [part["id"] for part in parts_of(result)]
+        for report in reports:
+            self.statuses[report["id"]].append(Seen(*times, report))
+        for id in applied + [report["id"] for report in reports if report["status"] == 200]:
+            self.known_applied[id] = min(call["end"], self.known_applied.get(id, math.inf))
+
+    def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
+    def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)
+    def finals(self, id): return sorted((seen for seen in self.statuses[id] if seen.value["status"] >= 200), key=lambda seen: seen.end)
+    def landed(self, id): return {ledger: replay.slots[id] for ledger, replay in self.replays.items() if id in replay.slots}

@@ -1,0 +1,96 @@
+"""The rules of the four kinds of ledger, written from the table in docs/protocol.md."""
+
+
+class Fails(Exception):
+    pass
+
+
+def require(condition, reason):
+    if not condition:
+        raise Fails(reason)
+
+
+def run_part(bundle, ledger, read, issuer):
+    """Runs one part on the state that `read` gives. Returns its writes, and (step, reason) if it fails."""
+    writes = {}
+    for number, step in enumerate(bundle["steps"], 1):
+        if step["ledger"] == ledger:
+            payment = bundle["steps"][step["payment"] - 1] if step["payment"] else None
+            try:
+                run_step(step, payment, lambda key: writes[key] if key in writes else read(key), writes, issuer)
+            except Fails as failure:
+                return {}, (number, str(failure))
+    return writes, None
+
+
+def run_step(step, payment, read, writes, issuer):
+    actor, other, asset, amount = step["from"], step["to"], step["asset"], step["amount"]
+    seats = [("seat", asset, step["seat"] + offset) for offset in range(amount if step["seat"] else 0)]
+    terms = {"seller": actor, "price": step["price"], "accepts": step["accepts"], "amount": amount}
+
+    def credit(key, count=amount):
+        writes[key] = (read(key) or 0) + count
+        require(writes[key] < 2**53, "overflow")
+
+    def move(source, target, reason, count=amount):
+        require((read(source) or 0) >= count, reason)
+        credit(source, -count)
+        credit(target, count)
+
+    def find(key):
+        require(read(key), "not_found")
+        return read(key)
+
+    def check_money(offer):
+        require(any(f"{payment['ledger']}-".startswith(f"{name}-") for name in offer["accepts"]), "money_not_accepted")
+
+    def check_payment(offer):
+        require(payment["to"] == offer["seller"], "wrong_payee")
+        check_money(offer)
+        require(payment["amount"] == offer["price"] * amount, "wrong_amount")
+
+    def check_seats(event):
+        require(event["numbered"] == bool(seats) and all(seat[2] <= event["amount"] for seat in seats), "no_such_seat")
+
+    match step["action"]:
+        case "transfer":
+            move(("balance", actor), ("balance", other), "insufficient_funds")
+        case "issue":
+            require(actor == issuer, "not_issuer")
+            credit(("balance", other))
+        case "run-programme":
+            writes["programme", actor] = terms
+        case "earn":
+            programme = find(("programme", payment["to"]))
+            check_money(programme)
+            points = payment["amount"] // programme["price"] * programme["amount"]
+            move(("balance", payment["to"]), ("balance", actor), "insufficient_funds", points)
+        case "create-event" | "create-numbered-event":
+            require(not read(("event", asset)), "already_exists")
+            writes["event", asset] = terms | {"numbered": "numbered" in step["action"]}
+            credit(("unsold", asset))
+        case "buy-ticket":
+            check_payment(find(("event", asset)))
+            check_seats(find(("event", asset)))
+            require(not any(map(read, seats)), "seat_taken")
+            move(("unsold", asset), ("tickets", asset, actor), "sold_out")
+            writes.update(dict.fromkeys(seats, actor))
+        case "give-ticket":
+            check_seats(find(("event", asset)))
+            require(all(read(seat) == actor for seat in seats), "not_owned")
+            move(("tickets", asset, actor), ("tickets", asset, other), "not_owned")
+            writes.update(dict.fromkeys(seats, other))
+        case "create-item":
+            require(not read(("item", asset)), "already_exists")
+            writes["item", asset] = True
+            credit(("items", asset, actor))
+        case "list":
+            move(("items", asset, actor), ("listed", asset, actor), "not_owned")
+            writes["listing", asset, actor] = terms
+        case "delist":
+            move(("listed", asset, actor), ("items", asset, actor), "not_owned")
+        case "buy-item":
+            check_payment(find(("listing", asset, other)))
+            move(("listed", asset, other), ("items", asset, actor), "sold_out")
+        case _:
+            raise Fails("unknown action")

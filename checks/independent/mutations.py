@@ -1,0 +1,60 @@
+"""For each check, one small lie in a true record that it must catch. Each is named after its check."""
+
+
+def a_block(history, ledger="payments-0"):
+    return next(block for block in history.chains[ledger][:-2] if block["own"] and block["linked"] and block["linked"][0]["committed"])
+
+
+def a_report(history, **fields):
+    return next(report for report in history.last.values() if report | fields == report)
+
+
+def hear(history, time, method, params, result):
+    history.calls.append({"method": method, "params": params, "start": time, "end": time, "result": result})
+
+
+def the_end(history): return history.calls[-1]["end"]
+
+
+def saved(history): a_report(history, status=400)["status"] = 0
+def never_half(history): a_block(history)["linked"][0]["committed"].pop()
+def no_reverts(history): a_block(history)["own"][0]["bundle"]["steps"][0].update(action="transfer", amount=10**9)
+def sovereignty(history): a_block(history)["seal"]["header"]["slot"] -= 1
+def once(history): history.chains["payments-0"][-1]["own"].append(a_block(history)["own"][0])
+def only_what_was_signed(history): history.bundles[a_block(history)["own"][0]["id"]]["refusal"] = 1009
+def receipts(history): history.answered["sb_getReceipt"][-1]["result"]["parts"][0]["proof"]["count"] += 1
+def blocks_without_gaps(history): history.calls.append(history.answered["sb_block"][0])
+
+
+def forward_only(history):
+    hear(history, the_end(history), "sb_getStatus", {}, {"id": a_report(history, status=200)["id"], "status": 100})
+
+
+def honest_failure(history):
+    """Says `not_found` of what was sold out. That was true once, but before most of these purchases were sent."""
+    for statuses in history.statuses.values():
+        for seen in statuses:
+            if seen.value.get("reason") == "sold_out":
+                seen.value["reason"] = "not_found"
+
+
+def no_reader_sees_half(history):
+    id = a_block(history)["linked"][0]["committed"][0]["id"]
+    hear(history, history.known_applied[id] + 0.001, "sb_getPart", {"id": id, "ledger": "payments-0"}, "absent")
+
+
+def linearizable_reads(history):
+    """A balance that was true once, and says truly when."""
+    account = next(key[1] for key, writes in history.replays["payments-0"].writes.items() if writes and writes[-1][1])
+    hear(history, the_end(history), "sb_getBalance", {"ledger": "payments-0", "account": account},
+         {"value": 0, "asOf": {"height": 0, "sealed": True}})
+
+
+def isolation(history):
+    id = next(part["id"] for block in history.chains["payments-0"] for part in block["own"])
+    next(call for call in history.calls if call.get("bundle") == id)["start"] -= 2
+
+
+def a_block_every_slot(history):
+    history.faults.clear()
+    history.chains["payments-0"].pop(-2)

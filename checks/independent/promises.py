@@ -1,0 +1,209 @@
+"""One function for each promise. Each yields the ways in which a history breaks it."""
+import math
+from collections import defaultdict
+
+from history import CLOCK_SLACK_S, parts_of
+from model import run_part
+from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, root,
+                  root_by_proof)
+
+
+def saved(history):
+    for id in history.bundles:
+        acknowledged, last = history.acknowledged(id), history.last.get(id, {}).get("status")
+        if last in (100, None) or acknowledged < math.inf and last not in (200, 400):
+            yield f"{id} ends with status {last}"
+        if any(seen.value["status"] < 100 and seen.start > acknowledged for seen in history.statuses[id]):
+            yield f"{id} was unknown after its acknowledgement"
+        if (last == 200) != bool(history.landed(id)):
+            yield f"{id} has status {last}, and the chains have {history.landed(id)}"
+
+
+def never_half(history):
+    for id, signed in history.bundles.items():
+        slot = history.last.get(id, {}).get("slot")
+        if history.landed(id) and history.landed(id) != {ledger: [slot] for ledger in ledgers_of(signed["bundle"])}:
+            yield f"{id} of slot {slot} is in {history.landed(id)}"
+
+
+def no_reverts(history):
+    for replay in history.replays.values():
+        yield from replay.reverts
+
+
+def forward_only(history):
+    for id, statuses in history.statuses.items():
+        final = next(iter(history.finals(id)), None)
+        first_known = min((seen.end for seen in statuses if seen.value["status"] >= 100), default=math.inf)
+        for seen in statuses:
+            if final and seen.value != final.value and (seen.start > final.end or seen.value["status"] >= 200):
+                yield f"{final}, then {seen}"
+            elif seen.value["status"] < 100 and seen.start > first_known:
+                yield f"{id} was known at {first_known}, then {seen}"
+
+
+def is_sealed(history, seal):
+    key = history.keys[seal["header"]["ledger"]]
+    return header_hash(seal["header"]) == seal["hash"] and is_signed(key, seal["hash"], seal["signature"])
+
+
+def accepted_ids(section):
+    ids = [part["id"] for part in section["committed"]]
+    for place, id in section["void"]:
+        ids.insert(place, id)
+    return ids
+
+
+def sovereignty(history):
+    for ledger, chain in history.chains.items():
+        parent, slot = "0x" + "00" * 32, 0
+        for height, block in enumerate(chain, 1):
+            header = block["seal"]["header"]
+            links = [{"group": section["group"], "accepted": root(accepted_ids(section))} for section in block["linked"]]
+            expected = {"ledger": ledger, "height": height, "parent": parent, "links": links,
+                        "own": root([part["id"] for part in block["own"]])}
+            if header | expected != header or header["slot"] <= slot or not is_sealed(history, block["seal"]):
+                yield f"{ledger} block {height} does not follow slot {slot}, or does not match its seal"
+            parent, slot = block["seal"]["hash"], header["slot"]
+    for call in history.answered["sb_getBlock"] + history.answered["sb_block"] + history.answered["sb_getHeader"]:
+        seal = call["result"].get("seal", call["result"])
+        header = seal["header"]
+        kept = history.chains[header["ledger"]][header["height"] - 1:header["height"]]
+        if not kept or call["result"] not in (kept[0], kept[0]["seal"]):
+            yield f"{header['ledger']} block {header['height']}, seen at {call['end']}, is not the chain's"
+        if header["slot"] > call["end"] + CLOCK_SLACK_S:
+            yield f"{header['ledger']} block {header['height']} was seen before its slot"
+    for id in history.replays["ticketing-0"].slots:
+        if is_banned(history, history.bundles[id]["bundle"]):
+            yield f"{id} landed against its ledger's policy"
+
+
+def is_banned(history, bundle):
+    return any((step["ledger"], step["from"]) == ("ticketing-0", history.banned) for step in bundle["steps"])
+
+
+def once(history):
+    for ledger, replay in history.replays.items():
+        yield from (f"{id} is on {ledger} in slots {slots}" for id, slots in replay.slots.items() if len(slots) > 1)
+
+
+def was_held(history, bundle, start, end):
+    """Whether a part that shares an account or an asset with this single was open on its ledger meanwhile."""
+    ledger, *others = ledgers_of(bundle)
+
+    def names(body):
+        return {step["asset"] or step[side] for step in body["steps"] for side in ("from", "to") if step["ledger"] == ledger}
+
+    return not others and any(
+        names(bundle) & names(history.bundles[id]["bundle"])
+        for block in history.chains[ledger] for section in block["linked"]
+        if block["seal"]["header"]["slot"] <= end and section["settledAtMs"] / 1000 >= start for id in accepted_ids(section))
+
+
+def honest_failure(history):
+    cancelled = defaultdict(list)
+    for call in history.calls:
+        if call.get("genuine"):
+            cancelled[call["params"]["cancellation"]["id"]].append(call["start"])
+    for id, signed in history.bundles.items():
+        final = next(iter(history.finals(id)), None)
+        if not final or final.value["status"] != 400:
+            continue
+        bundle, report, start, end = signed["bundle"], final.value, history.first_sent(id), final.end
+        match report["reason"]:
+            case "expired": honest = end + CLOCK_SLACK_S >= bundle["expiresAt"]
+            case "cancelled": honest = any(time < end for time in cancelled[id])
+            case "vetoed": honest = is_banned(history, bundle)
+            case "held": honest = was_held(history, bundle, start, end)
+            case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
+                lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
+        if not honest:
+            yield f"{report} was never true from {start} to {end}"
+        if history.landed(id):
+            yield f"{id} failed, and is in {history.landed(id)}"
+
+
+def no_reader_sees_half(history):
+    for (id, ledger), answers in history.parts.items():
+        for seen in answers:
+            if seen.value == "absent":
+                if seen.start > history.known_applied.get(id, math.inf):
+                    yield f"{id} was seen applied, then absent from {ledger} at {seen.start}"
+            elif seen.value not in [{"included": {"slot": slot}} for slot in history.landed(id).get(ledger, [])]:
+                yield f"{id} was {seen} on {ledger}, and the chains have {history.landed(id)}"
+
+
+READS = {"sb_getBalance": lambda read, ask: read(("balance", ask["account"])) or 0,
+         "sb_getTickets": lambda read, ask: read(("tickets", ask["event"], ask["account"])) or 0,
+         "sb_getItems": lambda read, ask: read(("items", ask["item"], ask["account"])) or 0,
+         "sb_getSeatOwner": lambda read, ask: read(("seat", ask["event"], ask["seat"])),
+         "sb_getEvent": lambda read, ask: read(("unsold", ask["event"]))}
+
+
+def linearizable_reads(history):
+    for method, expected in READS.items():
+        for call in history.answered[method]:
+            ask, value, point = call["params"], call["result"]["value"], call["result"]["asOf"]
+            value = value["seatsLeft"] if isinstance(value, dict) else value
+            replay = history.replays[ask["ledger"]]
+            position = replay.positions.get((point["height"], point["sealed"]))
+            if position is None or value != expected(lambda key: replay.read(key, position), ask):
+                yield f"the replay has another value at that point: {call}"
+            elif value not in replay.outcomes(lambda read: expected(read, ask), call["start"], call["end"]):
+                yield f"stale or early: {call}"
+
+
+def only_what_was_signed(history):
+    for id, signed in history.bundles.items():
+        codes = {send.code for send in history.sends[id]}
+        if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1012}):
+            yield f"{id} should get {signed['refusal'] or 'saved'}, and got {codes}"
+        if not codes & {0, 2001} and history.last.get(id, {}).get("status"):
+            yield f"{id} was only ever refused ({codes}), and has status {history.last[id]}"
+        for send in history.sends[id]:
+            if (send.code == 0 and send.answer != id or send.code == 1012 and not is_banned(history, signed["bundle"])
+                    or send.code == 1010 and send.end + CLOCK_SLACK_S < signed["bundle"]["expiresAt"]):
+                yield f"{id} got {send}"
+    for chain in history.chains.values():
+        for block in chain:
+            for part in parts_of(block):
+                sent = history.bundles.get(part["id"])
+                if not sent or sent["refusal"] or (sent["bundle"], sent["signatures"]) != (part["bundle"], part["signatures"]):
+                    yield f"{part['id']} is in a block, and was not sent so"
+                if block["seal"]["header"]["slot"] > part["bundle"]["expiresAt"]:
+                    yield f"{part['id']} landed after its expiry"
+
+
+def receipts(history):
+    for call in history.answered["sb_getReceipt"]:
+        id, receipt = call["params"]["id"], call["result"]
+        ledgers, commit = ledgers_of(receipt["bundle"]), receipt.get("commit")
+        headers = [part["block"]["header"] for part in receipt["parts"]]
+        good = id == bundle_id(receipt["bundle"], bundle_digest(receipt["bundle"]), list(history.chains))
+        good &= [header["ledger"] for header in headers] == ledgers and bool(commit) == (len(ledgers) > 1)
+        for part, header in zip(receipt["parts"], headers):
+            top = root_by_proof(id, part["proof"])
+            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit else (
+                {"group": commit["link"]["group"], "accepted": top} in header["links"] and header["slot"] == commit["link"]["slot"]))
+        if commit:
+            digest = certificate_digest(commit["link"], ledgers[0], root_by_proof(id, commit["proof"]), commit["void"])
+            good &= is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
+        if not good:
+            yield f"the receipt of {id} proves nothing"
+
+
+def blocks_without_gaps(history):
+    last = {}
+    for call in history.answered["sb_block"]:
+        subscription, height = (call["gateway"], call["start"]), call["result"]["seal"]["header"]["height"]
+        if last.get(subscription, height - 1) != height - 1:
+            yield f"{subscription} got block {height} after {last[subscription]}"
+        last[subscription] = height
+
+
+def recovers(history):
+    yield from history.troubles
+
+
+SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, once, honest_failure, no_reader_sees_half,
+          linearizable_reads, only_what_was_signed, receipts, blocks_without_gaps, recovers]
