@@ -140,3 +140,10 @@
 - **Cause:** plain arithmetic on numbers from outside.
 - **Found by:** fuzzing the messages between roles, and the network file.
 - **Fix:** the count saturates, and the network file's check names the key.
+
+## A ledger acknowledged more singles than its block holds
+
+- **Symptom:** on a healthy ledger with small blocks, a single waited two slots: 2.4 s.
+- **Cause:** the count of singles for the next block was reset when a cut was applied, which forgot those taken in while the cut was on its way through the log.
+- **Found by:** the simulator's 2 s check, seed 1001264.
+- **Fix:** they count towards the block after.

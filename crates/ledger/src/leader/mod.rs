@@ -1,6 +1,7 @@
 //! What a ledger's leader does.
 
 mod readers;
+mod room;
 mod slot;
 mod staging;
 
@@ -12,8 +13,8 @@ use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, NodeId, Refusal,
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
 
-use self::{readers::Readers, slot::Slot, staging::Staging};
-use crate::{BadCertificate, Chain, ChainEvent, Policy, chain::MAX_OWN_BYTES};
+use self::{readers::Readers, room::Room, slot::Slot, staging::Staging};
+use crate::{BadCertificate, Chain, ChainEvent, Policy};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
 
@@ -29,8 +30,7 @@ pub struct LedgerLeader {
     slot: Slot,
     staging: Staging,
     readers: Readers,
-    /// The singles taken in for the next block: how many, and their weight.
-    taken: (usize, usize),
+    room: Room,
     /// Calls to settle, whose commands are on their way through the log.
     settling: Vec<(Ticket, Call)>,
 }
@@ -44,14 +44,13 @@ impl Leader for LedgerLeader {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
-            taken: (cx.core().singles_waiting(), 0),
+            room: Room::new(cx.core().singles_waiting()),
             settling: Vec::new(),
         }
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        let (count, bytes) = (self.taken.0 + 1, self.taken.1 + bundle.size_bytes());
-        count <= cx.settings.policy.block_size().singles as usize && bytes <= MAX_OWN_BYTES
+        self.room.fits(bundle, cx.settings.policy.block_size().singles)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -62,11 +61,12 @@ impl Leader for LedgerLeader {
         if !self.has_room(cx, &single.bundle) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
-        self.taken = (self.taken.0 + 1, self.taken.1 + single.bundle.size_bytes());
+        self.room.take(&single.bundle);
         Ok(())
     }
 
     fn flush(&mut self, cx: &mut Context, _: &[Arc<CheckedBundle>]) {
+        self.room.flush(self.slot.is_cutting());
         self.staging.flush(cx);
     }
 
@@ -100,7 +100,7 @@ impl Leader for LedgerLeader {
         match event {
             ChainEvent::Staged => return self.staging.applied(cx, ticket),
             ChainEvent::Cut { held } => {
-                self.taken = (cx.core().singles_waiting(), 0);
+                self.room.was_cut(cx.core().singles_waiting());
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }

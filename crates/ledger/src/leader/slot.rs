@@ -58,6 +58,10 @@ impl Slot {
         }
     }
 
+    pub(super) fn is_cutting(&self) -> bool {
+        self.cutting
+    }
+
     fn builder(&mut self, group: Name) -> &mut Builder {
         self.builders.entry(group).or_default()
     }
