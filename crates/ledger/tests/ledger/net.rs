@@ -78,12 +78,16 @@ impl Net {
         self.slot()
     }
 
+    pub(crate) fn node(&mut self, ledger: Name) -> &mut Node {
+        self.nodes.get_mut(&ledger).unwrap()
+    }
+
     pub(crate) fn chain(&self, ledger: Name) -> &Chain {
         self.nodes[&ledger].ledger.core().unwrap()
     }
 
     pub(crate) fn set_policy(&mut self, ledger: Name, policy: StandardPolicy) {
-        self.nodes.get_mut(&ledger).unwrap().ledger.settings_mut().policy = Box::new(policy);
+        self.node(ledger).ledger.settings_mut().policy = Box::new(policy);
     }
 
     /// Cuts the power of `ledger`, and waits until it leads again.
@@ -105,7 +109,7 @@ impl Net {
     pub(crate) fn send(&mut self, from: NodeId, ledger: Name, request: Request) -> Asked {
         self.serial += 1;
         let call = Message::Call { serial: self.serial, request: request.into() };
-        self.nodes.get_mut(&ledger).unwrap().receive(from, &call);
+        self.node(ledger).receive(from, &call);
         Asked(ledger, self.serial)
     }
 

@@ -19,7 +19,11 @@ struct Machine {
     uptime_ms: u64,
     draws: u64,
     jobs: VecDeque<Job>,
+    /// Reads from disk that are held up, if they are.
+    held_reads: Option<Vec<Job>>,
     answers: BTreeMap<u64, Response>,
+    /// How many notices the stamp of the last answer counted.
+    notices_stamped: u64,
 }
 
 impl Host for Machine {
@@ -37,13 +41,17 @@ impl Host for Machine {
     }
 
     fn send(&mut self, _: NodeId, _: Channel, message: Bytes) {
-        if let Ok(Message::Answer { serial, response, .. }) = wire::decode(&message) {
+        if let Ok(Message::Answer { serial, stamp, response }) = wire::decode(&message) {
+            self.notices_stamped = stamp.notices;
             self.answers.insert(serial, response);
         }
     }
 
-    fn spawn(&mut self, _: Lane, job: Job) {
-        self.jobs.push_back(job);
+    fn spawn(&mut self, lane: Lane, job: Job) {
+        match self.held_reads.as_mut().filter(|_| lane == Lane::Read) {
+            Some(held) => held.push(job),
+            None => self.jobs.push_back(job),
+        }
     }
 
     fn reach(&mut self, _: Point) {}
@@ -84,6 +92,18 @@ impl Node {
             self.ledger.complete(&mut self.machine, job()).unwrap();
             self.ledger.advance(&mut self.machine).unwrap();
         }
+    }
+
+    pub(crate) fn hold_reads(&mut self) {
+        self.machine.held_reads = Some(Vec::new());
+    }
+
+    pub(crate) fn release_reads(&mut self) {
+        self.machine.jobs.extend(self.machine.held_reads.take().into_iter().flatten());
+    }
+
+    pub(crate) fn notices_stamped(&self) -> u64 {
+        self.machine.notices_stamped
     }
 
     pub(crate) fn answer(&self, serial: u64) -> Option<Response> {

@@ -1,7 +1,7 @@
 //! What is older than the retention reads as pruned, never as unknown, and never runs again.
 
 use sb_protocol::{Decision::*, PartStatus, Refusal, Status, Veto};
-use sb_service::{BlockAt, Trouble};
+use sb_service::{BlockAt, Request, Response, Trouble};
 
 use crate::{cast::*, net::Net};
 
@@ -60,4 +60,24 @@ fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
     assert_eq!(net.block(CASH, BlockAt::Slot(link.id.slot)).unwrap().linked[0].accepted(), [sale.id]);
     net.next_slot();
     assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+}
+
+#[test]
+fn an_answer_that_waited_for_the_disk_shows_that_a_notice_has_overtaken_it() {
+    let mut net = Net::start();
+    let old = net.sign(&ALICE, pay(&ALICE, 1));
+    net.wait_ms(LONG_MS);
+    let new = net.sign(&ALICE, pay(&ALICE, 2));
+
+    net.node(CASH).hold_reads();
+    let bundles = vec![old.to_signed(), new.to_signed()];
+    let asked = net.send(gateway(), CASH, Request::Save { bundles, watch: true });
+    net.wait_ms(2000);
+    net.node(CASH).release_reads();
+    let Response::Saved(verdicts) = net.await_answer(asked) else { panic!("not an answer to a save") };
+    assert!(matches!(verdicts[..], [Err(Refusal::Expired), Ok((_, Status::Pending(_)))]));
+    assert_eq!(net.node(CASH).notices_stamped(), 0);
+
+    assert!(net.status(&new).is_final());
+    assert_eq!(net.node(CASH).notices_stamped(), 1);
 }
