@@ -22,8 +22,8 @@ pub(crate) struct Arguments {
     /// Log the seed's faults. `--log debug` adds what nodes reach and clients see, `--log trace` each message.
     #[arg(long, requires = "seed")]
     verbose: bool,
-#[command(flatten)]
-focus: Focus,
+    #[command(flatten)]
+    focus: Focus,
 }
 
 pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Arguments) -> Result<ExitCode> {
@@ -47,6 +47,9 @@ pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Argumen
         println!("all passed");
         return Ok(ExitCode::SUCCESS);
     };
-    println!("{} FAILED: {failed:?}\nto replay one, run this again with `--seed {seed} --verbose`", failed.len());
+    println!(
+        "{} FAILED: {failed:?}\nto replay one, run this again with `--seed {seed} --verbose`",
+        failed.len()
+    );
     Ok(ExitCode::FAILURE)
 }

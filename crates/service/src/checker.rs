@@ -10,6 +10,8 @@ use crate::Message;
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
+/// Even an overloaded machine checks this many.
+const SLOWEST_BUNDLES_PER_MS: usize = 4;
 /// The leader shares out jobs once its own have waited for this long.
 const SHARE_AFTER_MS: u64 = 15;
 /// The most jobs that one follower has at a time.
@@ -61,6 +63,8 @@ pub(crate) struct Checker<T> {
     batches: BTreeMap<u64, Batch<T>>,
     /// Since when each job on this machine has been waiting.
     local: BTreeMap<u64, u64>,
+    /// How many bundles those jobs have.
+    local_bundles: usize,
     shared: BTreeMap<u64, Shared>,
 }
 
@@ -68,12 +72,23 @@ impl<T> Checker<T> {
     pub(crate) fn new(host: &mut dyn Host) -> Self {
         // Numbers start at random, so that no job of an earlier lead fits.
         let next_job = host.random() >> 2;
-        Self { next_job, batches: BTreeMap::new(), local: BTreeMap::new(), shared: BTreeMap::new() }
+        Self {
+            next_job,
+            batches: BTreeMap::new(),
+            local: BTreeMap::new(),
+            local_bundles: 0,
+            shared: BTreeMap::new(),
+        }
     }
 
     /// For how long the oldest job on this machine has been waiting.
-    pub(crate) fn delay_ms(&self, host: &dyn Host) -> u64 {
+    fn delay_ms(&self, host: &dyn Host) -> u64 {
         self.local.first_key_value().map_or(0, |(_, since_ms)| host.uptime_ms() - since_ms)
+    }
+
+    /// For how long a new job would wait. A few old jobs show a pause, and are no sign of overload.
+    pub(crate) fn behind_ms(&self, host: &dyn Host) -> u64 {
+        self.delay_ms(host).min((self.local_bundles / SLOWEST_BUNDLES_PER_MS) as u64)
     }
 
     /// At least as many as there are bundles being checked.
@@ -120,6 +135,7 @@ impl<T> Checker<T> {
         bundles: Vec<SignedBundle>,
     ) {
         self.local.insert(job, host.uptime_ms());
+        self.local_bundles += bundles.len();
         check_here(host, network, (job, None), bundles);
     }
 
@@ -139,6 +155,7 @@ impl<T> Checker<T> {
     /// Takes a result from this machine. Returns its batch, if that is now complete.
     pub(crate) fn checked_here(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
         self.local.remove(&job)?;
+        self.local_bundles -= verdicts.len();
         self.finish(job, verdicts)
     }
 

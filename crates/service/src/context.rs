@@ -31,6 +31,11 @@ pub trait Leader: Sized {
     /// Whether there is room for `bundle`, which has not been checked yet.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
 
+    /// For how long a bundle taken now would wait beyond its slot, for want of capacity.
+    fn behind_ms(&self, cx: &Context<Self>) -> u64 {
+        0
+    }
+
     /// The last word on whether to save a bundle whose form and signatures are good.
     fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
 

@@ -6,9 +6,9 @@ use sb_protocol::{Address, BundleId, CheckedBundle, Refusal};
 
 use crate::Call;
 
-/// Once checks have waited for this long, the heaviest senders are refused.
+/// Once new work would wait for this long, the heaviest senders are refused.
 const SHED_HEAVIEST_MS: u64 = 150;
-/// Once they have waited for this long, everyone is.
+/// Once it would wait for this long, everyone is.
 const SHED_ALL_MS: u64 = 350;
 /// Between the two, what one sender may send in a second halves in each such time.
 const HALVING_MS: u64 = 25;
@@ -31,7 +31,7 @@ impl Senders {
         Self { counts: Vec::new(), second: 0, hasher: foldhash::fast::FixedState::with_seed(seed) }
     }
 
-    /// Whether to take one more bundle from `sender`, while checks wait for `delay_ms`.
+    /// Whether to take one more bundle from `sender`, while new work waits for `delay_ms`.
     pub(crate) fn admits(&mut self, sender: Address, now_ms: u64, delay_ms: u64) -> bool {
         // Counting starts well before shedding, and costs nothing while there is no queue.
         if delay_ms < SHED_HEAVIEST_MS / 4 {

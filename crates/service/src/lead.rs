@@ -12,6 +12,7 @@ use crate::{
     machine::Applied,
 };
 
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 /// The most bundles that may be waiting for their signatures to be checked.
 const MAX_UNCHECKED: usize = 1 << 17;
 /// The most reads that may be waiting for the group to confirm its leader.
@@ -94,7 +95,8 @@ impl<L: Leader> Lead<L> {
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
     fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
-        let (now_ms, delay_ms) = (cx.host.uptime_ms(), cx.office.checker.delay_ms(cx.host));
+        let (now_ms, delay_ms) =
+            (cx.host.uptime_ms(), cx.office.checker.behind_ms(cx.host).max(self.role.behind_ms(cx)));
         let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED;
         let mut refused = Vec::with_capacity(bundles.len());
         let mut taken = bundles;
@@ -102,7 +104,7 @@ impl<L: Leader> Lead<L> {
             let sender = bundle.steps.first().map(|step| step.from).unwrap_or_default();
             let fits =
                 !full && self.role.has_room(cx, bundle) && self.senders.admits(sender, now_ms, delay_ms);
-            refused.push((!fits).then(|| overloaded(cx)));
+            refused.push((!fits).then_some(OVERLOADED));
             fits
         });
         if taken.len() < refused.len() {
@@ -125,7 +127,7 @@ impl<L: Leader> Lead<L> {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
             if cx.network.home(&bundle.id) != Some(cx.group) {
                 // The gateway or this node has yet to hear of a new builder group.
-                return Err(overloaded(cx));
+                return Err(OVERLOADED);
             }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
                 return Err(Refusal::LivesTooLong);
@@ -297,8 +299,4 @@ impl<L: Leader> Lead<L> {
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
-}
-
-fn overloaded<L: Leader>(cx: &Context<L>) -> Refusal {
-    Refusal::Overloaded { retry_after_ms: cx.network.slot_ms }
 }

@@ -90,6 +90,15 @@ impl<const KEY_BYTES: usize, V> Map<KEY_BYTES, V> {
         Some(&self.entries[*position as usize].1)
     }
 
+    /// Brings these keys' entries into the processor's cache. A lookup waits for memory three times
+    /// in a row; in these short loops the processor waits for many keys at once.
+    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8; KEY_BYTES]>) {
+        let hashes: Vec<u64> = keys.map(|key| self.hasher.hash_one(key)).collect();
+        let likeliest = |&hash: &u64| self.shards[shard_of(hash, self.shards.len())].iter_hash(hash).next();
+        let positions: Vec<u32> = hashes.iter().filter_map(likeliest).copied().collect();
+        std::hint::black_box(positions.iter().fold(0, |sum, &at| sum ^ self.entries[at as usize].0[0]));
+    }
+
     /// Returns the key's position, which for a new key is the last.
     pub(crate) fn set(&mut self, key: [u8; KEY_BYTES], value: V) -> usize {
         let Self { entries, shards, hasher } = self;

@@ -58,6 +58,11 @@ impl<V: Value> Table<V> {
         self.map.get(key)
     }
 
+    /// Makes the next use of these keys quicker. It pays for some dozens to hundreds at a time.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.map.warm(keys);
+    }
+
     /// Sets the key's value.
     pub fn set(&mut self, store: &mut Store, key: Key, value: V) {
         let len_before = self.len();

@@ -12,9 +12,6 @@ use smallvec::SmallVec;
 
 use super::{Context, Ledgers, caps::Caps, staging::Staging};
 
-/// The most bundles in one link.
-const MAX_BUNDLES: usize = 96_000;
-
 /// One ledger's side of a draft.
 pub(super) struct Sheet {
     pub(super) ledger: Name,
@@ -22,7 +19,7 @@ pub(super) struct Sheet {
     pub(super) footprint: Footprint,
     pub(super) parts: usize,
     cap: usize,
-    /// The bundles that were left out for want of room.
+    /// The bundles that were left out because this candidate was full.
     pub(super) left_over: usize,
 }
 
@@ -38,6 +35,8 @@ pub(super) struct Drafted {
 pub(super) struct Draft {
     pub(super) bundles: Vec<Drafted>,
     pub(super) sheets: Vec<Sheet>,
+    /// The bundles that were left out because the link was full.
+    pub(super) overflow: usize,
     places: HashMap<Name, u16>,
     /// The ledgers that were down, and whose bundles were therefore passed over.
     down: BTreeSet<Name>,
@@ -65,8 +64,10 @@ impl Draft {
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
             staging.keep(bundle, now_ms, places.is_some());
-            if let Some(places) = places {
-                self.add(turn, bundle, &places);
+            match places {
+                Some(places) if self.bundles.len() < caps.bundles => self.add(turn, bundle, &places),
+                Some(_) => self.overflow += 1,
+                None => {}
             }
         }
         line.next().is_none()
@@ -89,7 +90,7 @@ impl Draft {
     }
 
     fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
-        let is_full = |sheet: &Sheet| sheet.parts >= sheet.cap || self.bundles.len() >= MAX_BUNDLES;
+        let is_full = |sheet: &Sheet| sheet.parts >= sheet.cap;
         if let Some(full) =
             places.iter().map(|&place| usize::from(place)).find(|&at| is_full(&self.sheets[at]))
         {

@@ -71,12 +71,17 @@ impl Leader for BuilderLeader {
         cx.core().len() < MAX_PENDING && bundle.ledgers().into_iter().all(has_room)
     }
 
+    fn behind_ms(&self, cx: &Context) -> u64 {
+        self.round.behind_ms(cx.network.slot_ms)
+    }
+
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
         cx.settings.check(cx.network, &bundle.bundle)
     }
 
     fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
         self.follow_network(cx);
+        self.round.in_line += bundles.len();
         self.staging.add(cx, bundles);
         self.staging.send(cx, &mut self.ledgers);
     }
@@ -108,9 +113,7 @@ impl Leader for BuilderLeader {
             QueueEvent::Decided { slot, ledgers } => {
                 self.certificates.want(slot, ledgers);
                 if cx.core().undecided().is_none() {
-                    let decided_ms = cx.since_ms(slot);
-                    cx.host.observe("decided_ms", decided_ms);
-                    cx.host.reach(Point::AfterDecide);
+                    self.round.decided(cx, slot);
                 }
             }
             QueueEvent::Other => {}

@@ -58,6 +58,8 @@ pub(super) struct Round {
     all_held: HashSet<BundleId>,
     /// How many bundles each ledger has kept from landing in this slot.
     left_over: HashMap<Name, usize>,
+    /// About how many bundles are in line for the next link.
+    pub(super) in_line: usize,
     caps: Caps,
     next: Draft,
 }
@@ -75,6 +77,7 @@ impl Round {
             held: BTreeMap::new(),
             all_held: HashSet::new(),
             left_over: HashMap::new(),
+            in_line: cx.core().len(),
             caps: Caps::default(),
             next: Draft::default(),
         }
@@ -88,6 +91,18 @@ impl Round {
         self.left_over.get(&ledger).copied().unwrap_or(0)
     }
 
+    /// For how long a bundle saved now would wait beyond the next link.
+    pub(super) fn behind_ms(&self, slot_ms: u64) -> u64 {
+        self.in_line.saturating_sub(self.caps.bundles) as u64 * slot_ms / self.caps.bundles as u64
+    }
+
+    pub(super) fn decided(&mut self, cx: &mut Context, slot: u64) {
+        let decided_ms = cx.since_ms(slot);
+        self.caps.decided(self.bundles.len(), decided_ms * 100 / cx.network.slot_ms);
+        cx.host.observe("decided_ms", decided_ms);
+        cx.host.reach(Point::AfterDecide);
+    }
+
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, staging: &mut Staging) -> u64 {
         let now = cx.slot();
         let mut wake_ms = self.collect_votes(cx, ledgers).min(cx.uptime_at(now + 1, 0));
@@ -96,7 +111,11 @@ impl Round {
             let is_ready = cx.core().may_open() && {
                 self.bundles.clear();
                 let is_drafted = self.next.extend(cx, (ledgers, &self.caps, staging), DRAFT_STEP);
-                wake_ms = if is_drafted { wake_ms } else { 0 };
+                if is_drafted {
+                    self.in_line = self.next.bundles.len() + self.next.overflow;
+                } else {
+                    wake_ms = 0;
+                }
                 is_drafted
             };
             let last_moment_ms = cx.network.timing().read_ms;
@@ -104,6 +123,7 @@ impl Round {
                 self.begin(cx, ledgers, now, Draft::default());
             } else if now > self.slot && is_ready {
                 let draft = mem::take(&mut self.next);
+                self.in_line = draft.overflow;
                 self.begin(cx, ledgers, now, draft);
             } else if now > self.slot {
                 wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));

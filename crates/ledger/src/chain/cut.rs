@@ -6,7 +6,7 @@ use sb_execution::{State, Verdict, run};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
-use super::{Chain, MAX_OWN_BYTES, Unsealed};
+use super::{Chain, MAX_OWN_BYTES, Unsealed, WARM_BATCH};
 
 impl Chain {
     /// Returns how many singles failed as `held`.
@@ -25,36 +25,35 @@ impl Chain {
                 self.settle_with(change, link, |_| Decision::Void);
             }
         }
-        let mut singles = mem::take(&mut self.head.singles);
+        let singles = mem::take(&mut self.head.singles);
         let (mut own, mut own_bytes, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
-        singles.retain(|&id, single| {
-            if own.len() >= max_singles as usize || own_bytes >= MAX_OWN_BYTES {
-                return true;
+        for (index, (&id, single)) in singles.iter().enumerate() {
+            if index % WARM_BATCH == 0 {
+                self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let status = match self.run_single(&single.bundle, slot) {
-                Verdict::Yes(effects) => {
+            let has_room = own.len() < max_singles as usize && own_bytes < MAX_OWN_BYTES;
+            match has_room.then(|| self.run_single(&single.bundle, slot)) {
+                Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own_bytes += single.bundle.bundle.size_bytes();
-                    own.push(single.bundle.clone());
-                    Status::Applied { slot }
+                    own.push(&*single.bundle);
+                    change.finish(id, Status::Applied { slot });
                 }
-                Verdict::No(failure) => Status::Failed(failure),
-                Verdict::Depends(_) if single.since_ms >= patient_from_ms => return true,
-                Verdict::Depends(step) => {
+                Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
+                Some(Verdict::Depends(step)) if single.since_ms < patient_from_ms => {
                     held += 1;
-                    Status::Failed(Failure::at(step, self.ledger, Reason::Held))
+                    change.finish(id, Status::Failed(Failure::at(step, self.ledger, Reason::Held)));
                 }
-            };
-            change.finish(id, status);
-            false
-        });
-        self.head.singles = singles;
+                Some(Verdict::Depends(_)) | None => drop(self.head.singles.insert(id, single.clone())),
+            }
+        }
 
         self.recent.note_cut(slot, own.len());
         self.history.put_own(change.store, slot, &own);
         let own = root(own.iter().map(|single| single.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();
         self.head.unsealed = Some(Unsealed { base: Base::new(slot, &parent, &own), own });
+        self.spent.push(singles);
         held
     }
 

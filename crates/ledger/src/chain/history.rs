@@ -25,7 +25,7 @@ impl History {
         Ok(Self { slots: shelf(0)?, headers: shelf(1)?, own: shelf(2)?, linked: shelf(3)? })
     }
 
-    pub(crate) fn put_own(&mut self, store: &mut Store, slot: u64, singles: &[Arc<CheckedBundle>]) {
+    pub(crate) fn put_own(&mut self, store: &mut Store, slot: u64, singles: &[&CheckedBundle]) {
         self.own.put(store, slot, wire::encode(singles).into());
     }
 

@@ -32,6 +32,8 @@ use crate::GenesisSource;
 pub(crate) const MAX_OWN_BYTES: usize = 96 << 20;
 /// The most that its linked sections may weigh. With the above, a block fits in one message.
 const MAX_LINKED_BYTES: usize = 80 << 20;
+/// Running a part mostly waits for memory, so the keys of this many are fetched together first.
+const WARM_BATCH: usize = 64;
 /// A staged bundle is dropped after this long. Builders count on less, and then send it again.
 const STAGED_FOR_MS: u64 = 30_000;
 
@@ -96,7 +98,7 @@ pub enum ChainEvent {
     Settled { link: LinkId, void: usize, open: usize },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Waiting {
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
@@ -164,6 +166,8 @@ pub struct Chain {
     state: HeldState,
     open_parts: HashSet<BundleId>,
     history: History,
+    /// Singles that have been cut. Freeing them is left for a quieter moment.
+    spent: Vec<IndexMap<BundleId, Waiting>>,
     pub(crate) recent: Recent,
 }
 
@@ -197,6 +201,7 @@ impl Core for Chain {
             state: HeldState { values, holds },
             open_parts,
             history,
+            spent: Vec::new(),
             recent: Recent::default(),
         })
     }
@@ -222,6 +227,7 @@ impl Core for Chain {
         self.head
             .staged
             .retain(|id, staged| time_ms < staged.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms));
+        self.spent.clear();
         self.state.values.tidy(change.store);
 
         // A block stays until it is whole. As no slot has two blocks, heights fall no faster than slots.
@@ -284,7 +290,21 @@ impl Chain {
 
     /// The state of these keys, with the holds on them.
     pub fn views(&self, keys: &[Key]) -> Vec<View> {
-        keys.iter().map(|key| self.state.view(key)).collect()
+        let batches = keys.chunks(2 * WARM_BATCH).inspect(|batch| self.state.values.warm(batch.iter()));
+        batches.flatten().map(|key| self.state.view(key)).collect()
+    }
+
+    /// Gets ready to run the parts of `bundles`.
+    fn warm<'a>(&self, bundles: impl Iterator<Item = &'a Arc<CheckedBundle>> + Clone) {
+        let steps = bundles.clone().flat_map(|it| &it.bundle.steps);
+        std::hint::black_box(steps.fold(0, |sum, step| sum ^ step.amount ^ u64::from(step.from.0[0])));
+        let mut keys = Vec::with_capacity(3 * WARM_BATCH);
+        for CheckedBundle { bundle, .. } in bundles.map(Arc::as_ref) {
+            bundle
+                .part(self.ledger)
+                .for_each(|(_, step)| keys.extend(self.rules.keys(step, bundle.payment_of(step))));
+        }
+        self.state.values.warm(keys.iter());
     }
 
     /// The vote on `link`, if it is the last of its group that this ledger has sealed.

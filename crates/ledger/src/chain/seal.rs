@@ -1,15 +1,15 @@
 //! The seal: admits the offered parts that surely succeed, holds their effects, and votes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{Verdict, run};
 use sb_protocol::{
-    BundleId, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader, Veto, Vote, root,
-    sabotage::Bug,
+    BundleId, CheckedBundle, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader,
+    Veto, Vote, root, sabotage::Bug,
 };
 use sb_service::Change;
 
-use super::{Candidate, Chain, MAX_LINKED_BYTES, SealedPart, Section, Unsettled};
+use super::{Candidate, Chain, MAX_LINKED_BYTES, SealedPart, Section, Unsettled, WARM_BATCH};
 
 /// What is left of a block's room for parts.
 struct Room {
@@ -32,10 +32,16 @@ impl Chain {
         let mut sections = Vec::new();
         for Candidate { group, parts: offered, mut vetoes, order } in candidates {
             let mut parts = Vec::with_capacity(order.len());
-            for index in order {
-                match self.admit(change, slot, (index, &offered[index as usize]), &mut room) {
-                    Some(part) => parts.push(part),
-                    None => vetoes.push((index, Veto::NotNow)),
+            for batch in order.chunks(WARM_BATCH) {
+                let fresh: Vec<_> =
+                    batch.iter().map(|&at| self.fresh(change, slot, &offered[at as usize])).collect();
+                self.warm(fresh.iter().flatten());
+                for (&index, bundle) in batch.iter().zip(fresh) {
+                    match bundle.and_then(|bundle| self.admit(index, bundle, &mut room)) {
+                        Some(part) => parts.push(part),
+                        // Only its builder group may call a bundle failed.
+                        None => vetoes.push((index, Veto::NotNow)),
+                    }
                 }
             }
             vetoes.sort_unstable_by_key(|&(index, _)| index);
@@ -70,19 +76,15 @@ impl Chain {
         self.head.tip = Some(seal);
     }
 
-    /// Opens a part, if it is staged, has never landed, and succeeds whichever way the open ones go.
-    ///
-    /// Whatever keeps it out, the veto is *not now*: only its builder group may call a bundle failed.
-    fn admit(
-        &mut self,
-        change: &Change,
-        slot: u64,
-        (index, id): (u32, &BundleId),
-        room: &mut Room,
-    ) -> Option<SealedPart> {
-        let bundle = self.staged(id)?;
-        let is_fresh = (change.is_new(id) && !self.is_open(id)) || Bug::LinkOpenBundle.is_planted();
-        if !is_fresh || id.is_expired_at(slot * self.slot_ms) {
+    /// The bundle `id`, if it is staged, has not expired and has never landed.
+    fn fresh(&self, change: &Change, slot: u64, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+        let is_new = change.is_new(id) || Bug::LinkOpenBundle.is_planted();
+        self.staged(id).filter(|_| is_new && !id.is_expired_at(slot * self.slot_ms)).cloned()
+    }
+
+    /// Opens a part, if it is not open already and succeeds whichever way the open ones go.
+    fn admit(&mut self, index: u32, bundle: Arc<CheckedBundle>, room: &mut Room) -> Option<SealedPart> {
+        if self.is_open(&bundle.id) && !Bug::LinkOpenBundle.is_planted() {
             return None;
         }
         let left = Room {
@@ -92,10 +94,10 @@ impl Chain {
         let Verdict::Yes(effects) = run(&*self.rules, &bundle.bundle, self.ledger, &self.state) else {
             return None;
         };
-        let part = SealedPart { bundle: bundle.clone(), index, decision: Decision::Open, effects };
+        let part = SealedPart { bundle, index, decision: Decision::Open, effects };
         *room = left;
         self.state.holds.hold(&part.effects);
-        self.open_parts.insert(*id);
+        self.open_parts.insert(part.bundle.id);
         Some(part)
     }
 

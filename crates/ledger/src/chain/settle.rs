@@ -5,7 +5,7 @@ use sb_protocol::{
 };
 use sb_service::Change;
 
-use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section};
+use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section, WARM_BATCH};
 
 /// The certificate is forged, is about another candidate, or commits a part without all its votes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,7 +74,15 @@ impl Chain {
             return ChainEvent::Settled { link, void: 0, open: 0 };
         };
         for section in block.sections.iter_mut().filter(|section| section.group == link.group) {
-            for part in section.parts.iter_mut().filter(|part| part.decision == Decision::Open) {
+            for at in 0..section.parts.len() {
+                if at % WARM_BATCH == 0 {
+                    let effects = section.parts[at..].iter().take(WARM_BATCH).flat_map(|part| &part.effects);
+                    self.state.values.warm(effects.map(|(key, _)| key));
+                }
+                let Some(part) = Some(&mut section.parts[at]).filter(|it| it.decision == Decision::Open)
+                else {
+                    continue;
+                };
                 let id = part.bundle.id;
                 part.decision = decide(part.index);
                 match part.decision {

@@ -28,6 +28,10 @@ impl Values {
         self.cells.load(store, cells.into_iter().map(|(key, value)| (key.0, value)));
     }
 
+    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.counters.warm(keys.filter(|key| !key.is_cell()).map(|key| &key.0));
+    }
+
     /// Lands effects that were admitted under the holds.
     pub(crate) fn apply(&mut self, store: &mut Store, effects: &Effects) {
         for (key, effect) in effects {
