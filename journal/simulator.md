@@ -1,0 +1,52 @@
+# The simulator
+
+**The problem.** The ledger, builder and gateway had compiled and never run. Runs on real processes try a few faults a minute and
+never the same timing twice, and the bugs that matter need a crash inside the few milliseconds in which a link is open.
+
+## Choices
+
+These were reasoned; only the simulator that is described here was built.
+
+| choice | why |
+| --- | --- |
+| A host of our own, not `turmoil` or a paused `tokio` | The roles are plain state behind `Host` and `Disk`. A queue of events by millisecond is all that they need, and leaves nothing to make deterministic. |
+| A job runs whole at the moment it is due; at a crash, the job that each serial lane is at runs on a disk that fails after a few operations | Otherwise every fsync would be atomic with its write, and a power loss would have nothing to tear. |
+| A crash at a point lets the call run on, then drops all that it sent and spawned afterwards and puts the disk back | Unwinding from the middle of production code would be mistaken for a panic. |
+| Clients never time out. They ask again only if their gateway dies, or tells them to | A client that polls hides a lost notice. This is how the lost outcome in `bugs-found.md` showed. |
+| The same check as real runs, and "could not be checked" is a failure unless history was pruned | A second checker would be a second thing to get wrong. |
+| Each seed turns on 15%, 40% or all of the kinds of fault | With all on, groups are mostly down and few singles are held to 2 s. |
+| SplitMix64 written out, with separate dice for plan, traffic, faults and world | No library's upgrade changes a seed, and a change to the nodes leaves its plan alone. |
+
+## What was wrong with the first version
+
+Measured, on the first seeds.
+
+- **Too little landed.** Users gave away tickets that they did not have, and ran out of money for good. 40 seeds opened 631 links and no single
+  failed as `held`. With more issuing and fewer hopeless steps, 200 seeds had 4.
+- **Random times miss open links.** Once up to half of the faults waited for a step of a slot, and more were aimed at builders, reads in doubt
+  went from 187 in 200 seeds to 2,405 in 600, links offered again from 41 to 403, and `held` from 4 to 72.
+- **Two false alarms on the 2 s promise.** A client that had been acknowledged by a sound gateway waited for the outcome on one drawn
+  afresh, which was frozen or cut off. Clients now keep to their gateway while nothing is wrong with it. The bound did not change.
+- **One seed in many reaches two of the deliberate bugs.** `link-open-bundle` broke *once* in none of 300 ordinary seeds, and in 5 of 150 with
+  bad weather alone: it needs a vote that comes more than a slot late. Hence `--faults`, which also served to hunt down the lossy leader.
+
+## What it found
+
+Seven bugs, all in [`bugs-found.md`](bugs-found.md). None was in the commit rule, the holds or the execution.
+
+| bug | promise | seeds that showed it |
+| --- | --- | --- |
+| An old disk split a group in two | nearly all | 2 of 2,400 |
+| A bundle that was never saved was acknowledged | saved | 4 of 40 |
+| An outcome was never told | saved | 1 of 40 |
+| A pause put a group's time seconds ahead | honest failure | 2 of 3,000 |
+| Reordering starved a call | isolation | 2 of 600 |
+| A leader on a lossy link kept the lead for too long | isolation | 3 of the first 3,000, on two versions of the code |
+| A ledger acknowledged more singles than its block holds | isolation | 1 of some 5,000 |
+
+A fix moves every later message, so a seed that passes after it proves little. With its fix taken out again, the split group fails 8 of
+the 40 seeds of its own test, and the false acknowledgement 19 of 200 ordinary seeds. The lost outcome failed none of those 200, so it has a
+transcript in `crates/ledger/tests`. For the lossy leader, seeds with bad links alone went from 3 failures in 400, after a first attempt, to none in 800.
+
+Seeds 3384 and 3390 broke the 2 s promise on one version and passed on the next, before they had been traced. 3390 had a leader with up to 900 ms of
+jitter, like the lossy leader's seeds. 3384 had a leader killed, like the overfull block's seed. That they were those bugs is a guess.
