@@ -20,6 +20,9 @@ pub struct ReplicaConfig {
     pub retained_log_bytes: u64,
     /// A file of the log is closed when it has grown to this size.
     pub segment_bytes: u64,
+    /// It is lengthened by this many zeros at a time, since an fsync that does not lengthen its file
+    /// takes half as long.
+    pub runway_bytes: usize,
     /// Entries travel in messages of about this size, unless one alone is larger.
     pub message_bytes: u64,
     /// This much unapplied log, or twice as much unwritten state, is congestion.
@@ -39,6 +42,7 @@ impl ReplicaConfig {
             checkpoint_after_ms: 30_000,
             retained_log_bytes: 128 << 20,
             segment_bytes: 16 << 20,
+            runway_bytes: 128 << 10,
             message_bytes: 1 << 20,
             congested_bytes: 64 << 20,
             store: StoreConfig::STANDARD,
@@ -52,6 +56,7 @@ impl ReplicaConfig {
             checkpoint_after_ms: 3_000,
             retained_log_bytes: 8 << 10,
             segment_bytes: 4 << 10,
+            runway_bytes: 640,
             message_bytes: 16 << 10,
             store: StoreConfig::TINY,
             ..Self::new(id, members, network)

@@ -4,7 +4,7 @@
 //! synced together, then a receipt: the same summary again, written once the fsync has returned.
 //! Bad bytes with a receipt after them are therefore damage, and those with none a torn write.
 //!
-//! No live segment is ever overwritten. The log is whatever is reached by following entries back from the
+//! No live record is ever overwritten. The log is whatever is reached by following entries back from the
 //! position that the newest summary names.
 
 mod marker;
@@ -54,6 +54,8 @@ pub(crate) struct Segment {
     /// Kept in the file's name, where no damage reaches it.
     salt: u32,
     bytes: u64,
+    /// The length of the file, which may go on past the last record.
+    file_bytes: u64,
     highest_index: u64,
 }
 
@@ -65,6 +67,6 @@ impl Segment {
     fn from_file(file: &str, bytes: u64) -> Option<Self> {
         let (number, salt) = file.strip_prefix("log-")?.split_once('-')?;
         let (number, salt) = (number.parse().ok()?, u32::from_str_radix(salt, 16).ok()?);
-        Some(Self { number, salt, bytes, highest_index: 0 })
+        Some(Self { number, salt, bytes, file_bytes: bytes, highest_index: 0 })
     }
 }

@@ -12,6 +12,9 @@ use crate::{
     samples::Samples,
 };
 
+/// Zeros are written ahead of a batch only if this many like it fit in them, or they would not pay.
+const MIN_BATCHES_IN_A_RUNWAY: usize = 4;
+
 /// Batches are numbered from 1 in each incarnation.
 pub(crate) type BatchNumber = u64;
 
@@ -28,10 +31,10 @@ pub(crate) struct Writer {
     disk: Arc<dyn Disk>,
     owner: Owner,
     segment_bytes: u64,
+    runway_bytes: usize,
     /// Oldest first. Once a batch is durable, the last is the one being filled.
     segments: VecDeque<Segment>,
-    /// A segment that is no longer needed, kept to be written over. An fsync that does not lengthen
-    /// its file takes half as long.
+    /// A segment that is no longer needed, kept to be written over.
     spare: Option<Segment>,
     gathered: Vec<Entry>,
     is_gathering: bool,
@@ -46,6 +49,7 @@ impl Writer {
             disk,
             owner: Owner::of(config),
             segment_bytes: config.segment_bytes,
+            runway_bytes: config.runway_bytes,
             segments: VecDeque::new(),
             spare: None,
             gathered: Vec::new(),
@@ -96,12 +100,13 @@ impl Writer {
             Some(open) if self.durable > 0 && open.bytes < self.segment_bytes => *open,
             last => {
                 let number = last.map_or(0, |last| last.number + 1);
-                Segment { number, salt: host.random() as u32, bytes: 0, highest_index: 0 }
+                Segment { number, salt: host.random() as u32, bytes: 0, file_bytes: 0, highest_index: 0 }
             }
         };
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
         let spare = self.spare.take_if(|_| segment.bytes == 0);
-        let batch = Batch { segment, owner, spare, entries: mem::take(&mut self.gathered), summary };
+        let (entries, runway_bytes) = (mem::take(&mut self.gathered), self.runway_bytes);
+        let batch = Batch { segment, owner, spare, runway_bytes, entries, summary };
         self.is_gathering = false;
         self.writing_since_ms = Some(host.uptime_ms());
         let disk = self.disk.clone();
@@ -142,13 +147,14 @@ struct Batch {
     owner: Option<Owner>,
     /// The file to begin it in. The new salt makes what that holds unreadable.
     spare: Option<Segment>,
+    runway_bytes: usize,
     entries: Vec<Entry>,
     summary: Summary,
 }
 
 impl Batch {
     fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { mut segment, owner, spare, entries, summary } = self;
+        let Self { mut segment, owner, spare, runway_bytes, entries, summary } = self;
         let (file, is_new) = (segment.file(), owner.is_some());
         let highest_index = entries.iter().map(|entry| entry.position.index).max();
         segment.highest_index = segment.highest_index.max(highest_index.unwrap_or(0));
@@ -164,6 +170,12 @@ impl Batch {
         if let Some(spare) = spare {
             disk.rename(&spare.file(), &file)?;
             disk.sync_directory()?;
+            segment.file_bytes = spare.file_bytes;
+        }
+        let end = segment.bytes + bytes.len() as u64;
+        if end > segment.file_bytes && bytes.len() * MIN_BATCHES_IN_A_RUNWAY <= runway_bytes {
+            disk.write(&file, segment.bytes, &vec![0; runway_bytes])?;
+            segment.file_bytes = segment.bytes + runway_bytes as u64;
         }
         disk.write(&file, segment.bytes, &bytes[..receipt_at])?;
         disk.sync(&file)?;
@@ -171,7 +183,7 @@ impl Batch {
             disk.sync_directory()?;
         }
         disk.write(&file, segment.bytes + receipt_at as u64, &bytes[receipt_at..])?;
-        segment.bytes += bytes.len() as u64;
+        (segment.bytes, segment.file_bytes) = (end, segment.file_bytes.max(end));
         Ok(Written { segment, last: summary.last })
     }
 }
