@@ -1,8 +1,6 @@
 //! One task that sends its share of the orders, and follows each to its end.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
     io,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -14,10 +12,11 @@ use foldhash::HashMap;
 use sb_audit::{Answer, Seen, Sent};
 use sb_client::{ApiError, CallError, Item, Report};
 use sb_protocol::{BundleId, Name};
-use tokio::{sync::mpsc, time::MissedTickBehavior};
+use tokio::sync::mpsc;
 
 use super::{
     Effort, Fate, Observations, Sample, Shared,
+    alarms::{Alarm, Alarms, Reason},
     flight::{Flight, Next, Phase},
     gateways::{Condition, SILENCE},
     line::{Line, News},
@@ -27,7 +26,6 @@ use super::{
 };
 use crate::clock::now_us;
 
-const TICK: Duration = Duration::from_millis(2);
 const MAX_NEWS_UNREAD: usize = 16_384;
 
 /// A call that sent bundles, and has no answer yet.
@@ -35,14 +33,6 @@ struct OpenCall {
     gateway: usize,
     asked_us: u64,
     ids: Vec<BundleId>,
-}
-
-/// Why a transaction is looked at again.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Alarm {
-    /// See [`Flight::wake_us`].
-    Wake,
-    Resend,
 }
 
 pub(super) struct Lane {
@@ -58,7 +48,7 @@ pub(super) struct Lane {
     flights: HashMap<BundleId, Flight>,
     /// Bundles that are yet to be sent a second time. They may have ended by then.
     resends: HashMap<BundleId, Bytes>,
-    alarms: BinaryHeap<Reverse<(u64, Alarm, BundleId)>>,
+    alarms: Alarms,
     pacing: Pacing,
     open_calls: HashMap<u64, OpenCall>,
     calls_made: u64,
@@ -82,7 +72,7 @@ impl Lane {
             leaderless: Vec::new(),
             flights: HashMap::default(),
             resends: HashMap::default(),
-            alarms: BinaryHeap::new(),
+            alarms: Alarms::default(),
             pacing: Pacing::default(),
             open_calls: HashMap::default(),
             calls_made: 0,
@@ -93,10 +83,10 @@ impl Lane {
     }
 
     pub(super) async fn run(mut self, mut supply: Supply) -> io::Result<Observations> {
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while !(self.shared.give_up.load(Relaxed) || supply.has_ended() && self.is_idle()) {
-            ticks.tick().await;
+            let tick_us = pacing::until_tick_us(&self.shared.assignment.network, now_us());
+            tokio::time::sleep(Duration::from_micros(tick_us)).await;
+            self.pacing.tick(tick_us);
             // News carries the time of its arrival, so reading it once a tick adds to no wait.
             while let Ok((gateway, news)) = self.news.try_recv() {
                 self.hear(gateway, news);
@@ -139,7 +129,7 @@ impl Lane {
         self.lines[gateway].is_relied_on = false;
         for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.gateway == gateway) {
             (flight.is_stranded, flight.wake_us) = (true, now_us);
-            self.alarms.push(Reverse((now_us, Alarm::Wake, id)));
+            self.alarms.set(now_us, Reason::Wake, id);
         }
     }
 
@@ -161,7 +151,7 @@ impl Lane {
         let signed = buffer.slice_ref(ready.signed);
         if let Some(after_us) = ready.resend_after_us {
             self.resends.insert(ready.id, signed.clone());
-            self.alarms.push(Reverse((ready.due_us + after_us, Alarm::Resend, ready.id)));
+            self.alarms.set(ready.due_us + after_us, Reason::Resend, ready.id);
         }
         let network = &self.shared.assignment.network;
         let places = sent.signed.bundle.steps.iter().filter_map(|step| network.ledger_place(step.ledger));
@@ -186,15 +176,16 @@ impl Lane {
         let Some(gateway) = gateway else { return self.follow(id, Next::TryAgain, now_us) };
         (flight.gateway, self.lines[gateway].is_relied_on) = (gateway, true);
         flight.wake_us = pacing::overdue_at_us(flight, &self.shared.assignment.network);
-        self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+        self.alarms.set(flight.wake_us, Reason::Wake, id);
     }
 
     fn ring_alarms(&mut self, now_us: u64) {
-        self.pacing.tick();
-        while self.alarms.peek().is_some_and(|Reverse(alarm)| alarm.0 <= now_us) {
-            match self.alarms.pop().expect("it was just seen").0 {
-                (at_us, Alarm::Wake, id) => self.wake(id, at_us, now_us),
-                (_, Alarm::Resend, id) => self.resend(id),
+        while let Some(due) = self.alarms.take_due(now_us) {
+            for Alarm { at_us, reason, id } in due {
+                match reason {
+                    Reason::Wake => self.wake(id, at_us, now_us),
+                    Reason::Resend => self.resend(id),
+                }
             }
         }
     }
@@ -207,7 +198,7 @@ impl Lane {
         match self.pacing.put_off(flight, is_leaderless, &self.shared.assignment.network, now_us) {
             Some(wake_us) => {
                 flight.wake_us = wake_us;
-                self.alarms.push(Reverse((wake_us, Alarm::Wake, id)));
+                self.alarms.set(wake_us, Reason::Wake, id);
             }
             None => self.ask_another(id, now_us),
         }
@@ -313,7 +304,7 @@ impl Lane {
             Next::TryAgain => {
                 let flight = self.flights.get_mut(&id).expect("only flights are followed");
                 (flight.is_stranded, flight.wake_us) = (true, pacing::retry_at_us(flight));
-                self.alarms.push(Reverse((flight.wake_us, Alarm::Wake, id)));
+                self.alarms.set(flight.wake_us, Reason::Wake, id);
             }
             Next::End(fate) => {
                 let flight = self.flights.remove(&id).expect("only flights are followed");

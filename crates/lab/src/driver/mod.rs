@@ -9,6 +9,7 @@
 //! The loop is open: an order is sent when it is due, however slow the answers are, and its wait
 //! counts from then even if the driver itself is late.
 
+mod alarms;
 mod flight;
 mod gateways;
 mod lane;

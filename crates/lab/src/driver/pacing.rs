@@ -1,4 +1,4 @@
-//! When a client asks again. No I/O.
+//! When a client sends, and asks again. No I/O.
 //!
 //! Asking again must get past a gateway that has failed, and must not turn an outage or an overload
 //! into a larger one.
@@ -7,6 +7,10 @@ use sb_protocol::Network;
 
 use super::flight::{Flight, Phase};
 
+/// How long a lane gathers orders for one call, just before a slot starts and long before. This
+/// time counts towards their waits.
+const SHORTEST_TICK_US: u64 = 1_000;
+const LONGEST_TICK_US: u64 = 6_000;
 /// The pause before a second attempt. It doubles with each further one.
 const FIRST_RETRY_US: u64 = 25_000;
 const LONGEST_RETRY_US: u64 = 400_000;
@@ -20,7 +24,7 @@ const LOOK_FOR_LEADER_US: u64 = 200_000;
 /// What a lane may ask elsewhere only because a gateway that is alive is slow: a share of its orders,
 /// a trickle in any case, and a burst.
 const OVERDUE_ASKS_FOR_AN_ORDER: f64 = 0.05;
-const OVERDUE_ASKS_FOR_A_TICK: f64 = 0.2;
+const OVERDUE_ASKS_FOR_A_SECOND: f64 = 100.0;
 const MAX_OVERDUE_ASKS_SAVED_UP: f64 = 500.0;
 
 /// One lane's allowance for asking about what is merely overdue.
@@ -30,8 +34,8 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    pub(super) fn tick(&mut self) {
-        self.earn(OVERDUE_ASKS_FOR_A_TICK);
+    pub(super) fn tick(&mut self, tick_us: u64) {
+        self.earn(OVERDUE_ASKS_FOR_A_SECOND * tick_us as f64 / 1e6);
     }
 
     pub(super) fn launched(&mut self) {
@@ -67,6 +71,14 @@ impl Pacing {
         self.overdue_asks_left -= 1.0;
         None
     }
+}
+
+/// How long until a lane next sends. All lanes choose the same moments, so a gateway wakes once for them.
+pub(super) fn until_tick_us(network: &Network, now_us: u64) -> u64 {
+    let slot_us = network.slot_ms * 1000;
+    let until_slot_us = (slot_us - now_us % slot_us).saturating_sub(5_000 * network.delay_ms);
+    let tick_us = if until_slot_us > 8 * LONGEST_TICK_US { LONGEST_TICK_US } else { SHORTEST_TICK_US };
+    tick_us - now_us % tick_us
 }
 
 /// When to try again after an answer that settled nothing. The time that the answer took counts.
