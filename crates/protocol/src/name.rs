@@ -1,13 +1,18 @@
 //! Short names for ledgers, actions and assets, and the names of nodes.
 
-use std::{cmp::Ordering, fmt, str::FromStr};
+use std::{
+    cmp::Ordering,
+    fmt,
+    hash::{Hash, Hasher},
+    str::FromStr,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// Up to [`Name::MAX_BYTES`] of `a-z`, `0-9`, `-`, `_` and `.`, held inline.
 ///
 /// The alphabet is small so that what a wallet shows cannot be mistaken for another name.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Name {
     bytes: [u8; Self::MAX_BYTES],
     length: u8,
@@ -18,6 +23,15 @@ pub struct Name {
 #[error("a name is at most 23 characters of a-z, 0-9, '-', '_' and '.', and a node is NAME/NUMBER")]
 pub struct BadName;
 
+const IS_IN_ALPHABET: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], 0);
+    while byte < table.len() {
+        table[byte] = matches!(byte as u8, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+        byte += 1;
+    }
+    table
+};
+
 impl Name {
     /// The longest name.
     pub const MAX_BYTES: usize = 23;
@@ -27,23 +41,30 @@ impl Name {
         Self::from_bytes(text.as_bytes()).expect("a valid name")
     }
 
+    #[inline]
     const fn from_bytes(text: &[u8]) -> Option<Self> {
         if text.len() > Self::MAX_BYTES {
             return None;
         }
         let mut bytes = [0; Self::MAX_BYTES];
-        let mut at = 0;
+        let (mut at, mut is_valid) = (0, true);
         while at < text.len() {
-            if !matches!(text[at], b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.') {
-                return None;
-            }
+            is_valid &= IS_IN_ALPHABET[text[at] as usize];
             bytes[at] = text[at];
             at += 1;
         }
-        Some(Self { bytes, length: text.len() as u8 })
+        if is_valid { Some(Self { bytes, length: text.len() as u8 }) } else { None }
+    }
+
+    /// Two numbers that sort as the names do, and are cheaper to compare and to hash than bytes.
+    #[inline]
+    fn words(&self) -> (u128, u64) {
+        let [first @ .., _, _, _, _, _, _, _] = self.bytes;
+        (u128::from_be_bytes(first), u64::from_be_bytes(*self.bytes.last_chunk().expect("it is longer")))
     }
 
     /// The name's characters.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..usize::from(self.length)]
     }
@@ -59,9 +80,16 @@ impl Name {
     }
 }
 
+impl Hash for Name {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.words().hash(hasher);
+    }
+}
+
 impl Ord for Name {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.bytes.cmp(&other.bytes)
+        self.words().cmp(&other.words())
     }
 }
 
