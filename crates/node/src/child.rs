@@ -12,10 +12,6 @@ use sb_protocol::NodeId;
 
 use crate::HostFolder;
 
-/// For how many milliseconds the allocator keeps freed memory. At its own 1,000, each slot would
-/// give back what the next one needs, and then wait for the kernel to clear those pages again.
-const KEEP_FREED_MEMORY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
-
 /// A running `superbuilder node`. Dropping it kills the process.
 #[derive(Debug)]
 pub struct NodeProcess(Child);
@@ -38,7 +34,6 @@ impl NodeProcess {
         let mut command = Command::new(binary);
         command.arg("node").arg("--config").arg(host.config_file(id));
         command.arg("--parent").arg(std::process::id().to_string());
-        command.envs([KEEP_FREED_MEMORY]);
         // In a group of its own, so that Ctrl-C reaches only the parent.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let (reply, child) = mpsc::channel();

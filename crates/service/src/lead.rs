@@ -102,9 +102,13 @@ impl<L: Leader> Lead<L> {
         let mut taken = bundles;
         taken.retain(|SignedBundle { bundle, .. }| {
             let sender = bundle.steps.first().map(|step| step.from).unwrap_or_default();
-            let fits =
-                !full && self.role.has_room(cx, bundle) && self.senders.admits(sender, now_ms, delay_ms);
-            refused.push((!fits).then_some(OVERLOADED));
+            let refusal = if self.role.has_room(cx, bundle) {
+                (full || !self.senders.admits(sender, now_ms, delay_ms)).then_some(OVERLOADED)
+            } else {
+                Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
+            };
+            let fits = refusal.is_none();
+            refused.push(refusal);
             fits
         });
         if taken.len() < refused.len() {
