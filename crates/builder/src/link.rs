@@ -1,10 +1,10 @@
-//! One link, and the commit rule: the whole link is decided at once, when all its ledgers have voted.
+//! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it.
 
 use std::collections::BTreeMap;
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, LinkId,
-    Name, Proof, Veto, Vote, root,
+    Name, Proof, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -115,40 +115,27 @@ impl Link {
     /// Takes the first word from `ledger`: its vote, or `None` if it sealed without this link.
     /// Returns the bundles that this decides.
     pub(crate) fn record(&mut self, ledger: Name, vote: Option<Vote>) -> Vec<(BundleId, Fate)> {
+        let mut fates = Vec::new();
         let awaited = |&place: &usize| matches!(self.candidates[place].ballot, Ballot::Awaited);
-        let Some(place) = self.place_of(ledger).filter(awaited) else { return Vec::new() };
-        if let Some(vote) = &vote {
-            let mut vetoes = vote.vetoes.iter().peekable();
-            for (part, &index) in self.candidates[place].parts.iter().enumerate() {
-                if vetoes.next_if(|&&(vetoed, _)| vetoed as usize == part).is_none() {
-                    let bundle = &mut self.bundles[index as usize];
+        let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
+        let mut vetoes = vote.iter().flat_map(|vote| &vote.vetoes).peekable();
+        for part in 0..self.candidates[place].parts.len() {
+            let index = self.candidates[place].parts[part] as usize;
+            let bundle = &mut self.bundles[index];
+            let fate = match vetoes.next_if(|&&(vetoed, _)| vetoed as usize == part) {
+                Some(_) if Bug::InclusionOnly.is_planted() => Some(Fate::Committed),
+                Some(&(_, veto)) => Some(Fate::Vetoed(ledger, veto)),
+                None if vote.is_none() => Some(Fate::Missed),
+                None => {
                     bundle.accepted |= bundle.bit_of(place);
+                    let needed = if Bug::CommitOnAnyVote.is_planted() { 1 } else { bundle.ledgers.len() };
+                    (bundle.accepted.count_ones() as usize >= needed).then_some(Fate::Committed)
                 }
-            }
+            };
+            fates.extend(fate.and_then(|fate| self.decide(index, fate)));
         }
         self.candidates[place].ballot = vote.map_or(Ballot::Missed, Ballot::Voted);
-        self.decide_whole()
-    }
-
-    /// Decides nothing until every ledger has answered, and voids everything if one of them missed.
-    fn decide_whole(&mut self) -> Vec<(BundleId, Fate)> {
-        let voters = || self.candidates.iter().filter(|candidate| candidate.undecided > 0);
-        if voters().any(|voter| matches!(voter.ballot, Ballot::Awaited)) {
-            return Vec::new();
-        }
-        let mut fates = vec![Fate::Committed; self.bundles.len()];
-        for voter in voters() {
-            let Ballot::Voted(vote) = &voter.ballot else {
-                fates.fill(Fate::Missed);
-                break;
-            };
-            for &(part, veto) in &vote.vetoes {
-                if let Some(&index) = voter.parts.get(part as usize) {
-                    fates[index as usize] = Fate::Vetoed(voter.ledger, veto);
-                }
-            }
-        }
-        fates.into_iter().enumerate().filter_map(|(index, fate)| self.decide(index, fate)).collect()
+        fates
     }
 
     /// Voids all that is undecided.
