@@ -9,9 +9,8 @@ use crate::{
     CallId, FeedId, Gateway, Origin, gateway::Purpose, probation::Unproven, senders::Pass, watches::Watcher,
 };
 
-/// The time between two batches for a group, just before a slot starts and long before.
+/// The least time between two batches for a group.
 const MIN_BATCH_GAP_MS: u64 = 2;
-const MAX_BATCH_GAP_MS: u64 = 16;
 /// The same while the group has no leader, so that its backlog goes out in few messages.
 const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 /// A batch of this many has little to gain by waiting.
@@ -239,5 +238,5 @@ impl Gateway {
 /// Waiting costs a bundle nothing unless it misses the slot, so the gap shrinks as that comes near.
 fn batch_gap_ms(network: &Network, time_ms: u64) -> u64 {
     let until_slot_ms = (network.slot_ms - time_ms % network.slot_ms).saturating_sub(4 * network.delay_ms);
-    (until_slot_ms / 8).clamp(MIN_BATCH_GAP_MS, MAX_BATCH_GAP_MS)
+    network.batch_gap_ms(until_slot_ms / 8).max(MIN_BATCH_GAP_MS)
 }

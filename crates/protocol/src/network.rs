@@ -117,6 +117,13 @@ impl Network {
         self.timing_with(0)
     }
 
+    /// Bounds a wait for more bundles to share a message. A gateway or builder sends one to each
+    /// ledger every time, so the more ledgers there are, the less often it may do so.
+    pub fn batch_gap_ms(&self, wanted_ms: u64) -> u64 {
+        let ledgers = self.ledgers.len() as u64;
+        wanted_ms.max(ledgers / 16).min((ledgers / 2).clamp(16, 64))
+    }
+
     /// The deadlines of a slot whose link is large enough to need `extra_ms`.
     pub fn timing_with(&self, extra_ms: u64) -> Timing {
         let extra_ms = extra_ms.min(self.slot_ms);

@@ -2,7 +2,7 @@
 
 use std::{hash::BuildHasher, sync::Arc};
 
-use sb_protocol::{Address, BundleId, CheckedBundle, Refusal};
+use sb_protocol::{Address, BundleId, CheckedBundle, Network, Refusal};
 
 use crate::Call;
 
@@ -14,8 +14,6 @@ const SHED_ALL_MS: u64 = 350;
 const HALVING_MS: u64 = 25;
 const SENDER_BUCKETS: usize = 1 << 16;
 
-/// The longest that checked bundles wait for others to share their entry of the log.
-const MAX_GATHER_MS: u64 = 16;
 /// The most bundles in one entry.
 const MAX_ENTRY_BUNDLES: usize = 4096;
 
@@ -74,6 +72,6 @@ impl Gathered {
 ///
 /// An entry costs each replica an fsync and two messages, however little it holds. Waiting costs a
 /// bundle nothing unless it misses the slot, so the wait shrinks as the slot's end comes near.
-pub(crate) fn gather_ms(until_slot_ms: u64) -> u64 {
-    (until_slot_ms / 4).min(MAX_GATHER_MS)
+pub(crate) fn gather_ms(network: &Network, until_slot_ms: u64) -> u64 {
+    network.batch_gap_ms(until_slot_ms / 4)
 }
