@@ -147,3 +147,10 @@
 - **Cause:** the count of singles for the next block was reset when a cut was applied, which forgot those taken in while the cut was on its way through the log.
 - **Found by:** the simulator's 2 s check, seed 1001264.
 - **Fix:** they count towards the block after.
+
+## Two leaders in a row died, and a single took 2.05 s
+
+- **Symptom:** in a group of five with a delay of 20 ms, the second election took 530 ms.
+- **Cause:** the first voter in line waited out the turn of the first leader, which was still rejoining.
+- **Found by:** the simulator's 2 s check, seed 3384.
+- **Fix:** voters that are rejoining get no turn, which saves 70 ms there. **This narrows the case and does not close it**: by reasoning, a slot's wait and two elections can still come to 2.2 s at that delay.

@@ -32,7 +32,7 @@ Measured, on the first seeds.
 
 ## What it found
 
-Seven bugs, all in [`bugs-found.md`](bugs-found.md). None was in the commit rule, the holds or the execution.
+Eight bugs, all in [`bugs-found.md`](bugs-found.md). None was in the commit rule, the holds or the execution.
 
 | bug | promise | seeds that showed it |
 | --- | --- | --- |
@@ -43,10 +43,27 @@ Seven bugs, all in [`bugs-found.md`](bugs-found.md). None was in the commit rule
 | Reordering starved a call | isolation | 2 of 600 |
 | A leader on a lossy link kept the lead for too long | isolation | 3 of the first 3,000, on two versions of the code |
 | A ledger acknowledged more singles than its block holds | isolation | 1 of some 5,000 |
+| Two leaders in a row died, and a single took 2.05 s | isolation | 1 of 1,500 |
 
 A fix moves every later message, so a seed that passes after it proves little. With its fix taken out again, the split group fails 8 of
 the 40 seeds of its own test, and the false acknowledgement 19 of 200 ordinary seeds. The lost outcome failed none of those 200, so it has a
 transcript in `crates/ledger/tests`. For the lossy leader, seeds with bad links alone went from 3 failures in 400, after a first attempt, to none in 800.
 
-Seeds 3384 and 3390 broke the 2 s promise on one version and passed on the next, before they had been traced. 3390 had a leader with up to 900 ms of
-jitter, like the lossy leader's seeds. 3384 had a leader killed, like the overfull block's seed. That they were those bugs is a guess.
+Seeds 3384 and 3390 failed on one version and passed on the next by luck, so they were traced on the old one. 3390 was the lossy leader again.
+The guess that 3384 was the overfull block was wrong: two leaders had died in a row.
+
+## The long run
+
+`superbuilder sim --from 2000000 --seeds 10000 --jobs 11`, on seeds never run before, at the commit "ledger: count the singles taken in while a
+cut is on its way": **all passed**. That is 76.5 simulated hours, 3,917,960 transactions, 919,496 singles held to 2 s and 4,549 changes carried
+through. It took 7 min 37 s on a busy machine: 0.44 s of one core a seed, in an optimised build with no bug planted.
+
+| path | times reached | path | times reached |
+| --- | --- | --- | --- |
+| void part | 66,133 | instalment | 7,075 |
+| `held` | 1,658 | election | 153,166 |
+| read in doubt | 45,722 | rejoined by a leader's admission | 3,637 |
+| link offered again | 6,734 | checkpoint fetched | 40,461 |
+| stale base | 6,266 | damage found | 21,028 |
+
+An earlier run of 10,000 was stopped at its first failure, which was the overfull block.

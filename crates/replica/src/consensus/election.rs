@@ -202,7 +202,15 @@ impl Consensus {
     /// How long after the first voter this one acts.
     fn turn_ms(&self, now_ms: u64) -> u64 {
         let leader = self.election.leader.map(|(leader, _)| leader);
-        let rank = self.members.voters.range(..self.me()).filter(|&&voter| Some(voter) != leader).count();
+        // One that says that it is rejoining will not use its turn. One that is silent here may.
+        let report = |voter| self.peers.get(&voter)?.recent_report(now_ms).filter(|_| leader.is_some());
+        let is_out = |voter| report(voter).is_some_and(|report| report.standing != Standing::Good);
+        let rank = self
+            .members
+            .voters
+            .range(..self.me())
+            .filter(|&&voter| Some(voter) != leader && !is_out(voter))
+            .count();
         rank as u64 * (STAGGER_MS + self.round_trip_ms()) + self.writer.fsync_ms(now_ms).min(MAX_HANDICAP_MS)
     }
 
