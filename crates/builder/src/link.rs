@@ -1,10 +1,10 @@
 //! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, LinkId,
-    Name, Proof, Veto, Vote, root, sabotage::Bug,
+    Name, Proof, Tree, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -49,6 +49,9 @@ struct Candidate {
     parts: Vec<u32>,
     undecided: usize,
     ballot: Ballot,
+    /// Its vote's tree. Made anew for each peer, the work would grow with the cube of the ledgers.
+    #[serde(skip)]
+    tree: OnceLock<Tree>,
 }
 
 /// One slot's bundles, the votes on them, and the decisions so far.
@@ -74,6 +77,7 @@ impl Link {
             parts: Vec::new(),
             undecided: 0,
             ballot: Ballot::Awaited,
+            tree: OnceLock::new(),
         };
         let mut link =
             Self { id, bundles: Vec::new(), candidates: bases.into_iter().map(candidate).collect() };
@@ -170,7 +174,9 @@ impl Link {
             voters.for_each(|(_, &voter)| shared[usize::from(voter)].push(part));
         }
         let votes = self.candidates.iter().zip(shared).filter_map(|(voter, accepted)| match &voter.ballot {
-            Ballot::Voted(vote) if voter.ledger != ledger => vote.for_peer(voter.ledger, ledger, accepted),
+            Ballot::Voted(vote) if voter.ledger != ledger => {
+                vote.for_peer(voter.tree.get_or_init(|| vote.tree()), voter.ledger, ledger, accepted)
+            }
             _ => None,
         });
         let signature = GroupSignature::default();

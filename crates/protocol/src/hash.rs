@@ -75,6 +75,30 @@ fn crown(count: u64, top: &[u8; 32]) -> Hash {
     Hasher::new("list").number(count).bytes(top).finish()
 }
 
+/// A list's hashes, level by level, from which any number of [`Proof`]s are read without more hashing.
+#[derive(Debug)]
+pub struct Tree(Vec<Vec<[u8; 32]>>);
+
+impl Tree {
+    /// The tree over `leaves`.
+    pub fn new<T: AsRef<[u8; 32]>>(leaves: impl IntoIterator<Item = T>) -> Self {
+        let above = |level: &Vec<_>| (level.len() > 1).then(|| next_level(level));
+        Self(std::iter::successors(Some(first_level(leaves)), above).collect())
+    }
+
+    /// The proof for the leaf at `index`.
+    pub fn proof(&self, index: usize) -> Proof {
+        let (mut siblings, mut at) = (Vec::new(), index);
+        for level in self.0.iter().take_while(|level| level.len() > 1) {
+            let first = at - at % FAN_OUT;
+            let others = (first..level.len().min(first + FAN_OUT)).filter(|&other| other != at);
+            siblings.extend(others.map(|other| Hash(level[other])));
+            at /= FAN_OUT;
+        }
+        Proof { index: index as u32, count: self.0[0].len() as u32, siblings }
+    }
+}
+
 /// Shows that one leaf is in the list with a certain [`root`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -90,16 +114,7 @@ pub struct Proof {
 impl Proof {
     /// The proof for the leaf at `index`.
     pub fn new<T: AsRef<[u8; 32]>>(leaves: impl IntoIterator<Item = T>, index: usize) -> Self {
-        let mut level = first_level(leaves);
-        let mut proof = Self { index: index as u32, count: level.len() as u32, siblings: Vec::new() };
-        let mut at = index;
-        while level.len() > 1 {
-            let first = at - at % FAN_OUT;
-            let others = (first..level.len().min(first + FAN_OUT)).filter(|&other| other != at);
-            proof.siblings.extend(others.map(|other| Hash(level[other])));
-            (level, at) = (next_level(&level), at / FAN_OUT);
-        }
-        proof
+        Tree::new(leaves).proof(index)
     }
 
     /// The root of the list, if `leaf` is where the proof says. `None` if the proof has the wrong shape.

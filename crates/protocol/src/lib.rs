@@ -33,7 +33,7 @@ pub use bundle::{
 };
 pub use genesis::{Genesis, ScarceEvent};
 pub use group_key::{GroupKey, GroupSignature, PublicKey};
-pub use hash::{Hash, Hasher, Proof, root};
+pub use hash::{Hash, Hasher, Proof, Tree, root};
 pub use link::{Certificate, Decision, LinkId, PeerVote, Share, Veto, Vote};
 pub use name::{BadName, Name, NodeId};
 pub use network::{BuilderInfo, LedgerInfo, Network, Timing};

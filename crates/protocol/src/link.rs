@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, root};
+use crate::{BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, Tree, root};
 
 /// Names a link. A builder group opens at most one in a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
@@ -82,12 +82,16 @@ impl Vote {
         Self { vetoes, shares, signature }
     }
 
-    /// The piece of this vote that `peer` needs, where `accepted` lists the shared bundles by their
-    /// place in the peer's candidate.
-    pub fn for_peer(&self, voter: Name, peer: Name, accepted: Vec<u32>) -> Option<PeerVote> {
+    /// The tree over its shares, which serves all its peers.
+    pub fn tree(&self) -> Tree {
+        Tree::new(self.shares.iter().map(Share::leaf))
+    }
+
+    /// The piece of this vote that `peer` needs, where `tree` is [`Self::tree`] and `accepted` lists
+    /// the shared bundles by their place in the peer's candidate.
+    pub fn for_peer(&self, tree: &Tree, voter: Name, peer: Name, accepted: Vec<u32>) -> Option<PeerVote> {
         let index = self.shares.iter().position(|share| share.peer == peer)?;
-        let proof = Proof::new(self.shares.iter().map(Share::leaf), index);
-        Some(PeerVote { voter, accepted, proof, signature: self.signature })
+        Some(PeerVote { voter, accepted, proof: tree.proof(index), signature: self.signature })
     }
 }
 

@@ -47,7 +47,11 @@ impl Certificates {
 
     pub(super) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name) {
         let open = ledgers.pulse(ledger).into_iter().flat_map(|pulse| &pulse.open);
-        open.filter(|link| link.group == cx.group).for_each(|link| self.want(link.slot, [ledger]));
+        // An instalment costs as much as the whole certificate, so it is only for when a voter is late.
+        let is_early = |slot: &u64| cx.since_ms(*slot) < cx.network.timing().grace_ms;
+        let voting = cx.core().undecided().map(|link| link.id.slot).filter(is_early);
+        let lacking = open.filter(|link| link.group == cx.group && Some(link.slot) != voting);
+        lacking.for_each(|link| self.want(link.slot, [ledger]));
     }
 
     pub(super) fn answered(&mut self, cx: &Context, ledger: Name) {
@@ -55,9 +59,9 @@ impl Certificates {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
-        for (&ledger, owed) in
-            self.owed.iter_mut().filter(|(ledger, _)| cx.network.ledger(**ledger).is_some())
-        {
+        let network = cx.network;
+        let due = self.owed.iter_mut().filter(|(_, owed)| !owed.slots.is_empty());
+        for (&ledger, owed) in due.filter(|(ledger, _)| network.ledger(**ledger).is_some()) {
             while let Some(answered_ms) = owed.answered_ms
                 && let Some(slot) = owed.slots.pop_first()
             {

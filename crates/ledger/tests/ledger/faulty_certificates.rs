@@ -34,7 +34,7 @@ fn is_rejected(forge: impl FnOnce(Certificate, &Link) -> Certificate) {
 fn revoted(honest: Certificate, signer: Name, context: (Name, Name, LinkId), id: BundleId) -> Certificate {
     let vote =
         Vote::sign(&key_of(signer), context, Vec::new(), vec![Share { peer: CASH, accepted: root([id]) }]);
-    Certificate { votes: vec![vote.for_peer(TICKETS, CASH, vec![0]).unwrap()], ..honest }
+    Certificate { votes: vec![vote.for_peer(&vote.tree(), TICKETS, CASH, vec![0]).unwrap()], ..honest }
 }
 
 #[test]

@@ -37,11 +37,8 @@ impl Link {
         let parts = &self.candidates[&ledger].parts;
         let mut shared: Vec<_> = (0..).zip(parts).filter(|(_, id)| self.has_accepted(voter, id)).collect();
         shared.dedup_by_key(|(_, id)| *id);
-        self.candidates[&voter].vote.for_peer(
-            voter,
-            ledger,
-            shared.into_iter().map(|(index, _)| index).collect(),
-        )
+        let vote = &self.candidates[&voter].vote;
+        vote.for_peer(&vote.tree(), voter, ledger, shared.into_iter().map(|(index, _)| index).collect())
     }
 
     /// A certificate with these `decisions` and the genuine votes, whether or not they bear it out.

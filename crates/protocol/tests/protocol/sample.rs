@@ -97,7 +97,7 @@ pub(crate) fn certificate() -> Certificate {
         link: LINK,
         ledger: PAYMENTS,
         parts: candidate().into_iter().zip([Decision::Void, Decision::Committed]).collect(),
-        votes: vote().for_peer(TICKETING, PAYMENTS, vec![0, 1]).into_iter().collect(),
+        votes: vote().for_peer(&vote().tree(), TICKETING, PAYMENTS, vec![0, 1]).into_iter().collect(),
         signature: Default::default(),
     };
     Certificate { signature: key(LINK.group).sign(&unsigned.digest(NETWORK)), ..unsigned }
