@@ -134,6 +134,10 @@ impl fmt::Display for Verdict {
             writeln!(f, "NOT CHECKED ({count}): {what}")?;
         }
         let violations: u64 = self.totals.values().sum();
-        write!(f, "{} transactions, {} calls, {violations} violations", self.transactions, self.calls)
+        write!(f, "{} transactions, {} calls, {violations} violations", self.transactions, self.calls)?;
+        if !self.unchecked.is_empty() {
+            write!(f, ", BUT NOT ALL WAS CHECKED")?;
+        }
+        Ok(())
     }
 }

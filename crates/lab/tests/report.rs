@@ -143,3 +143,15 @@ fn the_search_closes_in_on_the_capacity_from_either_side() {
     assert_eq!(next_rate(8_000.0, &[(8_000.0, true)], capped), Some(10_000.0));
     assert_eq!(next_rate(8_000.0, &[(8_000.0, true), (10_000.0, true)], capped), None);
 }
+
+#[test]
+fn the_last_line_owns_up_to_what_was_not_checked() {
+    let last_line = |text: String| text.lines().last().unwrap().to_owned();
+    let mut report = report("", vec![sample(0, 1, Fate::Applied, &[0])], vec![]);
+    assert!(last_line(report.to_string()).starts_with("PASSED: "));
+
+    report.unchecked.insert("pruned blocks".into(), 3);
+    assert!(last_line(report.to_string()).starts_with("PASSED, BUT NOT ALL WAS CHECKED: "));
+    let verdict = sb_audit::Verdict { unchecked: report.unchecked, ..Default::default() };
+    assert!(last_line(verdict.to_string()).ends_with("BUT NOT ALL WAS CHECKED"));
+}

@@ -215,9 +215,13 @@ impl Report {
 
     pub(super) fn conclusion(&self) -> String {
         let missed = self.expect.iter().filter(|expected| !expected.held).count();
+        let word = match (self.ok, self.unchecked.is_empty()) {
+            (true, true) => "PASSED",
+            (true, false) => "PASSED, BUT NOT ALL WAS CHECKED",
+            (false, _) => "FAILED",
+        };
         format!(
-            "{}: {} transactions checked, {} violations, {missed} of {} bounds missed",
-            if self.ok { "PASSED" } else { "FAILED" },
+            "{word}: {} transactions checked, {} violations, {missed} of {} bounds missed",
             count(self.checked_transactions),
             count(self.violation_totals.values().sum()),
             self.expect.len(),
