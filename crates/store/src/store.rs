@@ -68,11 +68,15 @@ impl Store {
         Ok(Self::new(disk, StoreConfig { layout, ..config }, streams))
     }
 
-    /// Removes all the store's files. Blocks.
+    /// Whether `disk` holds frames. Blocks.
     ///
-    /// Fetching keeps every intact frame, so a replica must do this first if it may have applied
-    /// commands that its group has since given up, as after an operator's override.
-    pub fn erase(disk: &dyn Disk) -> io::Result<()> {
+    /// Fetching keeps every intact one, so a replica must know that they are of its own history.
+    pub fn has_frames(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(!Segment::list(disk)?.is_empty())
+    }
+
+    /// Removes all the store's files.
+    fn erase(disk: &dyn Disk) -> io::Result<()> {
         Manifest::remove(disk)?;
         Segment::list(disk)?.iter().try_for_each(|segment| disk.remove(&segment.file))?;
         disk.sync_directory()

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use sb_host::{Disk, Fatal};
+use sb_store::Store;
 use serde::{Deserialize, Serialize};
 
-use super::record;
+use super::{Segment, record};
 use crate::{
     Membership, ReplicaConfig,
     log::{Anchor, Position},
@@ -74,9 +75,17 @@ pub fn found(disk: &dyn Disk, config: &ReplicaConfig) -> Result<(), Fatal> {
 pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anchor, Fatal> {
     let owner = Owner::of(config);
     let mut bytes = Vec::new();
-    if let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == MARKER_FILE) {
+    let files = disk.list()?;
+    let has_log = files.iter().any(|(file, length)| Segment::from_file(file, *length).is_some());
+    if let Some(&(_, length)) = files.iter().find(|(file, _)| file == MARKER_FILE) {
         bytes.resize(length as usize, 0);
         disk.read(MARKER_FILE, 0, &mut bytes)?;
+    } else if !has_log && Store::has_frames(disk)? {
+        // Frames name no owner. These may be a former member's, of a history that an override gave up.
+        return Err(Fatal::Mismatch(format!(
+            "the data directory of {} holds a store, but no marker or log to say whose: empty it",
+            config.id
+        )));
     }
     let mut copies: Vec<Marker> = record::scan(&bytes, MARKER_SALT).flatten().collect();
     let is_whole = copies.len() == MARKER_COPIES;

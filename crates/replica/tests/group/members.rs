@@ -1,8 +1,14 @@
 //! Growing, shrinking and overriding.
 
-use sb_replica::{Operation, OperationError, Standing};
+use std::sync::Arc;
 
-use crate::world::World;
+use sb_host::{Disk, Fatal};
+use sb_replica::{Operation, OperationError, Replica, Standing};
+
+use crate::{
+    tally::Tally,
+    world::{World, config},
+};
 
 fn voters(world: &World) -> Vec<u16> {
     let members = world.leader().map(|leader| world.status(leader).members).unwrap_or_default();
@@ -99,4 +105,30 @@ fn an_override_lets_the_last_replica_carry_on_and_grow_again() {
     world.run(2_000);
     assert_eq!([world.status(0).standing, world.status(1).standing], [Standing::Retired; 2]);
     world.assert_recovers();
+}
+
+/// A fetch would keep its frames, so there must be no way back into the group for that disk.
+#[test]
+fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
+    let mut world = World::running(1, 3);
+    world.kill(2);
+    world.run(3_000);
+    assert!(world.status(0).checkpoint_index > 0);
+    world.kill(0);
+    world.kill(1);
+    world.start(2);
+    world.run(500);
+    world.operate(2, Operation::Override).unwrap();
+    world.run_until(2_000, |world| world.leader() == Some(2)).expect("the survivor leads");
+    assert_eq!(world.operate(2, Operation::AddMember(0)), Err(OperationError::Retired(0)));
+
+    let disk = world.node(0).disk.clone();
+    let mut is_refused_as_new = || {
+        let replica = Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::new(()), &mut world.host);
+        matches!(replica, Err(Fatal::Mismatch(_)))
+    };
+    assert!(is_refused_as_new());
+    let files = disk.list().unwrap().into_iter().map(|(file, _)| file);
+    files.filter(|file| !file.starts_with("store")).for_each(|file| disk.remove(&file).unwrap());
+    assert!(is_refused_as_new(), "with its store alone");
 }
