@@ -145,6 +145,11 @@ impl<L: Leader> Context<'_, L> {
         }
     }
 
+    /// The latest expiry that a bundle may have now.
+    pub fn latest_expiry_s(&self) -> u64 {
+        self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+    }
+
     /// The present slot.
     pub fn slot(&self) -> u64 {
         self.time_ms() / self.network.slot_ms

@@ -125,7 +125,7 @@ impl<L: Leader> Lead<L> {
             Checking::ToSave { call, watch, refused } => (call, watch, refused),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let latest_expiry_s = cx.time_ms().div_ceil(1000) + u64::from(cx.network.max_lifetime_s);
+        let latest_expiry_s = cx.latest_expiry_s();
         let mut checked = verdicts.into_iter();
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;

@@ -12,6 +12,9 @@ use crate::ChainCommand;
 
 /// The most bundles that a ledger keeps staged.
 const MAX_STAGED: usize = 600_000;
+/// A ledger remembers an id until it expires, so it keeps none that lives too long, even if the
+/// builder's clock were this far ahead.
+const CLOCK_SLACK_S: u64 = 600;
 
 /// Each call, with whether each of its bundles is kept.
 type Answers = Vec<(Call, Vec<bool>)>;
@@ -42,8 +45,10 @@ impl Staging {
     }
 
     pub(super) fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
+        let latest_expiry_s = cx.latest_expiry_s() + CLOCK_SLACK_S;
         let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
             cx.network.home(id) == Some(call.from.group)
+                && u64::from(id.expiry_s()) <= latest_expiry_s
                 && bundle.part(cx.group).next().is_some()
                 && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
         };

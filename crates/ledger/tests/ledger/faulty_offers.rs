@@ -145,6 +145,15 @@ fn a_bundle_that_has_expired() {
 }
 
 #[test]
+fn a_bundle_that_lives_too_long() {
+    let mut net = Net::start();
+    let [too_long, by_a_fast_clock] =
+        [1300, 900].map(|life_s| net.sign_for(BUILDER.group, life_s, &ALICE, checkout(&ALICE, 1)));
+    is_not_kept(&mut net, &too_long.to_signed());
+    lands(&mut net, &by_a_fast_clock);
+}
+
+#[test]
 fn a_bundle_of_another_group() {
     let mut net = Net::start();
     let theirs = net.sign_for(RIVAL.group, 20, &ALICE, checkout(&ALICE, 1));
