@@ -20,6 +20,13 @@ written side by side. Unacknowledged staging is also the builder's signal of ove
 
 It costs a ledger the signatures of bundles that then fail at the builder, such as buyers of a sold-out event.
 
+## Room (reasoned)
+
+A ledger first kept one pool of 600,000 for everyone. One builder group could fill it, and so could the bundles that wait for six ledgers
+that are down, since those are staged on their healthy ledgers too. Now each group has an equal share, and a builder gives at most a quarter
+of its share to bundles that cannot land yet. Sending none of those ahead would be simpler, but would put their signatures into the first slots
+after every short outage. Evicting the oldest would leave the builder linking bundles that it wrongly believes to be staged.
+
 ## Gathering
 
 An entry of a log costs an fsync on three machines and four messages, however little it holds. Waiting costs a bundle

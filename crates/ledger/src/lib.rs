@@ -21,7 +21,7 @@ mod policy;
 
 use std::{io, sync::Arc};
 
-pub use chain::{BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup};
+pub use chain::{BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery};
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;

@@ -1,9 +1,9 @@
 //! A ledger: the real [`Chain`], under a leader who may seal with any of the offers that it has.
 
-use std::{rc::Rc, sync::Arc};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use sb_execution::{Footprint, Verdict, View, run};
-use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup};
+use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup, Delivery};
 use sb_protocol::{CheckedBundle, LinkId, Name, wire};
 use sb_service::{Command, Core};
 use serde::Serialize;
@@ -64,10 +64,12 @@ impl Ledger {
             .sent
             .iter()
             .filter(|it| it.id.single_on().is_none() && it.bundle.ledgers().contains(&name));
-        let log = log.with(
-            0,
-            [Command::Own(ChainCommand::Stage { bundles: parts.cloned().collect(), forget: Vec::new() })],
-        );
+        let mut deliveries = BTreeMap::<_, Delivery>::new();
+        for part in parts {
+            let home = scenario.network.home(&part.id).expect("a bundle has a home");
+            deliveries.entry(home).or_default().bundles.push(part.clone());
+        }
+        let log = log.with(0, [Command::Own(ChainCommand::Stage(deliveries))]);
         Self { fixed: Rc::new(Fixed { scenario, name, opening }), log, entries: Vec::new() }
     }
 

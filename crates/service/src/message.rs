@@ -123,6 +123,13 @@ impl Request {
     pub const MAX_BUNDLES: usize = 2048;
     /// The most ids in one [`Request::Status`].
     pub const MAX_IDS: usize = 16_384;
+    /// The most bundles that a ledger keeps staged, for all builder groups together.
+    const MAX_STAGED: usize = 600_000;
+
+    /// How many bundles a ledger keeps staged for each builder group, so that none crowds out another.
+    pub fn staged_share(network: &Network) -> usize {
+        Self::MAX_STAGED / network.builders.len().max(1)
+    }
 
     /// Whether `caller`'s role may ask this, and the request is within its bounds.
     pub(crate) fn is_allowed_from(&self, caller: NodeId, network: &Network) -> bool {

@@ -63,7 +63,7 @@ impl Draft {
             let sheet_of = |ledger| self.sheet_of(cx, ledgers, caps, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
-            staging.keep(bundle, now_ms, places.is_some());
+            staging.keep(cx.network, bundle, now_ms, places.is_some());
             match places {
                 Some(places) if self.bundles.len() < caps.bundles => self.add(turn, bundle, &places),
                 Some(_) => self.overflow += 1,

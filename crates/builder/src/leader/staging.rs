@@ -11,7 +11,7 @@ use std::{
 };
 
 use hashbrown::{HashMap, hash_map::Entry};
-use sb_protocol::{BundleId, CheckedBundle, Name, Reason, Status};
+use sb_protocol::{BundleId, CheckedBundle, Name, Network, Reason, Status};
 use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
@@ -22,6 +22,9 @@ const MAX_IN_FLIGHT: usize = 8192;
 /// The most bundles that may be pending on a ledger that is down. Each ledger has its own bound, so
 /// that one in trouble never crowds out the rest.
 const MAX_BACKLOG: usize = 100_000;
+/// Bundles that wait for ledgers that are down may take one part in this many of the room that the
+/// other ledgers keep for this group. Any more are sent only when they can land.
+const STRANDED_PART: usize = 4;
 /// New bundles are refused for a ledger that is up, once its bundles wait this long to be sent.
 const MAX_DELAY_MS: u64 = 400;
 /// A bundle is sent again after this long, and counts as staged for a little longer, which is still
@@ -85,22 +88,41 @@ impl Staging {
             if !self.tracked.contains_key(&bundle.id)
                 && cx.statuses().in_memory(&bundle.id) == Some(Status::Unknown)
             {
-                self.enqueue(bundle, now_ms);
+                self.track(cx.network, bundle, now_ms);
             }
         }
     }
 
+    /// Counts a new bundle, and queues it unless too many like it wait for ledgers that are down.
+    fn track(&mut self, network: &Network, bundle: &Arc<CheckedBundle>, now_ms: u64) {
+        let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
+        let mut is_stranded = false;
+        for &ledger in &ledgers {
+            let outbox = self.outboxes.entry(ledger).or_default();
+            outbox.backlog += 1;
+            is_stranded |= outbox.up_since_ms.is_none();
+        }
+        self.tracked.insert(bundle.id, Tracked { ledgers, on_the_way: 0, staged: 0, renew_at_ms: 0 });
+        if !is_stranded || self.stranded() <= Request::staged_share(network) / STRANDED_PART {
+            self.enqueue(bundle, now_ms);
+        }
+    }
+
+    fn stranded(&self) -> usize {
+        self.outboxes
+            .values()
+            .filter(|outbox| outbox.up_since_ms.is_none())
+            .map(|outbox| outbox.backlog)
+            .sum()
+    }
+
     /// Queues `bundle` for each of its ledgers to which it is not on its way already.
     fn enqueue(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64) {
-        let tracked = self.tracked.entry(bundle.id).or_insert_with(|| {
-            let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
-            ledgers.iter().for_each(|&ledger| self.outboxes.entry(ledger).or_default().backlog += 1);
-            Tracked { ledgers, on_the_way: 0, staged: 0, renew_at_ms: 0 }
-        });
+        let tracked = self.tracked.get_mut(&bundle.id).expect("it is tracked");
         for (bit, ledger) in
             tracked.ledgers.iter().enumerate().filter(|(bit, _)| tracked.on_the_way & (1 << bit) == 0)
         {
-            self.outboxes.get_mut(ledger).expect("counted above").bundles.push_back((
+            self.outboxes.get_mut(ledger).expect("a tracked bundle is counted").bundles.push_back((
                 now_ms,
                 bundle.id,
                 bundle.clone(),
@@ -111,11 +133,19 @@ impl Staging {
         tracked.renew_at_ms = now_ms + RENEW_AFTER_MS;
     }
 
-    /// Sends a pending bundle that this leader has not sent yet. If it `can_land`, also sends again
-    /// one that a ledger is about to drop, or did not keep.
-    pub(super) fn keep(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64, can_land: bool) {
-        if self.tracked.get(&bundle.id).is_none_or(|tracked| can_land && now_ms >= tracked.renew_at_ms) {
-            self.enqueue(bundle, now_ms);
+    /// Starts on a pending bundle that this leader has not seen yet. If it `can_land`, also sends one
+    /// that was held back, or that a ledger is about to drop or did not keep.
+    pub(super) fn keep(
+        &mut self,
+        network: &Network,
+        bundle: &Arc<CheckedBundle>,
+        now_ms: u64,
+        can_land: bool,
+    ) {
+        match self.tracked.get(&bundle.id) {
+            None => self.track(network, bundle, now_ms),
+            Some(tracked) if can_land && now_ms >= tracked.renew_at_ms => self.enqueue(bundle, now_ms),
+            Some(_) => {}
         }
     }
 
@@ -187,3 +217,7 @@ impl Staging {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "staging_tests.rs"]
+mod tests;

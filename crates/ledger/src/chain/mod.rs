@@ -69,12 +69,21 @@ pub struct Candidate {
     pub order: Vec<u32>,
 }
 
+/// What one builder group has sent ahead.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Delivery {
+    /// Checked bundles, to keep until they are offered.
+    pub bundles: Vec<Arc<CheckedBundle>>,
+    /// Bundles that will not be offered after all.
+    pub forget: Vec<BundleId>,
+}
+
 /// What a ledger's leader writes to the log. One that comes too late changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum ChainCommand {
-    /// Keeps checked `bundles` until they are offered, and drops those to `forget`.
-    Stage { bundles: Vec<Arc<CheckedBundle>>, forget: Vec<BundleId> },
+    /// Takes what each builder group has sent ahead.
+    Stage(BTreeMap<Name, Delivery>),
     /// Starts the block of `slot` with up to `max_singles`. One that depends on an open part waits
     /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails.
     Cut { slot: u64, max_singles: u32, patient_from_ms: u64 },
@@ -146,7 +155,8 @@ struct Head {
     unsettled: BTreeMap<u64, Unsettled>,
     /// In order of arrival.
     singles: IndexMap<BundleId, Waiting>,
-    staged: IndexMap<BundleId, Waiting>,
+    /// By builder group. A group may link only its own bundles, or two logs would decide one bundle.
+    staged: BTreeMap<Name, IndexMap<BundleId, Waiting>>,
     /// The slot of each builder group's last sealed link, and the vote on it.
     votes: BTreeMap<Name, (u64, Vote)>,
     /// The digests of the certificates settled since the tip.
@@ -224,9 +234,9 @@ impl Core for Chain {
 
     fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
         let time_ms = change.time_ms;
-        self.head
-            .staged
-            .retain(|id, staged| time_ms < staged.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms));
+        for staged in self.head.staged.values_mut() {
+            staged.retain(|id, it| time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms));
+        }
         self.spent.clear();
         self.state.values.tidy(change.store);
 
@@ -239,12 +249,14 @@ impl Core for Chain {
 
     fn apply(&mut self, change: &mut Change, command: ChainCommand) -> ChainEvent {
         let event = match command {
-            ChainCommand::Stage { bundles, forget } => {
+            ChainCommand::Stage(deliveries) => {
                 let since_ms = change.time_ms;
-                self.head
-                    .staged
-                    .extend(bundles.into_iter().map(|bundle| (bundle.id, Waiting { bundle, since_ms })));
-                forget.iter().for_each(|id| drop(self.head.staged.swap_remove(id)));
+                for (group, Delivery { bundles, forget }) in deliveries {
+                    let staged = self.head.staged.entry(group).or_default();
+                    staged
+                        .extend(bundles.into_iter().map(|bundle| (bundle.id, Waiting { bundle, since_ms })));
+                    forget.iter().for_each(|id| drop(staged.swap_remove(id)));
+                }
                 ChainEvent::Staged
             }
             ChainCommand::Cut { slot, max_singles, patient_from_ms } => {
@@ -339,12 +351,16 @@ impl Chain {
         self.state.values.len()
     }
 
-    pub(crate) fn staged(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
-        self.head.staged.get(id).map(|staged| &staged.bundle)
+    pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
+        self.head.staged.get(&group)?.get(id).map(|staged| &staged.bundle)
+    }
+
+    pub(crate) fn staged_by(&self, group: Name) -> usize {
+        self.head.staged.get(&group).map_or(0, IndexMap::len)
     }
 
     pub(crate) fn staged_count(&self) -> usize {
-        self.head.staged.len()
+        self.head.staged.values().map(IndexMap::len).sum()
     }
 
     /// Whether the block is cut, and not yet sealed.

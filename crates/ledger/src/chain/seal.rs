@@ -31,10 +31,11 @@ impl Chain {
         let mut room = Room { parts: max_parts as usize, bytes: MAX_LINKED_BYTES };
         let mut sections = Vec::new();
         for Candidate { group, parts: offered, mut vetoes, order } in candidates {
+            let link = LinkId { slot, group };
             let mut parts = Vec::with_capacity(order.len());
             for batch in order.chunks(WARM_BATCH) {
                 let fresh: Vec<_> =
-                    batch.iter().map(|&at| self.fresh(change, slot, &offered[at as usize])).collect();
+                    batch.iter().map(|&at| self.fresh(change, link, &offered[at as usize])).collect();
                 self.warm(fresh.iter().flatten());
                 for (&index, bundle) in batch.iter().zip(fresh) {
                     match bundle.and_then(|bundle| self.admit(index, bundle, &mut room)) {
@@ -45,7 +46,7 @@ impl Chain {
                 }
             }
             vetoes.sort_unstable_by_key(|&(index, _)| index);
-            let signer = (self.network, self.ledger, LinkId { slot, group });
+            let signer = (self.network, self.ledger, link);
             self.head.votes.insert(group, (slot, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
             if !parts.is_empty() {
                 sections.push(Section { group, parts, settled_at_ms: None });
@@ -77,9 +78,9 @@ impl Chain {
     }
 
     /// The bundle `id`, if it is staged, has not expired and has never landed.
-    fn fresh(&self, change: &Change, slot: u64, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+    fn fresh(&self, change: &Change, link: LinkId, id: &BundleId) -> Option<Arc<CheckedBundle>> {
         let is_new = change.is_new(id) || Bug::LinkOpenBundle.is_planted();
-        self.staged(id).filter(|_| is_new && !id.is_expired_at(slot * self.slot_ms)).cloned()
+        self.staged(link.group, id).filter(|_| is_new && !id.is_expired_at(link.slot * self.slot_ms)).cloned()
     }
 
     /// Opens a part, if it is not open already and succeeds whichever way the open ones go.

@@ -189,12 +189,11 @@ impl Slot {
 
 /// Puts an offer to the policy.
 fn review(cx: &mut Context, link: LinkId, parts: Vec<BundleId>) -> Candidate {
-    let (network, ledger) = (cx.network, cx.group);
+    let ledger = cx.group;
     let (chain, settings) = cx.core_and_settings();
     let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
     for (index, id) in (0..).zip(&parts) {
-        // A group may link only its own bundles, or two logs would decide one bundle.
-        let bundle = chain.staged(id).filter(|_| network.home(id) == Some(link.group));
+        let bundle = chain.staged(link.group, id);
         match bundle.map_or(Some(Veto::NotNow), |bundle| settings.policy.review(ledger, link, bundle)) {
             Some(veto) => vetoes.push((index, veto)),
             None => order.push(index),

@@ -1,17 +1,18 @@
 //! Bundles that builders send ahead, so that their signatures are checked, and their bodies are in
 //! the log, before the slot in which they are offered.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
-use sb_protocol::{BundleId, CheckedBundle, SignedBundle};
+use sb_protocol::{BundleId, CheckedBundle, Name, SignedBundle};
 use sb_replica::Ticket;
-use sb_service::{Call, Response, Verdicts};
+use sb_service::{Call, Request, Response, Verdicts};
 
 use super::Context;
-use crate::ChainCommand;
+use crate::{ChainCommand, Delivery};
 
-/// The most bundles that a ledger keeps staged.
-const MAX_STAGED: usize = 600_000;
 /// A ledger remembers an id until it expires, so it keeps none that lives too long, even if the
 /// builder's clock were this far ahead.
 const CLOCK_SLACK_S: u64 = 600;
@@ -21,8 +22,8 @@ type Answers = Vec<(Call, Vec<bool>)>;
 
 #[derive(Default)]
 pub(super) struct Staging {
-    bundles: Vec<Arc<CheckedBundle>>,
-    forget: Vec<BundleId>,
+    /// By builder group.
+    deliveries: BTreeMap<Name, Delivery>,
     answers: Answers,
     /// The answers that wait for their entry of the log.
     logging: VecDeque<(Ticket, Answers)>,
@@ -36,8 +37,11 @@ impl Staging {
         bundles: Vec<SignedBundle>,
         forget: Vec<BundleId>,
     ) {
-        self.forget.extend(forget.into_iter().filter(|id| cx.network.home(id) == Some(call.from.group)));
-        if bundles.is_empty() || cx.core().staged_count() >= MAX_STAGED {
+        let group = call.from.group;
+        if !forget.is_empty() {
+            self.deliveries.entry(group).or_default().forget.extend(forget);
+        }
+        if bundles.is_empty() || cx.core().staged_by(group) >= Request::staged_share(cx.network) {
             cx.answer(call, Response::Staged(vec![false; bundles.len()]));
         } else {
             cx.check(call, bundles);
@@ -52,22 +56,21 @@ impl Staging {
                 && bundle.part(cx.group).next().is_some()
                 && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
         };
+        let bundles = &mut self.deliveries.entry(call.from.group).or_default().bundles;
         let kept = verdicts.into_iter().map(|verdict| {
-            verdict.ok().filter(|bundle| belongs(bundle)).map(|bundle| self.bundles.push(bundle)).is_some()
+            verdict.ok().filter(|bundle| belongs(bundle)).map(|bundle| bundles.push(bundle)).is_some()
         });
         self.answers.push((call, kept.collect()));
     }
 
     pub(super) fn has_gathered(&self) -> bool {
-        !self.answers.is_empty() || !self.forget.is_empty()
+        !self.deliveries.is_empty()
     }
 
     pub(super) fn flush(&mut self, cx: &mut Context) {
         if self.has_gathered() {
-            let (bundles, forget) = (mem::take(&mut self.bundles), mem::take(&mut self.forget));
-            let answers = mem::take(&mut self.answers);
-            self.logging
-                .extend(cx.propose(ChainCommand::Stage { bundles, forget }).map(|ticket| (ticket, answers)));
+            let (deliveries, answers) = (mem::take(&mut self.deliveries), mem::take(&mut self.answers));
+            self.logging.extend(cx.propose(ChainCommand::Stage(deliveries)).map(|ticket| (ticket, answers)));
         }
     }
 

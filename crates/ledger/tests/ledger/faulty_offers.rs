@@ -1,8 +1,8 @@
 //! A faulty builder gets nothing from offering what should not land.
 
 use sb_protocol::{
-    Base, Bundle, BundleId, CheckedBundle, Decision::*, Hash, Name, NodeId, SignedBundle, Status, Step,
-    Veto::NotNow,
+    Base, BuilderInfo, Bundle, BundleId, CheckedBundle, Decision::*, Hash, Name, NodeId, SignedBundle,
+    Status, Step, Veto::NotNow,
 };
 use sb_service::{Request, Response, Trouble};
 
@@ -171,6 +171,33 @@ fn a_bundle_of_another_group() {
     let base = net.base(CASH);
     let response = net.ask(RIVAL, CASH, Request::Offer { base, parts: vec![theirs.id] });
     assert!(matches!(response, Response::Vote(vote) if vote.vetoes.is_empty()));
+}
+
+#[test]
+fn a_flood_of_staged_bundles_leaves_room_for_other_groups() {
+    let mut net = Net::start();
+    // Groups that take no bundles yet, and make each group's share small.
+    let mut crowded = network();
+    let first = crowded.builders[0].clone();
+    let idle = |number| BuilderInfo {
+        name: format!("idle-{number}").parse().unwrap(),
+        from_expiry_s: u32::MAX,
+        ..first.clone()
+    };
+    crowded.builders.extend((0..2000).map(idle));
+    crowded.revision += 1;
+    let share = Request::staged_share(&crowded);
+    net.node(CASH).ledger.set_network(crowded.into());
+
+    let mut rival_stages = |count| {
+        let bundles = (0..count).map(|_| net.sign_for(RIVAL.group, 20, &BOB, checkout(&BOB, 1)).to_signed());
+        let stage = Request::Stage { bundles: bundles.collect(), forget: Vec::new() };
+        let Response::Staged(kept) = net.ask(RIVAL, CASH, stage) else { panic!("no answer") };
+        kept.into_iter().filter(|&is_kept| is_kept).count()
+    };
+    assert_eq!([rival_stages(share), rival_stages(1)], [share, 0]);
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    lands(&mut net, &sale);
 }
 
 #[test]
