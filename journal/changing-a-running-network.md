@@ -17,7 +17,11 @@ all its replicas are ready, and the next revision drops it.
 An id's group must never change, so the new group takes only bundles that expire beyond the longest lifetime plus a notice. That leaves a node that
 misses the revision: as leader of an old group it would save the new group's bundles. Carrying the routing table in every group's log was set aside
 as a second mechanism for a rare event. The command begins only if every node answers, and suspends any that then fails. This is reasoned, and tested
-only for a node that refuses the revision. It does not cover a network file restored from a backup, or the command being killed while it publishes.
+only for a node that refuses the revision. It does not cover the command being killed while it publishes.
+
+Nor did it cover a network file restored from a backup. So each second's housekeeping entry now carries the number of builder groups that the leader
+knows of, and a replica that knows of fewer stops when it is elected. Logging the revision instead would also stop a replica that has only missed a
+change of members, which is harmless and happens during every publication. Handing the lead on instead of stopping would go round for ever if all were stale.
 
 ## Restarting in turn
 

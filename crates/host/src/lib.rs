@@ -78,7 +78,7 @@ pub enum Fatal {
     /// A write or an fsync failed, so nothing more may be acknowledged.
     #[error("the disk failed, so this node stops: {0}")]
     Disk(#[from] std::io::Error),
-    /// The data directory is of another format, network or node.
+    /// The data directory is of another format, network or node, or of a later revision of the network.
     #[error("{0}")]
     Mismatch(String),
 }

@@ -97,9 +97,13 @@ impl Role for Builder {
                 let failure = (self.scenario.sent[bundle].id, Failure::whole(Reason::Cancelled));
                 (own(QueueCommand::Fail(vec![failure])), None)
             }
-            Move::Expire => {
-                (self.log.with(u64::from(EXPIRY_S) * 1000 + 1, [Command::Tidy { prune_before_ms: 0 }]), None)
-            }
+            Move::Expire => (
+                self.log.with(
+                    u64::from(EXPIRY_S) * 1000 + 1,
+                    [Command::Tidy { prune_before_ms: 0, builder_groups: 0 }],
+                ),
+                None,
+            ),
             Move::Resend => (self.log.with(0, [self.save_all()]), None),
             Move::Cut { .. } | Move::Seal { .. } => unreachable!("those are a ledger's moves"),
         };

@@ -299,7 +299,8 @@ impl<L: Leader> Lead<L> {
         if second > self.tidied_second {
             self.tidied_second = second;
             let kept_ms = cx.network.retention_s.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
-            cx.propose_any(&Command::Tidy { prune_before_ms: time_ms.saturating_sub(kept_ms) });
+            let prune_before_ms = time_ms.saturating_sub(kept_ms);
+            cx.propose_any(&Command::Tidy { prune_before_ms, builder_groups: cx.network.builders.len() });
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }

@@ -18,8 +18,8 @@
 //!
 //! # What is persisted
 //!
-//! Final statuses, in stream 0 of the store, and the group's time. A core's streams start at
-//! [`FIRST_FREE_STREAM`].
+//! Final statuses, in stream 0 of the store, the group's time, and how many builder groups its
+//! leaders have known of. A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod caller;
 mod checker;

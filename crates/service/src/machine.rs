@@ -57,6 +57,8 @@ pub enum Command<C> {
     Tidy {
         /// History from before this time is dropped.
         prune_before_ms: u64,
+        /// How many builder groups the leader knows of.
+        builder_groups: usize,
     },
     /// One of the role's own.
     Own(C),
@@ -108,11 +110,14 @@ pub struct GroupMachine<C> {
     pub statuses: Statuses,
     /// The latest time in the log.
     pub time_ms: u64,
+    /// The most builder groups that any leader has known of.
+    pub(crate) builder_groups: usize,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head<'a> {
     time_ms: u64,
+    builder_groups: usize,
     ledgers: Vec<Name>,
     core: Option<&'a [u8]>,
 }
@@ -120,7 +125,8 @@ struct Head<'a> {
 impl<C: Core> GroupMachine<C> {
     fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers)?;
-        Ok(Self { core: C::open(setup, store, head.core)?, statuses, time_ms: head.time_ms })
+        let Head { time_ms, builder_groups, core, .. } = head;
+        Ok(Self { core: C::open(setup, store, core)?, statuses, time_ms, builder_groups })
     }
 
     /// Applies a command that a leader gave at `time_ms`.
@@ -148,7 +154,8 @@ impl<C: Core> GroupMachine<C> {
                     change.finish(id, Status::Failed(Failure::whole(Reason::Cancelled)));
                 }
             }
-            Command::Tidy { prune_before_ms } => {
+            Command::Tidy { prune_before_ms, builder_groups } => {
+                self.builder_groups = self.builder_groups.max(builder_groups);
                 core.tidy(&mut change, prune_before_ms);
                 change.statuses.tidy(change.store, time_ms.saturating_sub(RETIRE_AFTER_MS), prune_before_ms);
                 tidied = true;
@@ -180,6 +187,6 @@ impl<C: Core> Machine for GroupMachine<C> {
         let core = self.core.head();
         // As `Bytes`, so that it is copied whole and not byte by byte.
         let core = Some(bytes::Bytes::from(core));
-        wire::encode(&(self.time_ms, &self.statuses.ledgers, core))
+        wire::encode(&(self.time_ms, self.builder_groups, &self.statuses.ledgers, core))
     }
 }

@@ -106,14 +106,23 @@ impl<L: Leader> Server<L> {
         Some(act(lead, &mut Context { host, network, group: *group, settings, replica, office }))
     }
 
-    fn take_lead(&mut self, host: &mut dyn Host) {
+    fn take_lead(&mut self, host: &mut dyn Host) -> Result<(), Fatal> {
         let Self { group, network, settings, replica, .. } = self;
-        let logged_ms = replica.machine().expect("a leader's state is loaded").0.time_ms;
-        let clock = (replica.time_ms(host).max(logged_ms), host.uptime_ms());
+        let (logged, _) = replica.machine().expect("a leader's state is loaded");
+        if network.builders.len() < logged.builder_groups {
+            // It would take a newer builder group's ids for an older one's, and one could be saved twice.
+            return Err(Fatal::Mismatch(format!(
+                "{group} knows of {} builder groups, so this node cannot lead it on revision {} of the \
+                 network: give it the newest",
+                logged.builder_groups, network.revision
+            )));
+        }
+        let clock = (replica.time_ms(host).max(logged.time_ms), host.uptime_ms());
         let mut office = Office { desk: Desk::new(host), checker: Checker::new(host), reads: 0, clock };
         let lead =
             Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
         self.lead = Some((lead, office));
+        Ok(())
     }
 
     /// Handles all that the replica has to tell, and says whether there was anything.
@@ -122,7 +131,7 @@ impl<L: Leader> Server<L> {
         while let Some(event) = self.replica.poll(host)? {
             any = true;
             match event {
-                Event::Leading => self.take_lead(host),
+                Event::Leading => self.take_lead(host)?,
                 Event::Deposed => self.lead = None,
                 Event::Confirmed(barrier) => {
                     self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));

@@ -9,4 +9,5 @@ mod net;
 mod node;
 mod policy;
 mod pruning;
+mod revisions;
 mod slot;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_execution::Rulebook;
-use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Name, Network, NodeId, wire};
 use sb_replica::ReplicaConfig;
@@ -86,12 +86,17 @@ impl Node {
 
     /// Does all that is due at `uptime_ms`. Jobs take no time.
     pub(crate) fn run_at(&mut self, uptime_ms: u64) {
+        self.try_run_at(uptime_ms).unwrap();
+    }
+
+    pub(crate) fn try_run_at(&mut self, uptime_ms: u64) -> Result<(), Fatal> {
         self.machine.uptime_ms = uptime_ms;
-        self.ledger.advance(&mut self.machine).unwrap();
+        self.ledger.advance(&mut self.machine)?;
         while let Some(job) = self.machine.jobs.pop_front() {
-            self.ledger.complete(&mut self.machine, job()).unwrap();
-            self.ledger.advance(&mut self.machine).unwrap();
+            self.ledger.complete(&mut self.machine, job())?;
+            self.ledger.advance(&mut self.machine)?;
         }
+        Ok(())
     }
 
     pub(crate) fn hold_reads(&mut self) {
