@@ -39,7 +39,8 @@ pub(crate) fn check_here(
 ) {
     let network = network.clone();
     let work = move || {
-        let verdicts = bundles.into_iter().map(|bundle| bundle.check(&network).map(Arc::new)).collect();
+        let verdicts = SignedBundle::check_all(bundles, &network);
+        let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
         Box::new(CheckedHere { job, verdicts, asked_by }) as _
     };
     host.spawn(Lane::Compute, Box::new(work));
