@@ -1,108 +1,83 @@
-//! The threads that run jobs.
+//! Which threads run which jobs.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, Thread};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use sb_host::{Done, Job, Lane};
 
+use super::pool::{Pool, Priority};
 use crate::mailbox::Mailbox;
 
 const READ_THREADS: usize = 4;
 /// More would outrun the core thread, and each holds memory of its own.
 const MAX_COMPUTE_THREADS: usize = 8;
-/// Signature checks yield to every core thread and log write on the machine.
-const COMPUTE_NICENESS: i32 = 10;
+
+/// Signature checks are heavy once they take this much CPU time in a period.
+const HEAVY_CPU: Duration = Duration::from_millis(75);
+const PERIOD: Duration = Duration::from_millis(500);
+/// Once spare time has run out, it is not counted on again for this long.
+const DISTRUST: Duration = Duration::from_secs(30);
 
 /// One pool for each [`Lane`]. A process bounds the jobs that it has outstanding.
-pub(super) struct Lanes([Arc<Pool>; 4]);
+pub(super) struct Lanes {
+    log: Arc<Pool>,
+    store: Arc<Pool>,
+    read: Arc<Pool>,
+    compute: Compute,
+}
 
 impl Lanes {
     pub(super) fn new(done: &Mailbox<Done>) -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let pool = |name, max_threads, niceness| {
-            Arc::new(Pool { name, max_threads, niceness, done: done.clone(), state: Mutex::default() })
-        };
-        Self([
-            pool("log", 1, 0),
-            pool("store", 1, 0),
-            pool("read", READ_THREADS, 0),
-            pool("compute", cores.min(MAX_COMPUTE_THREADS), COMPUTE_NICENESS),
-        ])
-    }
-
-    pub(super) fn spawn(&self, lane: Lane, job: Job) {
-        let [log, store, read, compute] = &self.0;
-        let pool = match lane {
-            Lane::Log => log,
-            Lane::Store => store,
-            Lane::Read => read,
-            Lane::Compute => compute,
-        };
-        pool.spawn(job);
-    }
-}
-
-/// Starts a thread only when all that it has are busy.
-struct Pool {
-    name: &'static str,
-    max_threads: usize,
-    niceness: i32,
-    done: Mailbox<Done>,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct State {
-    jobs: VecDeque<Job>,
-    threads: usize,
-    /// A stack, so that a light load keeps one thread warm rather than many cold.
-    idle: Vec<Thread>,
-}
-
-impl Pool {
-    fn spawn(self: &Arc<Self>, job: Job) {
-        let mut state = self.state();
-        state.jobs.push_back(job);
-        if let Some(thread) = state.idle.pop() {
-            drop(state);
-            thread.unpark();
-        } else if state.threads < self.max_threads {
-            state.threads += 1;
-            drop(state);
-            let pool = self.clone();
-            thread::Builder::new()
-                .name(self.name.into())
-                .spawn(move || pool.work())
-                .expect("a thread can be started");
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_COMPUTE_THREADS);
+        Self {
+            log: Pool::new("log", 1, Priority::Normal, done),
+            store: Pool::new("store", 1, Priority::Normal, done),
+            read: Pool::new("read", READ_THREADS, Priority::Normal, done),
+            compute: Compute {
+                low: Pool::new("compute", threads, Priority::Low, done),
+                spare: Pool::new("compute-spare", threads, Priority::SpareTime, done),
+                period_start: Instant::now(),
+                is_heavy: false,
+                starved_at: None,
+            },
         }
     }
 
-    fn work(&self) {
-        // On Linux this is the calling thread's own niceness, and raising it needs no privilege.
-        rustix::process::nice(self.niceness).expect("a thread may lower its own priority");
-        loop {
-            let job = self.next_job();
-            self.done.post(job());
+    pub(super) fn spawn(&mut self, lane: Lane, job: Job) {
+        match lane {
+            Lane::Log => self.log.spawn(job),
+            Lane::Store => self.store.spawn(job),
+            Lane::Read => self.read.spawn(job),
+            Lane::Compute => self.compute.pool().spawn(job),
         }
     }
+}
 
-    fn next_job(&self) -> Job {
-        let this = thread::current();
-        loop {
-            let mut state = self.state();
-            // It is still listed if it woke by itself.
-            state.idle.retain(|thread| thread.id() != this.id());
-            if let Some(job) = state.jobs.pop_front() {
-                return job;
-            }
-            state.idle.push(this.clone());
-            drop(state);
-            thread::park();
+/// Heavy checking at low priority still crowds core threads together on a few processors, and the
+/// slot's work then takes two or three times as long. In spare time it does not; but other programs
+/// can take all of that. So spare time is used only while the load is heavy and there is some.
+struct Compute {
+    low: Arc<Pool>,
+    spare: Arc<Pool>,
+    period_start: Instant,
+    is_heavy: bool,
+    starved_at: Option<Instant>,
+}
+
+impl Compute {
+    fn pool(&mut self) -> &Arc<Pool> {
+        let (now, elapsed) = (Instant::now(), self.period_start.elapsed());
+        if elapsed >= PERIOD {
+            let used = self.low.take_cpu_time() + self.spare.take_cpu_time();
+            self.is_heavy = used.div_duration_f32(elapsed) >= HEAVY_CPU.div_duration_f32(PERIOD);
+            self.period_start = now;
         }
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("a panic stops the process")
+        if let Some(stranded) = self.spare.take_if_starved() {
+            self.starved_at = Some(now);
+            stranded.into_iter().for_each(|job| self.low.spawn(job));
+        }
+        let is_trusted = self.starved_at.is_none_or(|at| now - at >= DISTRUST);
+        if self.is_heavy && is_trusted { &self.spare } else { &self.low }
     }
 }

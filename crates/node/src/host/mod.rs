@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod lanes;
+mod pool;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
