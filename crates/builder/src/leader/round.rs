@@ -21,6 +21,8 @@ const DRAFT_STEP: usize = 4096;
 /// The slot's deadlines move out by a millisecond for this many bundles. With fixed ones, a link
 /// too large for them would miss, and leave a larger one for the next slot.
 const BUNDLES_PER_EXTRA_MS: usize = 125;
+/// And for this many singles on the busiest of its ledgers, which must cut them before it can be read.
+const SINGLES_PER_EXTRA_MS: u64 = 250;
 
 /// A slot whose reads are out.
 struct Reading {
@@ -141,7 +143,9 @@ impl Round {
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
     fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, draft: Draft) {
         let Draft { bundles, sheets, .. } = draft;
-        let extra_ms = (bundles.len() / BUNDLES_PER_EXTRA_MS) as u64;
+        let up = sheets.iter().filter(|sheet| ledgers.leader(cx.host, sheet.ledger).is_some());
+        let singles = up.filter_map(|sheet| Some(ledgers.pulse(sheet.ledger)?.pending)).max().unwrap_or(0);
+        let extra_ms = (bundles.len() / BUNDLES_PER_EXTRA_MS) as u64 + singles / SINGLES_PER_EXTRA_MS;
         (self.slot, self.timing, self.bundles) = (slot, cx.network.timing_with(extra_ms), bundles);
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
         if !sheets.is_empty() || cx.core().is_empty() {
