@@ -26,7 +26,8 @@ Measured with `cargo run --release -p sb-wide --example speed`, the best of 200 
 The price is curve arithmetic of our own, and two `unsafe` calls made after asking the processor what it has. What bounds the risk:
 
 - It sees no secret. A key counts only if its hash is the address that the bundle names.
-- A result must lie on the curve. Whatever does not, and every case that the formulas leave out, goes to `libsecp256k1`.
+- A result must lie on the curve. Every signature that it does not confirm as the named signer's goes to `libsecp256k1`.
+- `SUPERBUILDER_PORTABLE_SIGNATURES=1` turns it off.
 - Tests compare the field with `k256` on limbs at their bounds, and keys with `libsecp256k1` on random signatures, on numbers at and
   beyond their range, and on signatures made so that a point meets itself or its opposite.
 - The audit recovers with `libsecp256k1` alone, so a signature wrongly accepted would fail a run's check.

@@ -228,8 +228,7 @@ impl SignedBundle {
     pub fn check(self, network: &Network) -> Result<CheckedBundle, Refusal> {
         self.check_form(network)?;
         let digest = eip712::bundle_digest(&self.bundle);
-        let signers: SmallVec<[_; 4]> = self.signatures.iter().map(|it| it.signer(&digest)).collect();
-        self.signed_by(&signers, &digest, network)
+        self.signed_by(&[], &digest, network)
     }
 
     /// [`SignedBundle::check`] for each, at about a quarter of the cost if there are many.
@@ -238,12 +237,12 @@ impl SignedBundle {
         let digests = eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>());
         let signed = all.iter().flatten().zip(&digests);
         let signed = signed.flat_map(|(it, digest)| it.signatures.iter().map(move |one| (one, digest)));
-        let signers = Signature::signers(&signed.collect::<Vec<_>>());
-        let (mut signers, mut digests) = (signers.as_slice(), digests.iter());
+        let guesses = Signature::guess_signers(&signed.collect::<Vec<_>>());
+        let (mut guesses, mut digests) = (guesses.as_slice(), digests.iter());
         let judge = |signed: Result<Self, Refusal>| {
             let signed = signed?;
-            let signers = signers.split_off(..signed.signatures.len()).expect("one for each signature");
-            signed.signed_by(signers, digests.next().expect("one for each of good form"), network)
+            let guesses = guesses.split_off(..signed.signatures.len()).expect("one for each signature");
+            signed.signed_by(guesses, digests.next().expect("one for each of good form"), network)
         };
         all.into_iter().map(judge).collect()
     }
@@ -256,11 +255,14 @@ impl SignedBundle {
 
     fn signed_by(
         self,
-        signers: &[Option<Address>],
+        guesses: &[Option<Address>],
         digest: &Hash,
         network: &Network,
     ) -> Result<CheckedBundle, Refusal> {
-        if !self.bundle.signers().into_iter().map(Some).eq(signers.iter().copied()) {
+        let is_right = |(at, signer): (usize, Address)| {
+            self.signatures[at].is_by(signer, digest, guesses.get(at).copied().flatten())
+        };
+        if !self.bundle.signers().into_iter().enumerate().all(is_right) {
             return Err(Refusal::BadSignature);
         }
         let id = self.bundle.id_from(digest, network).expect("the form was checked");

@@ -1,6 +1,6 @@
 //! Users' keys: secp256k1, with Ethereum's addresses and signatures.
 
-use sb_wide::{Claim, Key, keccak, keccak_all, recover_all};
+use sb_wide::{Claim, Key, keccak, keccak_all, recover_ordinary};
 use secp256k1::{Message, SECP256K1, SecretKey};
 
 use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
@@ -29,10 +29,15 @@ impl Signature {
         Some(Address::from_hash_of_key(&keccak(self.claim(digest)?.recover()?)))
     }
 
-    /// [`Signature::signer`] for each, at about a quarter of the cost if there are many.
-    pub fn signers(signed: &[(&Self, &Hash)]) -> Vec<Option<Address>> {
+    /// Whether `signer` made it. A guess can only spare the work of saying yes: every no is `libsecp256k1`'s.
+    pub(crate) fn is_by(&self, signer: Address, digest: &Hash, guess: Option<Address>) -> bool {
+        guess == Some(signer) || self.signer(digest) == Some(signer)
+    }
+
+    /// [`Signature::signer`] for those that can be had at about a quarter of the cost.
+    pub(crate) fn guess_signers(signed: &[(&Self, &Hash)]) -> Vec<Option<Address>> {
         let claims: Vec<_> = signed.iter().map(|(signature, digest)| signature.claim(digest)).collect();
-        let keys = recover_all(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let keys = recover_ordinary(&claims.iter().flatten().copied().collect::<Vec<_>>());
         let hashes = keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
         let (mut keys, mut addresses) = (keys.iter(), hashes.iter().map(Address::from_hash_of_key));
         claims.iter().map(|claim| claim.and_then(|_| *keys.next()?).and_then(|_| addresses.next())).collect()
@@ -97,3 +102,7 @@ impl Wallet {
         Cancellation { id, signature: self.sign_digest(&eip712::cancel_digest(network, &id)) }
     }
 }
+
+#[cfg(test)]
+#[path = "wallet_tests.rs"]
+mod tests;

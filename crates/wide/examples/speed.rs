@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use sb_wide::{Claim, keccak, keccak_all, recover_all};
+use sb_wide::{Claim, keccak, keccak_all, recover_ordinary};
 
 fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
     let time = |_| {
@@ -26,7 +26,10 @@ fn main() {
     for count in [1, 2, 3, 8, 16, 64] {
         let claims = &claims[..count];
         let inputs: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
-        let recovery_us = best_us(count, || recover_all(claims));
+        let or_alone = |(key, claim): (Option<_>, &Claim)| key.or_else(|| claim.recover());
+        let recover_all =
+            || recover_ordinary(claims).into_iter().zip(claims).map(or_alone).collect::<Vec<_>>();
+        let recovery_us = best_us(count, recover_all);
         let hash_us = best_us(count, || keccak_all(&inputs));
         println!("{count:2} at once: {recovery_us:5.1} µs a recovery, {hash_us:.3} µs a hash");
     }

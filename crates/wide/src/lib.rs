@@ -1,12 +1,13 @@
 //! The two costly steps of checking a signature, done for eight signatures at a time. No I/O.
 //!
 //! Where the processor has AVX-512 with 52-bit multiplication, each of a vector's eight *places*
-//! holds one hash or one signature. Elsewhere, and for a remainder too small to repay a whole
-//! vector, the work is left to `keccak-asm` and `libsecp256k1`.
+//! holds one hash or one signature. Elsewhere, for a remainder too small to repay a whole vector, and
+//! if the environment has `SUPERBUILDER_PORTABLE_SIGNATURES=1`, the work is left to `keccak-asm` and
+//! `libsecp256k1`. The answers are the same either way.
 //!
 //! Nothing here sees a secret, so nothing needs to take constant time. The vector code handles only
-//! the ordinary case and notices all others, which go to `libsecp256k1` too. The audit recovers with
-//! that library alone, so every run compares the two.
+//! the ordinary case, and gives no key in any other. The audit recovers with `libsecp256k1` alone, so
+//! every run compares the two.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -43,14 +44,15 @@ impl Claim {
     }
 }
 
-/// [`Claim::recover`] for each.
-pub fn recover_all(claims: &[Claim]) -> Vec<Option<Key>> {
+/// [`Claim::recover`] for those that the vector code can do. `None` says nothing about a claim.
+pub fn recover_ordinary(claims: &[Claim]) -> Vec<Option<Key>> {
     #[cfg(target_arch = "x86_64")]
     if let Some(vectors) = Vectors::detect() {
-        let mut keys = vectors.recover_ordinary(claims).into_iter();
-        return claims.iter().map(|claim| keys.next().flatten().or_else(|| claim.recover())).collect();
+        let mut keys = vectors.recover_ordinary(claims);
+        keys.resize(claims.len(), None);
+        return keys;
     }
-    claims.iter().map(Claim::recover).collect()
+    vec![None; claims.len()]
 }
 
 /// The Keccak-256 of `bytes`.

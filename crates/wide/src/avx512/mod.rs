@@ -10,7 +10,13 @@ mod recover;
 mod recover_tests;
 mod scalar;
 
+use std::sync::LazyLock;
+
 use crate::{Claim, Key};
+
+/// Any value but `0` counts, so that `true` or `yes` does not leave the vector code on unnoticed.
+static IS_TURNED_OFF: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("SUPERBUILDER_PORTABLE_SIGNATURES").is_some_and(|value| value != "0"));
 
 /// How many 64-bit numbers a vector holds.
 const PLACES: usize = 8;
@@ -18,14 +24,15 @@ const PLACES: usize = 8;
 /// One bit for each place.
 type Mask = u8;
 
-/// Proof that this processor has the instructions.
+/// Proof that this processor has the instructions, and that the operator allows them.
 #[derive(Clone, Copy)]
 pub(crate) struct Vectors(());
 
 #[allow(unsafe_code, reason = "the compiler cannot know which processor will run the program")]
 impl Vectors {
     pub(crate) fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
+        let is_there = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
+        (is_there && !*IS_TURNED_OFF).then_some(Self(()))
     }
 
     /// The keys of the first claims. `None` says nothing about a claim but that it is not ordinary.

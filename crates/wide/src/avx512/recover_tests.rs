@@ -1,12 +1,56 @@
 //! The vector code against `libsecp256k1`, with no falling back on it.
 
-use k256::{Scalar, U256, elliptic_curve::ops::Reduce};
+use k256::{
+    Scalar, U256,
+    elliptic_curve::{bigint::Encoding, ops::Reduce},
+};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use secp256k1::{SECP256K1, SecretKey, constants::CURVE_ORDER};
 
-use super::Vectors;
-use crate::{Claim, recover_all};
+use super::{Vectors, scalar::LAMBDA};
+use crate::{Claim, recover_ordinary};
+
+/// `WIDE_ROUNDS` multiplies the work of the tests that draw their cases.
+fn rounds() -> usize {
+    std::env::var("WIDE_ROUNDS").map_or(1, |text| text.parse().expect("WIDE_ROUNDS is a number"))
+}
+
+/// Every key that is given must be right. Returns how many claims have a key that was not given.
+fn compare(claims: &[Claim]) -> usize {
+    let keys = recover_ordinary(claims);
+    assert_eq!(keys.len(), claims.len());
+    let is_left_out = |(key, claim): &(Option<_>, &Claim)| {
+        let expected = claim.recover();
+        assert!(key.is_none() || *key == expected, "{claim:x?} among {claims:x?}");
+        *key != expected
+    };
+    keys.into_iter().zip(claims).filter(is_left_out).count()
+}
+
+/// The claim whose key is `of_point R + of_generator G`, where `R` is `nonce G`.
+fn crafted(nonce: Scalar, of_point: Scalar, of_generator: Scalar) -> Claim {
+    let point = SecretKey::from_byte_array(nonce.to_bytes().into()).unwrap().public_key(SECP256K1);
+    let [parity, x @ ..] = point.serialize();
+    let times_r = |factor: Scalar| (factor * Scalar::reduce(U256::from_be_slice(&x))).to_bytes().into();
+    claim(times_r(-of_generator), x, times_r(of_point), parity == 3)
+}
+
+fn any_scalar(random: &mut ChaCha8Rng) -> Scalar {
+    Scalar::reduce(U256::from_be_bytes(random.random()))
+}
+
+/// Small, a power of two, or one digit over and over, where signed digits carry; of either sign.
+fn awkward_scalar(random: &mut ChaCha8Rng) -> Scalar {
+    let byte = *[0x77, 0x7f, 0x80, 0x81, 0x88, 0x99, 0xff].choose(random).unwrap();
+    let size = Scalar::reduce(match random.random_range(0..4) {
+        0 => U256::from(random.random_range(0..18u8)),
+        1 => U256::ONE << random.random_range(0..256),
+        2 => U256::from_be_bytes([byte; 32]) >> (4 * random.random_range(0..64)),
+        _ => U256::from_be_slice(&CURVE_ORDER) >> random.random_range(1..130),
+    });
+    if random.random() { size } else { -size }
+}
 
 fn claim(digest: [u8; 32], r: [u8; 32], s: [u8; 32], is_odd: bool) -> Claim {
     Claim { digest, signature: bytemuck::cast([r, s]), is_odd }
@@ -17,7 +61,7 @@ fn claim(digest: [u8; 32], r: [u8; 32], s: [u8; 32], is_odd: bool) -> Claim {
 fn finds_every_key_of_random_signatures_by_itself() {
     let Some(vectors) = Vectors::detect() else { return };
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    for count in [3, 7, 8, 11, 64].repeat(400) {
+    for count in [3, 7, 8, 11, 64].repeat(400 * rounds()) {
         let draw = |_| claim(random.random(), random.random(), random.random(), random.random());
         let claims: Vec<_> = (0..count).map(draw).collect();
         assert_eq!(vectors.recover_ordinary(&claims), claims.iter().map(Claim::recover).collect::<Vec<_>>());
@@ -29,17 +73,22 @@ fn agrees_on_numbers_at_and_beyond_their_bounds() {
     let order = U256::from_be_slice(&CURVE_ORDER);
     let near =
         |middle: U256| (0..5u8).map(move |step| middle.wrapping_add(&step.into()).wrapping_sub(&2u8.into()));
-    let middles = [U256::ZERO, order, order >> 1, U256::ONE << 128, U256::ONE << 255];
-    let numbers: Vec<_> = middles
-        .into_iter()
-        .flat_map(near)
-        .map(|it| k256::elliptic_curve::bigint::Encoding::to_be_bytes(&it))
-        .collect();
+    let prime = U256::ZERO.wrapping_sub(&((1u64 << 32) + 977).into());
+    let middles = [
+        U256::ZERO,
+        order,
+        prime,
+        prime.wrapping_sub(&order),
+        order >> 1,
+        U256::ONE << 128,
+        U256::ONE << 255,
+    ];
+    let numbers: Vec<_> = middles.into_iter().flat_map(near).map(|it| it.to_be_bytes()).collect();
     let mut random = ChaCha8Rng::seed_from_u64(2);
-    for count in (0..20).cycle().take(2_000) {
+    for count in (0..20).cycle().take(2_000 * rounds()) {
         let mut number = || *numbers.choose(&mut random).unwrap();
         let claims: Vec<_> = (0..count).map(|at| claim(number(), number(), number(), at % 2 == 0)).collect();
-        assert_eq!(recover_all(&claims), claims.iter().map(Claim::recover).collect::<Vec<_>>());
+        compare(&claims);
     }
 }
 
@@ -51,19 +100,58 @@ fn agrees_where_a_point_is_added_to_itself_or_its_opposite() {
     };
     let mut claims = Vec::new();
     for nonce in [1, 2, 3, 16, 256, -1, -2] {
-        let point = SecretKey::from_byte_array(small(nonce).to_bytes().into()).unwrap().public_key(SECP256K1);
-        let [parity, x @ ..] = point.serialize();
-        let times_r = |number| (small(number) * Scalar::reduce(U256::from_be_slice(&x))).to_bytes().into();
         for of_point in -17..=17 {
             for of_generator in [0, 1, of_point * nonce, -of_point * nonce, 256 + of_point * nonce] {
-                claims.push(claim(times_r(-of_generator), x, times_r(of_point), parity == 3));
+                claims.push(crafted(small(nonce), small(of_point), small(of_generator)));
             }
         }
     }
-    let expected: Vec<_> = claims.iter().map(Claim::recover).collect();
-    assert_eq!(recover_all(&claims), expected);
-    if let Some(vectors) = Vectors::detect() {
-        let mut pairs = vectors.recover_ordinary(&claims).into_iter().zip(expected);
-        assert!(pairs.any(|(found, key)| found.is_none() && key.is_some()), "some of these are not ordinary");
+    assert!(compare(&claims) > 0, "some of these are not ordinary");
+}
+
+/// A forger picks `R` and one factor at will, and so each half of that factor. Some keys are infinite.
+#[test]
+fn agrees_on_factors_and_halves_that_a_forger_would_choose() {
+    let (mut random, lambda) = (ChaCha8Rng::seed_from_u64(3), Scalar::reduce(LAMBDA));
+    for count in [3, 8, 13, 64].repeat(200 * rounds()) {
+        let draw = |_| {
+            let [nonce, first, second, other] = [(); 4].map(|()| awkward_scalar(&mut random));
+            let nonces = [nonce, nonce * lambda, any_scalar(&mut random)];
+            let nonce = *nonces.choose(&mut random).filter(|it| **it != Scalar::ZERO).unwrap_or(&Scalar::ONE);
+            let of_point = *[first, second * lambda, first + second * lambda].choose(&mut random).unwrap();
+            let product = nonce * of_point;
+            let others = [Scalar::ZERO, other, product, -product, other - product, any_scalar(&mut random)];
+            crafted(nonce, of_point, *others.choose(&mut random).unwrap())
+        };
+        compare(&(0..count).map(draw).collect::<Vec<_>>());
+    }
+}
+
+/// A forger also picks its neighbours. It must neither get their keys nor cost them theirs.
+#[test]
+fn a_claim_without_a_key_leaves_the_other_places_alone() {
+    let Some(vectors) = Vectors::detect() else { return };
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let (one, mut above_no_point) = (U256::ONE.to_be_bytes(), [0; 32]);
+    above_no_point[31] = 5;
+    let mut keyless =
+        vec![crafted(Scalar::ONE, Scalar::ONE, -Scalar::ONE), claim(one, above_no_point, one, true)];
+    for number in [[0; 32], CURVE_ORDER, [0xff; 32]] {
+        keyless.extend([claim(one, number, one, false), claim(one, one, number, false)]);
+    }
+    for places in (0..=u8::MAX).cycle().take(1024 * rounds()) {
+        let has_key = |at: usize| places >> (at % 8) & 1 == 0;
+        let draw = |at| {
+            let [nonce, of_point, of_generator] = [(); 3].map(|()| any_scalar(&mut random));
+            if has_key(at) {
+                crafted(nonce, of_point, of_generator)
+            } else {
+                *keyless.choose(&mut random).unwrap()
+            }
+        };
+        let claims: Vec<_> = (0..13).map(draw).collect();
+        let keys = vectors.recover_ordinary(&claims);
+        assert_eq!(keys, claims.iter().map(Claim::recover).collect::<Vec<_>>());
+        assert!(keys.iter().enumerate().all(|(at, key)| key.is_some() == has_key(at)));
     }
 }

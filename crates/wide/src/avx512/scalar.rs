@@ -20,7 +20,8 @@ pub(super) const GENERATOR_DIGITS: usize = 256 / GENERATOR_BITS + 1;
 
 /// Multiplying a point by `LAMBDA` only multiplies its `x` by `BETA`. The other constants find the
 /// two halves, as in `libsecp256k1`'s `scalar_split_lambda`, where their bound is proved.
-const LAMBDA: U256 = U256::from_be_hex("5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72");
+pub(super) const LAMBDA: U256 =
+    U256::from_be_hex("5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72");
 pub(super) const BETA: U256 =
     U256::from_be_hex("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee");
 const MINUS_B1: U256 = U256::from_be_hex("00000000000000000000000000000000e4437ed6010e88286f547fa90abfe4c3");
