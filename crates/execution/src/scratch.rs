@@ -91,6 +91,11 @@ impl Scratch {
         })
     }
 
+    /// Each key, with the holds that have been counted on it.
+    pub fn views(&self) -> impl Iterator<Item = (&Key, &View)> {
+        iter::zip(&self.footprint.keys, &self.views)
+    }
+
     /// Counts an admitted part as open, for the parts that are run after it.
     pub fn hold(&mut self, part: PartKeys, effects: &Effects) {
         for (key, effect) in effects {

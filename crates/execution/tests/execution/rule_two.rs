@@ -154,11 +154,17 @@ impl History {
         };
         self.futures = (0..1 << open.len()).map(|bits| self.replay_with(&subset(bits))).collect();
         self.keys.iter().for_each(|key| self.check_view(key));
+        self.check_copy();
+        assert!(!open.is_empty() || self.now.holds.keys_held() == 0, "a hold outlived its part");
+    }
+
+    fn check_copy(&self) {
+        assert_eq!(self.copy.views().count(), self.keys.len());
+        self.copy.views().for_each(|(key, view)| assert_eq!(*view, self.now.view(key)));
         for (steps, keys) in &self.parts {
             let on_copy = self.copy.run(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
             assert_eq!(on_copy, self.now.run(steps), "the builder and the ledger agree on every part");
         }
-        assert!(!open.is_empty() || self.now.holds.keys_held() == 0, "a hold outlived its part");
     }
 
     /// Runs the chain again with the open parts at `committed`, and compares with the recorded effects.
@@ -195,6 +201,7 @@ fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
     let tally = RefCell::new(Tally::default());
     let outcome = TestRunner::default().run(&vec(next, 1..60), |moves| {
         let mut history = History::new(opening, &moves);
+        history.check_copy();
         moves.into_iter().for_each(|next| history.play(next, &mut tally.borrow_mut()));
         Ok(())
     });
