@@ -26,7 +26,8 @@ Measured, on the first seeds.
 - **Random times miss open links.** Once up to half of the faults waited for a step of a slot, and more were aimed at builders, reads in doubt
   went from 187 in 200 seeds to 2,405 in 600, links offered again from 41 to 403, and `held` from 4 to 72.
 - **Two false alarms on the 2 s promise.** A client that had been acknowledged by a sound gateway waited for the outcome on one drawn
-  afresh, which was frozen or cut off. Clients now keep to their gateway while nothing is wrong with it. The bound did not change.
+  afresh, which was frozen or cut off. Keeping clients to one gateway ended the alarms, but then no wait at another gateway was timed. Now they move
+  only to a sound one, and a single is held to the bound if both its gateways stay sound. The bound did not change.
 - **One seed in many reaches two of the deliberate bugs.** `link-open-bundle` broke *once* in none of 300 ordinary seeds, and in 5 of 150 with
   bad weather alone: it needs a vote that comes more than a slot late. Hence `--faults`, which also served to hunt down the lossy leader.
 

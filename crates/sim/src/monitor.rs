@@ -94,9 +94,12 @@ impl Monitor {
         let members = world.members(ledger);
         let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= single.sent_ms;
         let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
-        let gateway_ms =
-            single.gateway.and_then(|number| world.node(NodeId::gateway(number)).undisturbed_since_ms);
-        if 2 * well <= members.len() || gateway_ms.is_none_or(|since_ms| since_ms > single.sent_ms) {
+        let was_sound = |number| {
+            let since_ms = world.node(NodeId::gateway(number)).undisturbed_since_ms;
+            since_ms.is_some_and(|since_ms| since_ms <= single.sent_ms)
+        };
+        let were_sound = single.gateway.is_some_and(was_sound) && single.waits_at.is_none_or(was_sound);
+        if 2 * well <= members.len() || !were_sound {
             return;
         }
         self.healthy_singles += 1;

@@ -120,10 +120,10 @@ impl Clients {
         self.agenda.insert((until_ms, self.counter), (errand, None));
     }
 
-    /// Follows `call` with another, through the same gateway unless something is wrong with that.
-    fn go_on(&mut self, call: &OpenCall, at_ms: u64, errand: Errand) {
+    /// Follows a call with another, through `gateway` unless something is wrong with that.
+    fn go_on(&mut self, gateway: u16, at_ms: u64, errand: Errand) {
         self.counter += 1;
-        self.agenda.insert((at_ms, self.counter), (errand, Some(call.gateway)));
+        self.agenda.insert((at_ms, self.counter), (errand, Some(gateway)));
     }
 
     /// Makes the call through any gateway that runs, and says which.
@@ -134,8 +134,9 @@ impl Clients {
             self.put_off(world.now_ms + RETRY_MS, errand);
             return None;
         }
-        let is_sound = |&number: &u16| world.node(NodeId::gateway(number)).undisturbed_since_ms.is_some();
-        let gateway = last.filter(is_sound).unwrap_or_else(|| self.dice.pick(&gateways).number);
+        let gateway = last
+            .filter(|&number| is_sound(world, number))
+            .unwrap_or_else(|| self.dice.pick(&gateways).number);
         let request = match &errand {
             &Errand::Send { id, notify } => self.request_to_send(id, notify),
             &Errand::Wait(id) => self.request_to_wait(id),
@@ -172,4 +173,8 @@ impl Clients {
         let (asked_ms, answered_ms) = (EPOCH_MS + asked_ms, EPOCH_MS + world.now_ms);
         self.record.call(&Call { gateway, asked_ms, answered_ms, seen });
     }
+}
+
+fn is_sound(world: &World, gateway: u16) -> bool {
+    world.node(NodeId::gateway(gateway)).undisturbed_since_ms.is_some()
 }

@@ -5,9 +5,9 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, SignedBundle, Status};
+use sb_protocol::{BundleId, NodeId, SignedBundle, Status};
 
-use super::{Clients, Errand, OpenCall, RETRY_MS};
+use super::{Clients, Errand, OpenCall, RETRY_MS, is_sound};
 use crate::world::{EPOCH_MS, World};
 
 /// What its client knows of a transaction.
@@ -16,6 +16,8 @@ pub(crate) struct Transaction {
     pub(crate) sent_ms: u64,
     /// The gateway of its first attempt, unless none was running.
     pub(crate) gateway: Option<u16>,
+    /// The gateway at which it first waited for the outcome, unless it has only subscribed.
+    pub(crate) waits_at: Option<u16>,
     pub(crate) outcome: Option<Status>,
     pub(crate) was_refused: bool,
 }
@@ -33,7 +35,7 @@ impl Clients {
 
     fn send_one(&mut self, world: &mut World) -> BundleId {
         // Clients learn of a new ledger from a gateway, and then use any: all must know of it.
-        let gateways = world.members(sb_protocol::NodeId::GATEWAYS).into_iter();
+        let gateways = world.members(NodeId::GATEWAYS).into_iter();
         let known = gateways.map(|id| &world.node(id).network).min_by_key(|network| network.revision);
         let (signed, flaw) = self.workload.next(known.expect("there is a gateway"), EPOCH_MS + world.now_ms);
         let signer = self.dice.pick(&signed.bundle.signers());
@@ -60,8 +62,10 @@ impl Clients {
         let (id, sent_ms) = (Sent::id_of(&signed.bundle, &world.network), world.now_ms);
         tracing::debug!("{sent_ms} ms: {id} for {:?} is {:?}", world.network.home(&id), signed.bundle);
         self.record.sent(&Sent { id, sent_ms: EPOCH_MS + sent_ms, flaw, signed: signed.clone() });
-        self.transactions
-            .insert(id, Transaction { signed, sent_ms, gateway: None, outcome: None, was_refused: false });
+        self.transactions.insert(
+            id,
+            Transaction { signed, sent_ms, gateway: None, waits_at: None, outcome: None, was_refused: false },
+        );
         self.sent.push(id);
         let notify = self.dice.percent(50);
         self.transaction(id).gateway = self.run(world, Errand::Send { id, notify }, None);
@@ -103,7 +107,7 @@ impl Clients {
                 if notify {
                     self.subscribed.push((call.gateway, id));
                 } else {
-                    self.go_on(call, world.now_ms, Errand::Wait(id));
+                    self.wait_anywhere(world, call, id);
                 }
                 Answer::acknowledged(id, given)
             }
@@ -112,7 +116,7 @@ impl Clients {
                 Answer::Refused(refusal)
             }
             Err(error) => {
-                self.go_on(call, world.now_ms + RETRY_MS, Errand::Send { id, notify });
+                self.go_on(call.gateway, world.now_ms + RETRY_MS, Errand::Send { id, notify });
                 match error {
                     // It promises that nothing was changed, which no entry is needed to allow for.
                     ApiError::Unavailable => return,
@@ -122,6 +126,14 @@ impl Clients {
             }
         };
         self.note(world, call, Seen::Attempt(id, answer));
+    }
+
+    /// Any sound gateway must tell the outcome in time, and not only the one that took the transaction.
+    fn wait_anywhere(&mut self, world: &World, call: &OpenCall, id: BundleId) {
+        let drawn = self.dice.pick(&world.members(NodeId::GATEWAYS)).number;
+        let gateway = if is_sound(world, drawn) { drawn } else { call.gateway };
+        self.transaction(id).waits_at.get_or_insert(gateway);
+        self.go_on(gateway, world.now_ms, Errand::Wait(id));
     }
 
     pub(super) fn waited(
@@ -135,10 +147,10 @@ impl Clients {
             Ok(Reply::WaitForOutcome(report)) => {
                 self.told(world, call, report);
                 if matches!(report.status, Status::Pending(_)) {
-                    self.go_on(call, world.now_ms, Errand::Wait(id));
+                    self.go_on(call.gateway, world.now_ms, Errand::Wait(id));
                 }
             }
-            _ => self.go_on(call, world.now_ms + RETRY_MS, Errand::Wait(id)),
+            _ => self.go_on(call.gateway, world.now_ms + RETRY_MS, Errand::Wait(id)),
         }
     }
 
