@@ -154,3 +154,17 @@
 - **Cause:** the first voter in line waited out the turn of the first leader, which was still rejoining.
 - **Found by:** the simulator's 2 s check, seed 3384.
 - **Fix:** voters that are rejoining get no turn, which saves 70 ms there. **This narrows the case and does not close it**: by reasoning, a slot's wait and two elections can still come to 2.2 s at that delay.
+
+## One slow ledger could starve the bundles of another
+
+- **Symptom:** by reasoning, not seen in a run: a healthy ledger gets no bundles for as long as another answers its reads late.
+- **Cause:** one miss can bring a ledger's cap down to 1,024 parts, and only a vote raised it. If the first 1,024 in line also touch the slow ledger, none is linked, so there is no vote.
+- **Found by:** reading. No test reaches it: the simulator's lines are shorter than the smallest cap.
+- **Fix:** a ledger that answers its read and is offered nothing has its cap raised too.
+
+## A ledger's bundles could be refused long after its backlog had gone
+
+- **Symptom:** by reasoning, not seen in a run: new bundles for a ledger are refused as overload while it is idle.
+- **Cause:** the count of what it had left over was kept through any slot with an empty draft, which is every slot if all that is pending waits for a ledger that is down.
+- **Found by:** reading. No test reaches it.
+- **Fix:** only a slot that is passed over keeps the count.

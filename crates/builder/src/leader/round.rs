@@ -126,6 +126,7 @@ impl Round {
             } else if now > self.slot && is_ready {
                 let draft = mem::take(&mut self.next);
                 self.in_line = draft.overflow;
+                self.left_over = draft.sheets.iter().map(|sheet| (sheet.ledger, sheet.left_over)).collect();
                 self.begin(cx, ledgers, now, draft);
             } else if now > self.slot {
                 wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));
@@ -148,9 +149,6 @@ impl Round {
         let extra_ms = (bundles.len() / BUNDLES_PER_EXTRA_MS) as u64 + singles / SINGLES_PER_EXTRA_MS;
         (self.slot, self.timing, self.bundles) = (slot, cx.network.timing_with(extra_ms), bundles);
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
-        if !sheets.is_empty() || cx.core().is_empty() {
-            self.left_over = sheets.iter().map(|sheet| (sheet.ledger, sheet.left_over)).collect();
-        }
 
         let copies = sheets.iter().map(|_| None).collect();
         let is_wanted = |sheet: &Sheet| sheet.parts > 0 && ledgers.leader(cx.host, sheet.ledger).is_some();
@@ -195,6 +193,10 @@ impl Round {
             cx.host.observe("simulated_ms", simulated_ms);
         }
 
+        // Its cap may be full of bundles that wait for another ledger, and then no vote will raise it.
+        for idle in copies.iter().flatten().filter(|copy| !bases.contains_key(&copy.ledger)) {
+            self.caps.kept_up(idle.ledger);
+        }
         let unused: Vec<_> = asked.into_iter().filter(|ledger| !bases.contains_key(ledger)).collect();
         if !linked.is_empty() {
             self.opening = true;
