@@ -38,7 +38,7 @@ impl ReplicaConfig {
             id,
             members,
             network,
-            checkpoint_after_bytes: 32 << 20,
+            checkpoint_after_bytes: 96 << 20,
             checkpoint_after_ms: 30_000,
             retained_log_bytes: 128 << 20,
             segment_bytes: 16 << 20,

@@ -7,9 +7,9 @@ use sb_protocol::{Address, BundleId, CheckedBundle, Network, Refusal};
 use crate::Call;
 
 /// Once new work would wait for this long, the heaviest senders are refused.
-const SHED_HEAVIEST_MS: u64 = 150;
+const SHED_HEAVIEST_MS: u64 = 240;
 /// Once it would wait for this long, everyone is.
-const SHED_ALL_MS: u64 = 350;
+const SHED_ALL_MS: u64 = 440;
 /// Between the two, what one sender may send in a second halves in each such time.
 const HALVING_MS: u64 = 25;
 const SENDER_BUCKETS: usize = 1 << 16;

@@ -16,8 +16,10 @@ const MAX_COMPUTE_THREADS: usize = 8;
 /// Signature checks are heavy once they take this much CPU time in a period.
 const HEAVY_CPU: Duration = Duration::from_millis(75);
 const PERIOD: Duration = Duration::from_millis(500);
-/// Once spare time has run out, it is not counted on again for this long.
-const DISTRUST: Duration = Duration::from_secs(30);
+/// Once spare time has run out, it is not counted on for a while: twice as long each time, within
+/// these bounds, since one stall may have had another cause.
+const MIN_DISTRUST: Duration = Duration::from_secs(1);
+const MAX_DISTRUST: Duration = Duration::from_secs(64);
 
 /// One pool for each [`Lane`]. A process bounds the jobs that it has outstanding.
 pub(super) struct Lanes {
@@ -39,7 +41,7 @@ impl Lanes {
                 spare: Pool::new("compute-spare", threads, Priority::SpareTime, done),
                 period_start: Instant::now(),
                 is_heavy: false,
-                starved_at: None,
+                distrust: None,
             },
         }
     }
@@ -62,7 +64,8 @@ struct Compute {
     spare: Arc<Pool>,
     period_start: Instant,
     is_heavy: bool,
-    starved_at: Option<Instant>,
+    /// When spare time last ran out, and for how long it is not used.
+    distrust: Option<(Instant, Duration)>,
 }
 
 impl Compute {
@@ -74,10 +77,14 @@ impl Compute {
             self.period_start = now;
         }
         if let Some(stranded) = self.spare.take_if_starved() {
-            self.starved_at = Some(now);
+            self.distrust = Some(match self.distrust {
+                Some((at, span)) if now - at < span => (at, span),
+                Some((at, span)) if now - at < 2 * MAX_DISTRUST => (now, MAX_DISTRUST.min(2 * span)),
+                _ => (now, MIN_DISTRUST),
+            });
             stranded.into_iter().for_each(|job| self.low.spawn(job));
         }
-        let is_trusted = self.starved_at.is_none_or(|at| now - at >= DISTRUST);
+        let is_trusted = self.distrust.is_none_or(|(at, span)| now - at >= span);
         if self.is_heavy && is_trusted { &self.spare } else { &self.low }
     }
 }
