@@ -50,8 +50,8 @@ times `libsecp256k1`, so where the vectors are used it is a yardstick and no lon
   | `O_DIRECT` and `O_DSYNC` over zeros | 54 | 163 |
 
   Direct writes would gain little more, and would rewrite blocks that hold acknowledged records.
-- **Nodes keep freed memory for 10 s** rather than 1 s. With 20 s, page faults on the replicas' core threads took 0.05 cores against
-  0.10 at 24,000 tx/s. With 50,000,000 accounts at 8,000 tx/s the ledgers now peak at 12,478 MB in all; they held 76 bytes an account
+- **Nodes keep freed memory for 20 s** rather than 1 s. With that, page faults on the replicas' core threads took 0.05 cores against
+  0.10 at 24,000 tx/s. With 50,000,000 accounts at 8,000 tx/s, and 10 s, the ledgers peaked at 12,478 MB in all; they held 76 bytes an account
   a replica before, and about 85 now.
 - Not measured apart: at most eight threads check signatures, names compare as two numbers, and the driver's alarms are in buckets.
 
@@ -80,5 +80,4 @@ copying (0.3).
 
 ## Left undone
 
-One field inversion for a whole job rather than for each eight signatures (reasoned: a twelfth of a recovery). Prefetching a block's
-keys before it is executed. A gateway scans each bundle's JSON at least three times.
+One field inversion for a whole job rather than for each eight signatures (reasoned: a twelfth of a recovery). A gateway scans each bundle's JSON at least three times.
