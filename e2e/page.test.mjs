@@ -47,9 +47,17 @@ test('each group has a lane, with its leader', async () => {
 
 test('a ticket is bought and followed from saved to final, into its block and back', async () => {
   await press('Buy a ticket')
-  await shows('.journey', /Saved.*Linked.*(payments-\d.*ticketing-0|ticketing-0.*payments-\d).*Certified.*Final/)
+  await shows('.journey', /Saved.*Linked.*Certified.*Final/)
   const id = await page.textContent('#inspector > code')
   assert.equal((await client.status(id)).status, Status.applied)
+
+  // Either ledger may seal first, and the receipt says which did.
+  const headers = (await client.call('sb_getReceipt', { id })).parts.map((part) => part.block.header)
+  assert.match(headers.map(({ ledger }) => ledger).sort().join(), /^payments-\d,ticketing-0$/)
+  const seals = headers
+    .toSorted((one, other) => one.sealedAtMs - other.sealedAtMs)
+    .map(({ ledger, height }) => `${ledger}, block ${height}`)
+  await shows('.journey', new RegExp(`Saved.*Linked.*${seals.join('.*')}.*Certified.*Final`))
 
   await page.getByRole('link', { name: 'ticketing-0, block' }).click()
   await shows('#inspector dl', /Singles0Parts committed1$/)
@@ -111,7 +119,7 @@ test('a crashed builder gets another leader, and its replica comes back', async 
 test('an on-sale shows in the rate and the waits, without the page fetching a block', async () => {
   seen.methods.clear()
   await press('Start an on-sale')
-  await until('the rate rises', async () => (await numberIn('#rate b')) > 10)
+  await until('the rate rises', async () => (await numberIn('#rate b')) > 100)
   await shows('#wait', /\d s.*p99/)
   assert.deepEqual([...seen.methods].sort(), ['sb_getHealth', 'sb_getSummaries', 'sb_getTraffic'])
 })
