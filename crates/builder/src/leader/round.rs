@@ -201,6 +201,9 @@ impl Round {
         if !linked.is_empty() {
             self.opening = true;
             cx.propose(QueueCommand::Open { slot, turns: linked, bases });
+        } else {
+            // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
+            self.caps.decided(self.bundles.len(), cx.since_ms(slot) * 100 / cx.network.slot_ms);
         }
         if !failed.is_empty() {
             cx.propose(QueueCommand::Fail(failed));

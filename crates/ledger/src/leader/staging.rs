@@ -41,8 +41,8 @@ impl Staging {
         if !forget.is_empty() {
             self.deliveries.entry(group).or_default().forget.extend(forget);
         }
-        if bundles.is_empty() || cx.core().staged_by(group) >= Request::staged_share(cx.network) {
-            cx.answer(call, Response::Staged(vec![false; bundles.len()]));
+        if bundles.is_empty() {
+            cx.answer(call, Response::Staged(Vec::new()));
         } else {
             cx.check(call, bundles);
         }
@@ -50,8 +50,11 @@ impl Staging {
 
     pub(super) fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
         let latest_expiry_s = cx.latest_expiry_s() + CLOCK_SLACK_S;
+        // A group whose share is full may still renew what is kept, or it could never drain it.
+        let is_full = cx.core().staged_by(call.from.group) >= Request::staged_share(cx.network);
         let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
             cx.network.home(id) == Some(call.from.group)
+                && (!is_full || cx.core().staged(id).is_some())
                 && u64::from(id.expiry_s()) <= latest_expiry_s
                 && bundle.part(cx.group).next().is_some()
                 && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
