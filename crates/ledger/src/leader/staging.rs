@@ -54,7 +54,7 @@ impl Staging {
         let is_full = cx.core().staged_by(call.from.group) >= Request::staged_share(cx.network);
         let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
             cx.network.home(id) == Some(call.from.group)
-                && (!is_full || cx.core().staged(id).is_some())
+                && (!is_full || cx.core().staged(call.from.group, id).is_some())
                 && u64::from(id.expiry_s()) <= latest_expiry_s
                 && bundle.part(cx.group).next().is_some()
                 && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
