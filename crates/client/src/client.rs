@@ -22,10 +22,10 @@ use crate::{
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// A frozen gateway looks like a slow one, so after this long the next one is asked as well.
-const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
+const DEFAULT_ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// The pause after an attempt that failed.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-/// One round of waiting for an outcome. It ends before [`ASK_ANOTHER_AFTER`] unless the gateway froze.
+/// One round of waiting for an outcome. It ends before [`DEFAULT_ASK_ANOTHER_AFTER`] unless the gateway froze.
 const WAIT_ROUND_MS: u64 = 400;
 
 /// Calls whichever of its gateways answers. Clones share their connections.
@@ -35,6 +35,7 @@ pub struct Client {
     /// The gateway that last gave an answer.
     preferred: Arc<AtomicUsize>,
     patience: Duration,
+    ask_another_after: Duration,
 }
 
 #[derive(Debug)]
@@ -56,12 +57,22 @@ impl Client {
         let gateways: Arc<[_]> =
             urls.into_iter().map(|url| Gateway { url: url.into(), connection: Mutex::default() }).collect();
         assert!(!gateways.is_empty(), "a client needs a gateway");
-        Self { gateways, preferred: Arc::default(), patience: DEFAULT_PATIENCE }
+        Self {
+            gateways,
+            preferred: Arc::default(),
+            patience: DEFAULT_PATIENCE,
+            ask_another_after: DEFAULT_ASK_ANOTHER_AFTER,
+        }
     }
 
     /// Sets for how long one call is tried: 30 s by default.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Sets for how long one gateway may be silent before another is asked as well.
+    pub fn with_ask_another_after(self, ask_another_after: Duration) -> Self {
+        Self { ask_another_after, ..self }
     }
 
     /// Makes a call, and again while it gets no answer or a [transient](ApiError::is_transient) error.
@@ -122,7 +133,7 @@ impl Client {
                 {
                     let place = idle.remove(0);
                     attempts.push(async move { (place, self.gateways[place].call(call).await) });
-                    next_attempt_at = Instant::now() + ASK_ANOTHER_AFTER;
+                    next_attempt_at = Instant::now() + self.ask_another_after;
                 }
             }
         }

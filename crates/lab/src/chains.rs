@@ -20,7 +20,9 @@ use crate::{clock::Schedule, progress::say};
 
 /// How many ledgers are fetched at once, and how many blocks of each.
 const LEDGERS_AT_ONCE: usize = 16;
-const BLOCKS_AT_ONCE: usize = 4;
+const BLOCKS_AT_ONCE: usize = 2;
+/// A block can be tens of megabytes. Asking more gateways for it would only slow its ledger down.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(5);
 /// For how long a ledger is given to seal one more block.
 const SEAL_PATIENCE: Duration = Duration::from_secs(10);
 const HEAD_POLL: Duration = Duration::from_millis(50);
@@ -41,7 +43,8 @@ pub async fn fetch(gateway_urls: &[String], network: &Network, directory: &Path)
         }
     };
     let heads = try_join_all((0..network.ledgers.len()).map(fetch)).await?;
-    let save = |(client, ledger, head)| async move {
+    let save = |(client, ledger, head): (Client, _, _)| async move {
+        let client = client.with_ask_another_after(ASK_ANOTHER_AFTER);
         let saved = save_chain(&client, ledger, head, SavedChains::in_directory(directory)).await;
         saved.with_context(|| format!("cannot fetch the chain of {ledger}"))
     };
