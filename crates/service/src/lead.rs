@@ -7,7 +7,8 @@ use sb_protocol::{BundleId, Cancellation, NodeId, Refusal, SignedBundle, Status,
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Trouble, Verdicts,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Trouble,
+    Verdicts,
     intake::{Gathered, Saving, Senders, gather_ms},
     machine::Applied,
 };
@@ -179,6 +180,9 @@ impl<L: Leader> Lead<L> {
             self.role.applied(cx, event, ticket);
         }
         cx.office.desk.notify(cx.host, &applied.outcomes);
+        for (id, status) in &applied.outcomes {
+            tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
+        }
         self.role.finished(&applied.outcomes);
         match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == ticket) {
             Some((_, Awaited::Save(calls))) => {
@@ -198,7 +202,10 @@ impl<L: Leader> Lead<L> {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
                 (_, None | Some(Status::Unknown | Status::Pruned)) => Err(Refusal::Expired),
-                (id, Some(status)) => Ok((id, status)),
+                (id, Some(status)) => {
+                    tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
+                    Ok((id, status))
+                }
             });
             Response::Saved(results.collect())
         });

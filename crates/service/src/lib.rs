@@ -42,3 +42,6 @@ pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
 pub use message::{BlockAt, CancelOutcome, Message, Pulse, Request, Response, Stamp, Trouble};
 pub use server::Server;
 pub use statuses::{StatusReader, Statuses};
+
+/// The target under which leaders log each bundle's steps, at the level `debug`.
+pub const BUNDLE_LOG: &str = "bundle";

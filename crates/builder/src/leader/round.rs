@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem};
 use hashbrown::{HashMap, HashSet};
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
-use sb_service::{CallId, Request, Response};
+use sb_service::{BUNDLE_LOG, CallId, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
@@ -260,7 +260,12 @@ impl Round {
         *self.left_over.entry(ledger).or_default() += vote.vetoes.len();
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.remove(&ledger).unwrap_or_default();
-        ids.extend(vote.vetoes.iter().filter_map(|&(index, _)| parts.get(index as usize)));
+        for (id, veto) in
+            vote.vetoes.iter().filter_map(|&(index, veto)| Some((parts.get(index as usize)?, veto)))
+        {
+            tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, ?veto, "vetoed");
+            ids.push(*id);
+        }
         cx.propose(QueueCommand::Vote { slot, ledger, vote: Some(vote) });
         if let Some(doubtful) = Doubtful::new(cx, ledger, ids) {
             self.calls.push(ledgers.call(cx.host, ledger, doubtful.request(), Asked::Judge(doubtful)));
@@ -276,6 +281,7 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> 
     offers.sort_by_key(|(_, _, parts)| std::cmp::Reverse(parts.len()));
     let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeMap::new(), Vec::new());
     for (ledger, base, parts) in offers {
+        parts.iter().for_each(|id| tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, "offered"));
         awaited.insert(ledger, parts.len());
         calls.push(ledgers.call(cx.host, ledger, Request::Offer { base, parts }, Asked::Offer));
         if awaited.len() == half {

@@ -3,7 +3,7 @@
 use sb_protocol::{
     Certificate, Decision, Hash, LinkId, LinkSummary, LinkedSection, Network, Status, sabotage::Bug,
 };
-use sb_service::Change;
+use sb_service::{BUNDLE_LOG, Change};
 
 use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section, WARM_BATCH};
 
@@ -99,6 +99,7 @@ impl Chain {
                         change.remember(id, Status::Applied { slot: link.slot });
                     }
                 }
+                tracing::debug!(target: BUNDLE_LOG, %id, slot = link.slot, decision = ?part.decision, "settled");
                 self.state.holds.release(&part.effects);
                 self.open_parts.remove(&id);
             }

@@ -8,7 +8,7 @@ use std::{
 
 use sb_protocol::{BundleId, CheckedBundle, Name, SignedBundle};
 use sb_replica::Ticket;
-use sb_service::{Call, Request, Response, Verdicts};
+use sb_service::{BUNDLE_LOG, Call, Request, Response, Verdicts};
 
 use super::Context;
 use crate::{ChainCommand, Delivery};
@@ -61,7 +61,9 @@ impl Staging {
         };
         let bundles = &mut self.deliveries.entry(call.from.group).or_default().bundles;
         let kept = verdicts.into_iter().map(|verdict| {
-            verdict.ok().filter(|bundle| belongs(bundle)).map(|bundle| bundles.push(bundle)).is_some()
+            let kept = verdict.ok().filter(|bundle| belongs(bundle));
+            kept.as_ref().inspect(|bundle| tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, "staging"));
+            kept.map(|bundle| bundles.push(bundle)).is_some()
         });
         self.answers.push((call, kept.collect()));
     }
