@@ -23,11 +23,42 @@ On 32 cores shared with other work, at a load average of 36 to 98. Seeds 1 to 5 
 
 Every check caught its mutation in every one of those runs.
 
+### Repeated on commit 75aa730
+
+The check was unchanged. Three fresh seeds ran once each, side by side, for 60 s at 400 bundles/s, at a load average of 152 to 175.
+
+| seed | bundles | faults | void parts | `held` | safety promises broken | singles on healthy ledgers | their longest wait | slots skipped by them |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 27,995 | 33 | 309 | 224 | 0 | 8,865 | 1.46 s | 0 |
+| 102 | 28,780 | 30 | 717 | 116 | 0 | 10,920 | 1.42 s | 0 |
+| 103 | 26,823 | 35 | 246 | 79 | 0 | 8,291 | 1.36 s | 0 |
+
+Every check that has a mutation (all but `recovers`) caught it in each run.
+
+## What the documents promise and this check does not test
+
+From reading its list against the design, the README and `docs/protocol.md`. All eight promises and rule 6 have a check. Besides
+what [its README](../checks/independent/README.md#not-tested-here) owns up to, these have none:
+
+- That a single fails as `held` only when it can wait no longer (rule 3), and that a read waits 700 ms at most (rule 6).
+- How long a *bundle* waits: that the losers of the last seats hear in the winners' slot, and that one ledger's fault delays no other bundles.
+- That singles win a contested key over bundles, and that a ledger's chosen order is the one in its block.
+- That a faulty builder gets nothing, and that each node may speak only in its own role. Every process here is honest.
+- That the clients retry and switch gateways, and that the examples run. The check has its own client.
+- `sb_simulate`, `sb_getListing`, `sb_getValues`, `sb_getCertificate`, `sb_getBlockBySlot`, `sb_getEncodedBlock`, `sb_getSummaries`,
+  `sb_waitForHeight`, `sb_watchOutcomes` and `sb_subscribeHeaders` are never called.
+
 ## Where the documents and the system differed
 
-- Rule 3 says that a single which *depends* waits for the next cut if it can then still end within 2 s. Singles failed as `held`
-  after as little as 0.32 s, when the next cut would have come at 1.32 s. The reason was true, so no promise broke.
-- A cancellation signed by a stranger is refused (1009) only while the bundle is pending. Otherwise it returns the status.
-- Not stated: who is `from` and who the merchant in `earn`; that an action's fields must not be zero; the bound of 64 numbered
-  seats in a step; that `deny` also covers a step's `to`; which forms of `s` and `v` are accepted; and the bytes of keys and
-  cells, without which a header's `effects` cannot be recomputed nor `sb_getValues` used.
+The last column is `docs/protocol.md` at commit 75aa730, by reading: the check does not yet recompute `effects`.
+
+| found | since |
+| --- | --- |
+| Rule 3 said that a single which *depends* waits for the next cut if it can then still end within 2 s. Singles failed as `held` after as little as 0.32 s, when the next cut would have come at 1.32 s. The reason was true, so no promise broke. | Closed: the rule names the 700 ms kept for an election. |
+| Not stated: who is `from` and who the merchant in `earn`. | Closed. |
+| Not stated: that an action's fields must not be zero. | Closed. |
+| Not stated: the bound of 64 numbered seats in a step. | Closed. |
+| Not stated: which forms of `s` and `v` are accepted. | Closed. |
+| Not stated: the bytes of keys and cells, without which a header's `effects` cannot be recomputed nor `sb_getValues` used. | Closed: "Keys and cells". |
+| A cancellation signed by a stranger is refused (1009) only while the bundle is pending. Otherwise it returns the status. | **Open**, in `docs/api.md` too. |
+| Not stated: that `deny` also covers a step's `to`. | **Open**, in `docs/operations.md` too. |
