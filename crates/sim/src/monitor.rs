@@ -98,7 +98,8 @@ impl Monitor {
             let since_ms = world.node(NodeId::gateway(number)).undisturbed_since_ms;
             since_ms.is_some_and(|since_ms| since_ms <= single.sent_ms)
         };
-        let were_sound = single.gateway.is_some_and(was_sound) && single.waits_at.is_none_or(was_sound);
+        let were_sound =
+            single.gateway.is_some_and(was_sound) && single.went_on_to.iter().copied().all(was_sound);
         if 2 * well <= members.len() || !were_sound {
             return;
         }

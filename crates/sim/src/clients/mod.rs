@@ -63,6 +63,10 @@ pub(crate) struct Clients {
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription.
     subscribed: Vec<(u16, BundleId)>,
+    /// The gateways that no fault was on at the last tick.
+    were_sound: Vec<u16>,
+    /// One of those, while its calls are being told that it has died.
+    died_sound: Option<u16>,
     counter: u64,
     workload: Workload,
     dice: Dice,
@@ -79,6 +83,8 @@ impl Clients {
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: Vec::new(),
+            were_sound: Vec::new(),
+            died_sound: None,
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),
             workload: Workload::new(plan),
@@ -103,6 +109,8 @@ impl Clients {
             let (errand, gateway) = due.remove();
             self.run(world, errand, gateway);
         }
+        self.were_sound.clear();
+        self.were_sound.extend(world.network.gateways.iter().filter(|&&gateway| is_sound(world, gateway)));
     }
 
     /// What they still wait for, if anything.
@@ -118,12 +126,6 @@ impl Clients {
     fn put_off(&mut self, until_ms: u64, errand: Errand) {
         self.counter += 1;
         self.agenda.insert((until_ms, self.counter), (errand, None));
-    }
-
-    /// Follows a call with another, through `gateway` unless something is wrong with that.
-    fn go_on(&mut self, gateway: u16, at_ms: u64, errand: Errand) {
-        self.counter += 1;
-        self.agenda.insert((at_ms, self.counter), (errand, Some(gateway)));
     }
 
     /// Makes the call through any gateway that runs, and says which.
@@ -160,9 +162,11 @@ impl Clients {
     }
 
     fn hung_up(&mut self, world: &mut World, gateway: u16) {
+        self.died_sound = self.were_sound.contains(&gateway).then_some(gateway);
         for (_, call) in self.open.extract_if(.., |_, call| call.gateway == gateway).collect::<Vec<_>>() {
             self.answered(world, call, Err(ApiError::OutcomeUnknown));
         }
+        self.died_sound = None;
         for (_, id) in self.subscribed.extract_if(.., |(at, _)| *at == gateway).collect::<Vec<_>>() {
             self.put_off(world.now_ms, Errand::Wait(id));
         }

@@ -16,8 +16,8 @@ pub(crate) struct Transaction {
     pub(crate) sent_ms: u64,
     /// The gateway of its first attempt, unless none was running.
     pub(crate) gateway: Option<u16>,
-    /// The gateway at which it first waited for the outcome, unless it has only subscribed.
-    pub(crate) waits_at: Option<u16>,
+    /// The gateways that its first attempt went on to, but for any that died and said so at once.
+    pub(crate) went_on_to: Vec<u16>,
     pub(crate) outcome: Option<Status>,
     pub(crate) was_refused: bool,
 }
@@ -64,7 +64,14 @@ impl Clients {
         self.record.sent(&Sent { id, sent_ms: EPOCH_MS + sent_ms, flaw, signed: signed.clone() });
         self.transactions.insert(
             id,
-            Transaction { signed, sent_ms, gateway: None, waits_at: None, outcome: None, was_refused: false },
+            Transaction {
+                signed,
+                sent_ms,
+                gateway: None,
+                went_on_to: Vec::new(),
+                outcome: None,
+                was_refused: false,
+            },
         );
         self.sent.push(id);
         let notify = self.dice.percent(50);
@@ -107,7 +114,7 @@ impl Clients {
                 if notify {
                     self.subscribed.push((call.gateway, id));
                 } else {
-                    self.wait_anywhere(world, call, id);
+                    self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
                 Answer::acknowledged(id, given)
             }
@@ -116,7 +123,7 @@ impl Clients {
                 Answer::Refused(refusal)
             }
             Err(error) => {
-                self.go_on(call.gateway, world.now_ms + RETRY_MS, Errand::Send { id, notify });
+                self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
                 match error {
                     // It promises that nothing was changed, which no entry is needed to allow for.
                     ApiError::Unavailable => return,
@@ -128,12 +135,23 @@ impl Clients {
         self.note(world, call, Seen::Attempt(id, answer));
     }
 
-    /// Any sound gateway must tell the outcome in time, and not only the one that took the transaction.
-    fn wait_anywhere(&mut self, world: &World, call: &OpenCall, id: BundleId) {
-        let drawn = self.dice.pick(&world.members(NodeId::GATEWAYS)).number;
-        let gateway = if is_sound(world, drawn) { drawn } else { call.gateway };
-        self.transaction(id).waits_at.get_or_insert(gateway);
-        self.go_on(gateway, world.now_ms, Errand::Wait(id));
+    /// Follows `call` with another. Any sound gateway must tell the outcome in time, and not only
+    /// the one that took the transaction, so one is drawn afresh.
+    fn go_on(&mut self, world: &World, call: &OpenCall, (id, errand): (BundleId, Errand), after_ms: u64) {
+        let mut sound = world.members(NodeId::GATEWAYS);
+        sound.retain(|gateway| is_sound(world, gateway.number));
+        let gateway = if sound.is_empty() { call.gateway } else { self.dice.pick(&sound).number };
+        self.counter += 1;
+        self.agenda.insert((world.now_ms + after_ms, self.counter), (errand, Some(gateway)));
+
+        // What happens to a second attempt excuses nothing.
+        let is_subscribed = self.subscribed.iter().any(|&(_, watched)| watched == id);
+        let died_sound = self.died_sound == Some(call.gateway);
+        let Transaction { gateway: first, went_on_to, .. } = self.transaction(id);
+        if !is_subscribed && went_on_to.last().copied().or(*first) == Some(call.gateway) {
+            went_on_to.retain(|&earlier| !died_sound || earlier != call.gateway);
+            went_on_to.push(gateway);
+        }
     }
 
     pub(super) fn waited(
@@ -147,10 +165,10 @@ impl Clients {
             Ok(Reply::WaitForOutcome(report)) => {
                 self.told(world, call, report);
                 if matches!(report.status, Status::Pending(_)) {
-                    self.go_on(call.gateway, world.now_ms, Errand::Wait(id));
+                    self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
             }
-            _ => self.go_on(call.gateway, world.now_ms + RETRY_MS, Errand::Wait(id)),
+            _ => self.go_on(world, call, (id, Errand::Wait(id)), RETRY_MS),
         }
     }
 
