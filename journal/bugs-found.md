@@ -168,3 +168,10 @@
 - **Cause:** the count of what it had left over was kept through any slot with an empty draft, which is every slot if all that is pending waits for a ledger that is down.
 - **Found by:** reading. No test reaches it.
 - **Fix:** only a slot that is passed over keeps the count.
+
+## The check called a true failure dishonest
+
+- **Symptom:** a single of several transfers failed at its second, with 103 in hand for 80 and 85, and the check said that this was never true.
+- **Cause:** the check, not the ledger. It tries the states at which a key that the steps *need* changes. In the ones that it tried, the first transfer's payee was at the ceiling, so the first step overflowed and left enough for the second. The state in which the single really ran was never tried.
+- **Found by:** the simulator, seed 7009732, the one failure in a run of 10,000. The balance was confirmed both in the ledger and in the check's own replay.
+- **Fix:** for a part of several steps, the check follows every key that they touch. It still accepts only states of the replay within the window.

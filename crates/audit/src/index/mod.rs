@@ -137,10 +137,11 @@ impl Indexer<'_> {
             return Ok(());
         };
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(&bundle, step));
+        let all_matter = matches!(reason, Reason::Overflow | Reason::Held) || bundle.part(ledger).count() > 1;
         let mut watch = lock(watch);
         watch.holds |= reason == Reason::Held;
         for (key, usage) in keys {
-            if usage == Use::Needs || matches!(reason, Reason::Overflow | Reason::Held) {
+            if usage == Use::Needs || all_matter {
                 watch.keys.entry(key).or_default();
             }
         }

@@ -73,7 +73,9 @@ impl Judge<'_> {
         }
         let window = self.window(known, ledger)?;
         let steps = || bundle.part(ledger).take_while(|&(other, _)| other <= number).map(|(_, step)| step);
-        let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || reason == Reason::Overflow;
+        // What an earlier step credits matters too: if that overflows, the blamed step has more to spend.
+        let all_matter = reason == Reason::Overflow || steps().count() > 1;
+        let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || all_matter;
         let keys: Vec<_> = steps().flat_map(|step| model::keys(bundle, step)).filter(matters).collect();
         let fails_at = |position: u64| {
             let mut run =
