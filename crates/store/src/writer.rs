@@ -10,6 +10,10 @@ use crate::frame::Segment;
 use crate::stream::StreamReader;
 use crate::{Manifest, StoreConfig, StreamId};
 
+/// A stream is synced whenever this much of it is not. A whole genesis synced at once would hold up
+/// the log of every other node on the disk.
+const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
+
 /// A write or a checkpoint. Run jobs on `Lane::Store` in the order that they were made, and pass
 /// each result to [`crate::Store::finish`].
 #[must_use]
@@ -127,6 +131,11 @@ impl Writer {
             assert_eq!(frames.len(), range.bytes(), "what is not on disk is in memory");
             range.write(&*self.disk, &frames)?;
             progress.written_frames = range.end;
+            if (progress.written_frames - progress.synced_frames) * layout.payload_bytes()
+                >= MAX_UNSYNCED_BYTES
+            {
+                self.sync_frames(id, progress)?;
+            }
         }
         Ok(())
     }
