@@ -175,3 +175,24 @@
 - **Cause:** the check, not the ledger. It tries the states at which a key that the steps *need* changes. In the ones that it tried, the first transfer's payee was at the ceiling, so the first step overflowed and left enough for the second. The state in which the single really ran was never tried.
 - **Found by:** the simulator, seed 7009732, the one failure in a run of 10,000. The balance was confirmed both in the ledger and in the check's own replay.
 - **Fix:** for a part of several steps, the check follows every key that they touch. It still accepts only states of the replay within the window.
+
+## Certificates cost the cube of the number of ledgers
+
+- **Symptom:** at 100 ledgers and 250,000 tx/s, builder leaders were 74% busy on 8,000 bundles/s, and bundles missed slots.
+- **Cause:** a vote's shares were hashed again for each peer, and pulses during the voting drew a needless instalment for four links in five.
+- **Found by:** the growth run on 24 machines.
+- **Fix:** one tree for each vote, and no instalment before the grace has passed.
+
+## A busy ledger was left out of links
+
+- **Symptom:** with 58,000 singles a slot on one ledger, some of its bundles waited a second slot in 8 seconds of 20.
+- **Cause:** the deadline for reads grew with the link's bundles, but not with the singles that a ledger must cut first.
+- **Found by:** the growth run on 24 machines.
+- **Fix:** it grows with both.
+
+## `report` could not fetch a large block
+
+- **Symptom:** "no leader could be reached in time" for a block of the hub at 350,000 tx/s.
+- **Cause:** by reasoning, the client asked one more gateway every 500 ms, and each made the leader send the block again.
+- **Found by:** the search for the ceiling on real machines.
+- **Fix:** it waits 5 s, and fetches two blocks at once. The same rate's chains were then fetched.

@@ -35,3 +35,68 @@ that was struck led the builder group and two ledgers. A power loss drops all wr
 - A first run with no fault had a longest single of 2,037 ms. Its driver was started too late, was still signing, and sent up to 4.5 s late.
 
 `init`, `host`, `admin`, `drive` and `report` needed no change to work across machines.
+
+## Growth
+
+Machines of 8 cores, and `growth.toml` in proportion: [docs/scaling.md](../docs/scaling.md) has the setting and the summary. Several networks ran at once
+on separate machines. With 100 ledgers the hub had three of the machines to itself. Where there were kills, the waits are the healthy ones.
+CPU is the nodes' own, from `/proc`, over the timed part. **Every run that was checked had no violation, nothing lost and nothing failed.**
+
+| build | ledgers | thousand tx/s | machines | groups, gateways | kills | singles p99 | max | bundles p99 | refused | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 12 | 30 | 3 | 1, 1 | | 1,039 | 1,115 | 1,094 | 0 | 208 |
+| A | 36 | 90 | 9 | 3, 3 | | 1,170 | 1,385 | 2,739 | 0 | 268 |
+| A | 100 | 250 | 24 | 8, 8 | | 4,801 | 13,877 | 28,319 | 386,445 | 364 |
+| B | 12 | 30 | 3 | 1, 1 | | 1,032 | 1,078 | 1,094 | 0 | 163 |
+| B | 36 | 90 | 9 | 2, 2 | | 1,069 | 1,147 | 1,295 | 0 | 176 |
+| B | 100 | 250 | 24 | 6, 6 | | 1,134 | 1,292 | 3,474 | 0 | 187 |
+| C | 12 | 60 | 3 | 1, 1 | | 1,114 | 1,200 | 1,295 | 0 | 126 |
+| C | 36 | 135 | 9 | 3, 3 | | 1,442 | 1,987 | 6,725 | 495 | 160 |
+| C | 100 | 250 | 24 | 8, 6 | | 1,115 | 1,210 | 2,105 | 0 | 188 |
+| D | 12 | 30 | 3 | 1, 1 | yes | 1,037 | 1,084 | 1,138 | 0 | 178 |
+| D | 36 | 90 | 9 | 3, 2 | yes | 1,189 | 1,378 | 1,426 | 0 | 191 |
+| D | 100 | 250 | 24 | 8, 6 | yes | 1,141 | 1,224 | **1,417** | 0 | 191 |
+| D | 100 | 250 | 16 | 8, 6 | yes | 1,173 | 1,736 | 2,124 | 0 | 175 |
+| D | 100 | 250 | 12 | 6, 4 | yes | 26,785 | 36,750 | 34,299 | 883,645 | 242 |
+| D | 12 | 90 | 3 | 2, 2 | | 1,109 | 1,200 | 1,323 | 0 | 116 |
+| E | 12 | 120 | 3 | 3, 3 | | 1,101 | 1,238 | 1,367 | 0 | 97 |
+| E | 36 | 150 | 9 | 4, 4 | | 1,115 | 1,210 | 1,372 | 0 | 151 |
+| E | 100, no hub | 500 | 40 | 14, 12 | | 1,113 | 1,522 | 1,433 | 0 | 167 |
+| E | 100, no hub | 1,000 | 86 | 20, 20 | | 2,862 | 9,112 | 3,950 | 14,440 | 169 |
+| F | 100, no hub | 1,000 | 90, one role each | 22, 26 | | 1,365 | 3,386 | 4,015 | 352 | 176 |
+| G | 100, no hub | 700 | 50 | 17, 18 | | 1,971 | 5,140 | 10,063 | 10 | 195 |
+| G | 36 | 200 | 9 | 5, 5 | | 1,101 | 1,246 | 1,394 | 0 | 123 |
+| G | 12 | 160 | 3 | 3, 3 | | 41,421 | 47,085 | 35,277 | 2,446,170 | 561 |
+| G | 12 | 30 | 3 | 1, 1 | yes | 1,051 | 1,114 | 1,222 | 0 | 208 |
+| G | 36 | 90 | 9 | 3, 2 | yes | 1,088 | 1,198 | 1,266 | 0 | 190 |
+| G | 100 | 250 | 20 | 8, 6 | yes | 1,539 | **2,408** | 3,465 | 0 | 221 |
+| G | 100 | 250 | 24 | 8, 6 | yes | 1,204 | **2,096** | **2,961** | 0 | 217 |
+| G | 100 | 300 | 25 | 8, 7 | | 1,199 | 1,571 | 7,131 | 0 | 177 |
+| G | 100 | 350 | 26 | 10, 8 | | 1,332 | 1,601 | 11,437 | 0 | 179 |
+
+Three more runs have no report and no check. At 350,000 on 33 machines (E) the hub's chain could not be fetched. At 300,000 on 27 and 250,000 on 24 (G),
+three and then four machines were lost for good, unplanned. In the first that left a ledger without a majority, and the second's report did not end in time.
+
+### What changed between the builds
+
+- **A to B: fewer, larger messages.** At 100 ledgers the nodes sent 250,000 messages a second, one for each transaction. Gateways and builders send a batch to
+  every ledger each 16 ms, and ever faster as the slot nears, which is just when the ledgers need their threads. The gaps now grow with the number of ledgers:
+  from 6 to 50 ms at 100. B also checks signatures eight at a time and keeps freed memory, so its gain is not this change's alone.
+- **B to C: certificates grew with the cube of the ledgers.** The builder hashed a vote's shares again for each peer, and did most of it twice, because any pulse
+  that arrived during the voting drew an instalment. Each vote's tree is now made once, and an instalment waits for the grace. Instalments fell from 12,204 to 64,
+  and links were decided at 323 ms, not 468, though with eight groups and not six.
+- **C to D: the read's deadline ignored singles.** The hub takes over 100 ms to cut 58,000 of them, so reads came near their 225 ms, and in 8 seconds of 20 some bundles
+  waited for another slot. The deadlines now also move out with the busiest ledger's waiting singles.
+- **E to F: `report` asked every gateway for a block** that took over 500 ms to come. Fetching the chains at 1,000,000 tx/s fell from 95 s to 26.
+- E, F and G also carry other work, none of it aimed at these runs.
+
+### Open
+
+- **The target was met by D and missed by G**, on other machines and while more networks ran beside it. CPU a transaction was 14% higher, but it was 17% higher
+  at 12 ledgers and no higher at 36, so slower machines and a slower build cannot be told apart. One sign points at the build: reads ended 20 to 35 ms after the hub's
+  cut in B to E, and 90 to 150 ms after it in G. The two were never run on the same machines.
+- **Some bundles stall after a sudden start.** In the runs at 300,000, 350,000, 700,000 and 1,000,000 the p99 of bundles falls by a second each second, so over 1% of
+  them waited for the same moment, 8 to 17 s in. After it, at 300,000 and 1,000,000, most seconds had a p99 of 1.3 to 1.5 s. The cause was not found.
+- **Well past its capacity a network collapses** rather than levelling off: 27,000 tx/s on machines that carry 120,000. The drivers sent 24 million retries and asked
+  again for 92 million statuses, and the gateways used over half of the nodes' CPU.
+- **A builder's failover costs its bundles up to two slots at 100 ledgers**, and at most one at 12. By reasoning, the new leader must first connect to every ledger.
