@@ -16,7 +16,7 @@ that was struck led the builder group and two ledgers. A power loss drops all wr
 | --- | --- | --- | --- | --- | --- | --- |
 | one machine without power for 8 s | 279,786 | 1,008 | 1,323 | 1,260 | 2,052 | 0 |
 | all six without power for 5 s | 279,786 | 7,102 | 7,515 | 7,842 | 8,139 | 8,837 |
-| the same run, from 2 s before it and 7 s after left out | | 1,006 | 1,232 | 1,161 | 1,369 | 0 |
+| the same run, leaving out from 2 s before it to 6 s after | | 1,006 | 1,232 | 1,161 | 1,369 | 0 |
 | a site cut off for 10 s; clients still reach its gateway | 279,786 | 1,010 | 1,504 | 1,581 | 2,048 | 0 |
 | the same with sites 20 ms apart | 279,786 | 1,092 | **2,000.3** | 1,987 | 2,684 | 0 |
 | a machine destroyed, and `admin replace-host` | 921,417 | 1,004 | 1,321 | 1,360 | 2,073 | 0 |
@@ -25,6 +25,7 @@ that was struck led the builder group and two ledgers. A power loss drops all wr
 | sites 20 ms apart, and one lost for good | 319,497 | 1,066 | 1,535 | 1,827 | 2,211 | 0 |
 
 - After the power came back to all, no wait of a transaction sent 2 s later stood out. The refusals were before any acknowledgement.
+- When the first partition struck was not confirmed from the logs, and its waits rose only about when it healed. Hence the second.
 - `replace-host` took 54 s, of which 41 s passed before the new machine was running.
 - On the full disk all seven nodes stopped with `No space left on device`, failed in the same way at each new start, and rejoined by
   themselves once there was room.
@@ -93,7 +94,7 @@ three and then four machines were lost for good, unplanned. In the first that le
 ### Open
 
 - **The target was met by D and missed by G**, on other machines and while more networks ran beside it. CPU a transaction was 14% higher, but it was 17% higher
-  at 12 ledgers and no higher at 36, so slower machines and a slower build cannot be told apart. One sign points at the build: reads ended 20 to 35 ms after the hub's
+  at 12 ledgers and no higher at 36, so slower machines and a slower build cannot be told apart. One sign points at the build: reads at 100 ledgers ended 20 to 60 ms after the hub's
   cut in B to E, and 90 to 150 ms after it in G. The two were never run on the same machines.
 - **Some bundles stall after a sudden start.** In the runs at 300,000, 350,000, 700,000 and 1,000,000 the p99 of bundles falls by a second each second, so over 1% of
   them waited for the same moment, 8 to 17 s in. After it, at 300,000 and 1,000,000, most seconds had a p99 of 1.3 to 1.5 s. The cause was not found.
