@@ -117,7 +117,7 @@ impl Operator {
                 tasks.push(Task::Reconcile(group));
             }
             // Only the leader surely holds all that was acknowledged, so only then do the promises hold.
-            Change::Override if !is_undisputed(world, leader) => return false,
+            Change::Override if !is_undisputed(world, leader) || is_mending(world, leader) => return false,
             Change::Override => {
                 let dead: Vec<_> = members.into_iter().filter(|&id| id != leader).collect();
                 self.exchange(world, group, &dead, 2);
@@ -183,6 +183,10 @@ fn add_builder(world: &mut World) {
     revise(world, |network| network.builders.push(builder.clone()));
     informed.into_iter().for_each(|id| world.publish(id));
     world.members(builder.name).into_iter().for_each(|id| world.add_node(id, true));
+}
+
+fn is_mending(world: &World, id: NodeId) -> bool {
+    world.node(id).replica().is_none_or(|replica| replica.bytes_to_fetch > 0)
 }
 
 fn is_undisputed(world: &World, leader: NodeId) -> bool {
