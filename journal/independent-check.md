@@ -62,3 +62,8 @@ The last column is `docs/protocol.md` at commit 75aa730, by reading: the check d
 | Not stated: the bytes of keys and cells, without which a header's `effects` cannot be recomputed nor `sb_getValues` used. | Closed: "Keys and cells". |
 | A cancellation signed by a stranger is refused (1009) only while the bundle is pending. Otherwise it returns the status. | **Open**, in `docs/api.md` too. |
 | Not stated: that `deny` also covers a step's `to`. | **Open**, in `docs/operations.md` too. |
+
+## On `81b8968`
+
+Seeds 201, 202 and 203, 60 s each, side by side at a load average of 39 to 60: 84,159 bundles, 110 faults, no breach of a safety
+promise, and all 42 mutations caught. The longest of 29,648 singles on healthy ledgers took 1.55 s. The last two gaps in the documents are closed.

@@ -68,3 +68,31 @@ through. It took 7 min 37 s on a busy machine: 0.44 s of one core a seed, in an 
 | stale base | 6,266 | damage found | 21,028 |
 
 An earlier run of 10,000 was stopped at its first failure, which was the overfull block.
+
+## Two more long runs, with stricter clients
+
+An independent review found that clients which keep to one gateway excuse too much, so they now go on through any sound one
+(`21df0b5`). That moves every draw: seeds from before it, 3384 among them, no longer replay the same run.
+
+| commit | seeds | simulated hours | failed |
+| --- | --- | --- | --- |
+| `21df0b5` | 10,000 from 7,000,000 | 76.5 | 7009732: a false alarm of the check (`bugs-found.md`) |
+| `81b8968` | 10,000 from 8,000,000 | 76.9 | 8001699, a fault beyond the promises; and **four misses of the 2 s promise, which are not fixed** |
+
+In 8001699 a replica was mending a damaged block from its peers when the simulated operator destroyed both of them, to override on
+it. No copy was left. The operator now waits until the survivor has nothing to fetch. It is worth knowing for a real override too.
+
+The four misses, of 881,346 singles held to 2 s, all have a delay of 20 ms each way, a leader that is degraded but alive, and a failover:
+
+| seed, at `81b8968` | what happened | told after |
+| --- | --- | --- |
+| 8004460 | The leader's link gained 324 ms. It took 1.2 s to hand over, and the outcome was known only to it | 2,010 ms |
+| 8004930 | A slow leader handed over, and its successor lost power on a bad link just after the cut | 2,017 ms |
+| 8000429 | The leader's link turned slow and lossy at the cut, and then it died | 2,234 ms |
+| 8000407 | Two leaders of five in a row had slow, lossy links | not yet saved at 2,179 ms |
+
+In at least two the single was final in time, and only the word was late. What we would try next (reasoned): let followers tell
+final outcomes, which needs no leader since they never change; and hand over sooner. Neither helps the last case.
+
+A second review found the clients still looser than they could be, though only when a gateway has a fault within the single's 2 s: a
+resend through the same gateway can be taken for the first attempt, and a gateway excuses a single even if it had answered promptly.
