@@ -82,6 +82,8 @@ An independent review found that clients which keep to one gateway excuse too mu
 In 8001699 a replica was mending a damaged block from its peers when the simulated operator destroyed both of them, to override on
 it. No copy was left. The operator now waits until the survivor has nothing to fetch. It is worth knowing for a real override too.
 
+A further run on `81b8968`, cut short, had one more miss of the 2 s, seed 5002341, which was not traced.
+
 The four misses, of 881,346 singles held to 2 s, all have a delay of 20 ms each way, a leader that is degraded but alive, and a failover:
 
 | seed, at `81b8968` | what happened | told after |
