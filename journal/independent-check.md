@@ -67,3 +67,7 @@ The last column is `docs/protocol.md` at commit 75aa730, by reading: the check d
 
 Seeds 201, 202 and 203, 60 s each, side by side at a load average of 39 to 60: 84,159 bundles, 110 faults, no breach of a safety
 promise, and all 42 mutations caught. The longest of 29,648 singles on healthy ledgers took 1.55 s. The last two gaps in the documents are closed.
+
+## On `de2f4c7`, the last change to the code
+
+Seeds 301 and 302, 60 s each: 52,407 bundles, 70 faults, no breach, and all 28 mutations caught. The longest of 17,765 singles on healthy ledgers took 1.30 s.
