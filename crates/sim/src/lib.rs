@@ -25,6 +25,7 @@ mod operator;
 mod outcome;
 mod plan;
 mod run;
+mod waits;
 mod world;
 
 use std::{
@@ -40,6 +41,7 @@ pub use plan::Focus;
 use plan::Plan;
 pub use run::run;
 use tracing::subscriber::{self, NoSubscriber};
+pub use waits::Waits;
 
 /// Runs `seeds`, `jobs` at a time and without logs, and shows `each` outcome as it comes.
 pub fn run_many(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{ReplicaStatus, Standing};
 
-use crate::{Check, clients::Clients, world::World};
+use crate::{Check, Waits, clients::Clients, waits::Wait, world::World};
 
 /// Promise 5.
 const SINGLE_WITHIN_MS: u64 = 2000;
@@ -15,8 +15,8 @@ const LOOK_EVERY_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    /// How many singles were held to the 2 s promise.
-    pub(crate) healthy_singles: u64,
+    /// The singles that were held to the 2 s promise.
+    pub(crate) healthy_singles: Waits,
     /// Those whose time is not yet up, oldest first.
     singles: VecDeque<BundleId>,
     /// By group and term.
@@ -103,9 +103,10 @@ impl Monitor {
         if 2 * well <= members.len() || !were_sound {
             return;
         }
-        self.healthy_singles += 1;
-        if single.outcome.is_none() && !single.was_refused {
-            let (sent_ms, gateway) = (single.sent_ms, single.gateway);
+        let (sent_ms, gateway) = (single.sent_ms, single.gateway);
+        let ms = single.answered_ms.unwrap_or(world.now_ms) - sent_ms;
+        self.healthy_singles.note(Wait { ms, seed: world.plan.seed, sent_ms, id });
+        if single.answered_ms.is_none() {
             let detail = format!(
                 "{id} is not final: sent at {sent_ms} ms to a healthy {ledger} by gateway {gateway:?}"
             );

@@ -6,7 +6,7 @@ use sb_audit::{Promise, Violation};
 use sb_host::Point;
 use sb_protocol::{Bundle, Name, Reason, Status};
 
-use crate::Change;
+use crate::{Change, Waits};
 
 /// What a run can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,8 +100,8 @@ pub struct Tally {
     pub simulated_ms: u64,
     /// The transactions sent.
     pub transactions: u64,
-    /// The singles that were held to the 2 s promise.
-    pub healthy_singles: u64,
+    /// The singles that were held to the 2 s promise. One that broke it counts as 2 s.
+    pub healthy_singles: Waits,
     /// How often a status was *pruned*.
     pub pruned_statuses: u64,
     /// The steps that landed, by action.
@@ -131,7 +131,7 @@ impl Tally {
         self.seeds += other.seeds;
         self.simulated_ms += other.simulated_ms;
         self.transactions += other.transactions;
-        self.healthy_singles += other.healthy_singles;
+        self.healthy_singles.add(other.healthy_singles);
         self.pruned_statuses += other.pruned_statuses;
         merge(&mut self.actions, other.actions);
         merge(&mut self.failures, other.failures);
@@ -154,8 +154,9 @@ impl fmt::Display for Tally {
         writeln!(f, "reached: {}", list(&self.points, |point| point.name().into()))?;
         writeln!(f, "changes: {}", list(&self.changes, |change| format!("{change:?}")))?;
         let Self { seeds, transactions, healthy_singles, pruned_statuses, .. } = self;
+        writeln!(f, "singles: {healthy_singles}")?;
         let hours = self.simulated_ms as f64 / 3_600_000.0;
         write!(f, "{seeds} seeds, {hours:.2} simulated hours, {transactions} transactions, ")?;
-        write!(f, "{healthy_singles} singles held to 2 s, {pruned_statuses} statuses pruned")
+        write!(f, "{} singles held to 2 s, {pruned_statuses} statuses pruned", healthy_singles.count())
     }
 }

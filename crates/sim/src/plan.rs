@@ -20,6 +20,9 @@ pub struct Focus {
     /// Have the operator make these changes in every seed, instead of those that it draws.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub changes: Option<Vec<Change>>,
+    /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
+    #[arg(long)]
+    pub delay_ms: Option<u64>,
 }
 
 /// One seed's run, in outline.
@@ -91,8 +94,11 @@ impl Plan {
         }
     }
 
-    pub(crate) fn narrowed(self, focus: &Focus) -> Self {
-        let Focus { faults, changes } = focus.clone();
+    pub(crate) fn narrowed(mut self, focus: &Focus) -> Self {
+        let Focus { faults, changes, delay_ms } = focus.clone();
+        if let Some(delay_ms) = delay_ms {
+            self.network = Arc::new(Network { slot_ms: 1000, delay_ms, ..Network::clone(&self.network) });
+        }
         Self { faults: faults.unwrap_or(self.faults), changes: changes.unwrap_or(self.changes), ..self }
     }
 

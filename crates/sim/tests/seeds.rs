@@ -32,7 +32,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
         assert!(tally.changes.contains_key(change), "{change:?} was never made");
     }
     assert_eq!(tally.actions.len(), 12, "every action lands: {:?}", tally.actions);
-    assert!(tally.healthy_singles > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
+    assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 
 #[test]
@@ -44,13 +44,13 @@ fn the_seeds_that_ever_failed_pass() {
 #[test]
 fn a_disk_from_just_after_an_override_does_not_split_its_group() {
     let changes = vec![Change::Override; 3];
-    pass(0..40, &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes) });
+    pass(0..40, &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes), delay_ms: None });
 }
 
 #[test]
 fn planned_changes_miss_no_slot() {
     let changes = vec![Change::RestartInTurn, Change::AddReplicas, Change::RestartInTurn, Change::AddLedger];
-    pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes) });
+    pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes), delay_ms: None });
 }
 
 #[test]

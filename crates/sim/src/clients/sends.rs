@@ -19,7 +19,8 @@ pub(crate) struct Transaction {
     /// The gateways that its first attempt went on to, but for any that died and said so at once.
     pub(crate) went_on_to: Vec<u16>,
     pub(crate) outcome: Option<Status>,
-    pub(crate) was_refused: bool,
+    /// When it was first refused, or its outcome told.
+    pub(crate) answered_ms: Option<u64>,
 }
 
 impl Clients {
@@ -70,7 +71,7 @@ impl Clients {
                 gateway: None,
                 went_on_to: Vec::new(),
                 outcome: None,
-                was_refused: false,
+                answered_ms: None,
             },
         );
         self.sent.push(id);
@@ -119,7 +120,7 @@ impl Clients {
                 Answer::acknowledged(id, given)
             }
             Err(ApiError::Refused(refusal)) => {
-                self.transaction(id).was_refused = true;
+                self.transaction(id).answered_ms.get_or_insert(world.now_ms);
                 Answer::Refused(refusal)
             }
             Err(error) => {
@@ -187,6 +188,7 @@ impl Clients {
         self.pruned_statuses += u64::from(status == Status::Pruned);
         if status.is_final() && self.transactions[&id].outcome.is_none() {
             self.transaction(id).outcome = Some(status);
+            self.transaction(id).answered_ms.get_or_insert(world.now_ms);
             self.look_for_halves(world, id);
         }
     }
