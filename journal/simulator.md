@@ -98,3 +98,18 @@ final outcomes, which needs no leader since they never change; and hand over soo
 
 A second review found the clients still looser than they could be, though only when a gateway has a fault within the single's 2 s: a
 resend through the same gateway can be taken for the first attempt, and a gateway excuses a single even if it had answered promptly.
+
+## Excusing by the wait, not by the gateway
+
+Patching each of those cases would have meant following one attempt from hop to hop. Instead, each millisecond in which none of a single's
+calls and subscriptions is at a gateway that has been sound since it was sent is counted, whichever attempt made them. It is excused if
+they add up to over 100 ms, or if it is still stuck when its time is up. Retries go to such a gateway whenever there is one.
+
+Both rules judged the same 1,500 runs (seeds from 0), in which 143,780 singles went to a healthy ledger:
+
+| held to 2 s | singles | of them late |
+| --- | --- | --- |
+| by both | 126,729 | 0 |
+| by the new rule alone | 10,506 | 0 |
+| by the old rule alone | 0 | |
+| by neither | 6,545 | 1,616 |

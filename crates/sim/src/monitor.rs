@@ -8,7 +8,7 @@ use sb_replica::{ReplicaStatus, Standing};
 use crate::{Check, Waits, clients::Clients, waits::Wait, world::World};
 
 /// Promise 5.
-const SINGLE_WITHIN_MS: u64 = 2000;
+pub(crate) const SINGLE_WITHIN_MS: u64 = 2000;
 /// A ledger is healthy for a single if it has been so for this long before, and stays so meanwhile.
 const HEALTHY_BEFORE_MS: u64 = 2000;
 const LOOK_EVERY_MS: u64 = 100;
@@ -94,13 +94,7 @@ impl Monitor {
         let members = world.members(ledger);
         let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= single.sent_ms;
         let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
-        let was_sound = |number| {
-            let since_ms = world.node(NodeId::gateway(number)).undisturbed_since_ms;
-            since_ms.is_some_and(|since_ms| since_ms <= single.sent_ms)
-        };
-        let were_sound =
-            single.gateway.is_some_and(was_sound) && single.went_on_to.iter().copied().all(was_sound);
-        if 2 * well <= members.len() || !were_sound {
+        if 2 * well <= members.len() || single.hindrance.excuses(world.now_ms) {
             return;
         }
         let (sent_ms, gateway) = (single.sent_ms, single.gateway);

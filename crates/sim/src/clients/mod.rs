@@ -1,6 +1,7 @@
 //! Clients, which know the network through the gateways' API alone, and write down all that they see.
 
 mod chains;
+mod excuses;
 mod reads;
 mod sends;
 mod workload;
@@ -21,7 +22,10 @@ use sb_gateway::{CallId, Origin, Output};
 use sb_protocol::{BundleId, Name, NodeId};
 pub(crate) use sends::Transaction;
 
-use self::workload::Workload;
+use self::{
+    excuses::{is_sound_since, soundest},
+    workload::Workload,
+};
 use crate::{
     Plan,
     dice::Dice,
@@ -63,10 +67,6 @@ pub(crate) struct Clients {
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription.
     subscribed: Vec<(u16, BundleId)>,
-    /// The gateways that no fault was on at the last tick.
-    were_sound: Vec<u16>,
-    /// One of those, while its calls are being told that it has died.
-    died_sound: Option<u16>,
     counter: u64,
     workload: Workload,
     dice: Dice,
@@ -83,8 +83,6 @@ impl Clients {
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: Vec::new(),
-            were_sound: Vec::new(),
-            died_sound: None,
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),
             workload: Workload::new(plan),
@@ -109,8 +107,7 @@ impl Clients {
             let (errand, gateway) = due.remove();
             self.run(world, errand, gateway);
         }
-        self.were_sound.clear();
-        self.were_sound.extend(world.network.gateways.iter().filter(|&&gateway| is_sound(world, gateway)));
+        self.note_hindrances(world);
     }
 
     /// What they still wait for, if anything.
@@ -128,17 +125,25 @@ impl Clients {
         self.agenda.insert((until_ms, self.counter), (errand, None));
     }
 
-    /// Makes the call through any gateway that runs, and says which.
-    fn run(&mut self, world: &mut World, errand: Errand, last: Option<u16>) -> Option<u16> {
-        let mut gateways = world.members(NodeId::GATEWAYS);
-        gateways.retain(|&id| world.node(id).role().is_some());
+    /// Makes the call, through the gateway `drawn` for it if that is still sound, and says through which.
+    fn run(&mut self, world: &mut World, errand: Errand, drawn: Option<u16>) -> Option<u16> {
+        let mut gateways = match (&errand, drawn) {
+            (Errand::Wait(id), _) | (Errand::Send { id, .. }, Some(_)) => {
+                soundest(world, self.transactions[id].sent_ms)
+            }
+            _ => Vec::new(),
+        };
+        if gateways.is_empty() {
+            gateways.clone_from(&world.network.gateways);
+            gateways.retain(|&number| world.node(NodeId::gateway(number)).role().is_some());
+        }
         if gateways.is_empty() {
             self.put_off(world.now_ms + RETRY_MS, errand);
             return None;
         }
-        let gateway = last
-            .filter(|&number| is_sound(world, number))
-            .unwrap_or_else(|| self.dice.pick(&gateways).number);
+        let gateway = drawn
+            .filter(|&number| is_sound_since(world, number, world.now_ms))
+            .unwrap_or_else(|| self.dice.pick(&gateways));
         let request = match &errand {
             &Errand::Send { id, notify } => self.request_to_send(id, notify),
             &Errand::Wait(id) => self.request_to_wait(id),
@@ -162,11 +167,9 @@ impl Clients {
     }
 
     fn hung_up(&mut self, world: &mut World, gateway: u16) {
-        self.died_sound = self.were_sound.contains(&gateway).then_some(gateway);
         for (_, call) in self.open.extract_if(.., |_, call| call.gateway == gateway).collect::<Vec<_>>() {
             self.answered(world, call, Err(ApiError::OutcomeUnknown));
         }
-        self.died_sound = None;
         for (_, id) in self.subscribed.extract_if(.., |(at, _)| *at == gateway).collect::<Vec<_>>() {
             self.put_off(world.now_ms, Errand::Wait(id));
         }
@@ -177,8 +180,4 @@ impl Clients {
         let (asked_ms, answered_ms) = (EPOCH_MS + asked_ms, EPOCH_MS + world.now_ms);
         self.record.call(&Call { gateway, asked_ms, answered_ms, seen });
     }
-}
-
-fn is_sound(world: &World, gateway: u16) -> bool {
-    world.node(NodeId::gateway(gateway)).undisturbed_since_ms.is_some()
 }

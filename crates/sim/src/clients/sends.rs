@@ -7,7 +7,10 @@ use sb_client::{
 };
 use sb_protocol::{BundleId, NodeId, SignedBundle, Status};
 
-use super::{Clients, Errand, OpenCall, RETRY_MS, is_sound};
+use super::{
+    Clients, Errand, OpenCall, RETRY_MS,
+    excuses::{Hindrance, soundest},
+};
 use crate::world::{EPOCH_MS, World};
 
 /// What its client knows of a transaction.
@@ -16,8 +19,7 @@ pub(crate) struct Transaction {
     pub(crate) sent_ms: u64,
     /// The gateway of its first attempt, unless none was running.
     pub(crate) gateway: Option<u16>,
-    /// The gateways that its first attempt went on to, but for any that died and said so at once.
-    pub(crate) went_on_to: Vec<u16>,
+    pub(crate) hindrance: Hindrance,
     pub(crate) outcome: Option<Status>,
     /// When it was first refused, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
@@ -69,7 +71,7 @@ impl Clients {
                 signed,
                 sent_ms,
                 gateway: None,
-                went_on_to: Vec::new(),
+                hindrance: Hindrance::default(),
                 outcome: None,
                 answered_ms: None,
             },
@@ -139,20 +141,10 @@ impl Clients {
     /// Follows `call` with another. Any sound gateway must tell the outcome in time, and not only
     /// the one that took the transaction, so one is drawn afresh.
     fn go_on(&mut self, world: &World, call: &OpenCall, (id, errand): (BundleId, Errand), after_ms: u64) {
-        let mut sound = world.members(NodeId::GATEWAYS);
-        sound.retain(|gateway| is_sound(world, gateway.number));
-        let gateway = if sound.is_empty() { call.gateway } else { self.dice.pick(&sound).number };
+        let sound = soundest(world, self.transactions[&id].sent_ms);
+        let gateway = if sound.is_empty() { call.gateway } else { self.dice.pick(&sound) };
         self.counter += 1;
         self.agenda.insert((world.now_ms + after_ms, self.counter), (errand, Some(gateway)));
-
-        // What happens to a second attempt excuses nothing.
-        let is_subscribed = self.subscribed.iter().any(|&(_, watched)| watched == id);
-        let died_sound = self.died_sound == Some(call.gateway);
-        let Transaction { gateway: first, went_on_to, .. } = self.transaction(id);
-        if !is_subscribed && went_on_to.last().copied().or(*first) == Some(call.gateway) {
-            went_on_to.retain(|&earlier| !died_sound || earlier != call.gateway);
-            went_on_to.push(gateway);
-        }
     }
 
     pub(super) fn waited(

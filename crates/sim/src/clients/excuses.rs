@@ -1,0 +1,80 @@
+//! When a gateway's fault excuses a single from the 2 s promise: only while its client is stuck with it.
+//!
+//! A gateway is sound for a single if it has had no fault since the single was sent. The single is
+//! hindered while all its calls and subscriptions are at gateways that are not, or while none is.
+//! A gateway that dies hangs up, and so hinders nobody who has another to go to.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::{BundleId, NodeId};
+
+use super::{Clients, Errand};
+use crate::{monitor::SINGLE_WITHIN_MS, world::World};
+
+/// Faulty gateways that took no longer than this in all have answered promptly, and excuse nothing.
+const PROMPT_MS: u64 = 100;
+
+/// For how long faulty gateways have kept a single's client waiting.
+#[derive(Default)]
+pub(crate) struct Hindrance {
+    total_ms: u64,
+    last_ms: Option<u64>,
+}
+
+impl Hindrance {
+    /// Whether they took long, or have still not answered.
+    pub(crate) fn excuses(&self, now_ms: u64) -> bool {
+        self.total_ms > PROMPT_MS || self.last_ms == Some(now_ms)
+    }
+}
+
+impl Clients {
+    /// Counts this millisecond for each single that is hindered in it.
+    pub(super) fn note_hindrances(&mut self, world: &World) {
+        let (gateways, oldest_ms) = (&world.network.gateways, world.now_ms.saturating_sub(SINGLE_WITHIN_MS));
+        if gateways.iter().all(|&gateway| is_sound_since(world, gateway, oldest_ms)) {
+            return;
+        }
+        let awaited_at = self.awaited_at();
+        for id in self.sent.iter().rev().filter(|id| id.single_on().is_some()) {
+            let single = self.transactions.get_mut(id).expect("it was sent");
+            if single.sent_ms < oldest_ms {
+                break;
+            }
+            // Between two calls, any gateway is to be had.
+            let at = awaited_at.get(id).unwrap_or(gateways);
+            let is_awaited = single.answered_ms.is_none();
+            if is_awaited && !at.iter().any(|&gateway| is_sound_since(world, gateway, single.sent_ms)) {
+                single.hindrance.total_ms += 1;
+                single.hindrance.last_ms = Some(world.now_ms);
+            }
+        }
+    }
+
+    /// The gateways at which each transaction has a call or a subscription.
+    fn awaited_at(&self) -> BTreeMap<BundleId, Vec<u16>> {
+        let called = self.open.values().filter_map(|call| match call.errand {
+            Errand::Send { id, .. } | Errand::Wait(id) => Some((call.gateway, id)),
+            Errand::Fetch(_) | Errand::Read(_) => None,
+        });
+        let mut awaited_at = BTreeMap::<_, Vec<_>>::new();
+        for (gateway, id) in called.chain(self.subscribed.iter().copied()) {
+            awaited_at.entry(id).or_default().push(gateway);
+        }
+        awaited_at
+    }
+}
+
+/// The gateways that have had no fault since `sent_ms`, or else those that have none now.
+pub(super) fn soundest(world: &World, sent_ms: u64) -> Vec<u16> {
+    let sound_since = |since_ms| -> Vec<u16> {
+        world.network.gateways.iter().copied().filter(|&it| is_sound_since(world, it, since_ms)).collect()
+    };
+    Some(sound_since(sent_ms))
+        .filter(|all_along| !all_along.is_empty())
+        .unwrap_or_else(|| sound_since(world.now_ms))
+}
+
+pub(super) fn is_sound_since(world: &World, gateway: u16, since_ms: u64) -> bool {
+    world.node(NodeId::gateway(gateway)).undisturbed_since_ms.is_some_and(|from_ms| from_ms <= since_ms)
+}
