@@ -6,6 +6,15 @@ use sb_protocol::BundleId;
 
 use crate::{Promise, Verdict, Violation, parallel::lock};
 
+/// Why something cannot be checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Gap {
+    /// The network's retention has removed what it takes.
+    Pruned,
+    /// For any other reason.
+    Unknown,
+}
+
 #[derive(Default)]
 pub(crate) struct Findings(Mutex<Verdict>);
 
@@ -19,8 +28,13 @@ impl Findings {
         }
     }
 
-    pub(crate) fn unchecked(&self, what: impl Display) {
-        *lock(&self.0).unchecked.entry(what.to_string()).or_default() += 1;
+    pub(crate) fn skipped(&self, gap: Gap, what: impl Display) {
+        let mut verdict = lock(&self.0);
+        let counts = match gap {
+            Gap::Pruned => &mut verdict.pruned,
+            Gap::Unknown => &mut verdict.unchecked,
+        };
+        *counts.entry(what.to_string()).or_default() += 1;
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut Verdict)) {

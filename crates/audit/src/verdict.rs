@@ -98,8 +98,10 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
     /// How many violations of each promise there are in all.
     pub totals: BTreeMap<Promise, u64>,
-    /// What could not be checked and why, and how often. **Show these**: they are no pass.
+    /// What could not be checked and why, and how often. With any of these, the check is not passed.
     pub unchecked: BTreeMap<String, u64>,
+    /// The same for what the network's retention had removed. **Show these**, though they fail nothing.
+    pub pruned: BTreeMap<String, u64>,
     /// The transactions in the record or the chains.
     pub transactions: u64,
     /// The calls in the record.
@@ -116,9 +118,9 @@ impl Verdict {
     /// The most violations of one promise that are described.
     pub const MAX_SHOWN: u64 = 20;
 
-    /// Whether no promise was found broken. See also [`Verdict::unchecked`].
+    /// Whether no promise was found broken, and all was checked that is not [`Verdict::pruned`].
     pub fn is_ok(&self) -> bool {
-        self.totals.is_empty()
+        self.totals.is_empty() && self.unchecked.is_empty()
     }
 }
 
@@ -133,10 +135,15 @@ impl fmt::Display for Verdict {
         for (what, count) in &self.unchecked {
             writeln!(f, "NOT CHECKED ({count}): {what}")?;
         }
+        for (what, count) in &self.pruned {
+            writeln!(f, "PRUNED, SO NOT CHECKED ({count}): {what}")?;
+        }
         let violations: u64 = self.totals.values().sum();
         write!(f, "{} transactions, {} calls, {violations} violations", self.transactions, self.calls)?;
         if !self.unchecked.is_empty() {
             write!(f, ", BUT NOT ALL WAS CHECKED")?;
+        } else if !self.pruned.is_empty() {
+            write!(f, ", BUT PRUNED HISTORY WAS NOT CHECKED")?;
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
     format: Format,
 }
 
-/// The exit status is 1 if a promise is broken.
+/// The exit status is 1 if a promise is broken, or if anything but pruned history could not be checked.
 pub(crate) fn run(
     Arguments { directory, more, gateway_urls, clock_error_ms, format }: Arguments,
 ) -> Result<ExitCode> {

@@ -108,7 +108,7 @@ fn fault_of(report: &Report, goal: Goal) -> Option<String> {
         [Reason::Expired, Reason::Held].iter().map(|reason| report.failures[reason.name()]).sum();
     let p99_ms = report.singles.p99_ms.into_iter().chain(report.bundles.p99_ms).fold(0.0, f64::max);
     let faults = [
-        (report.shows_a_defect(), "a broken promise, or a node that stopped".to_owned()),
+        (report.shows_a_defect(), "a promise broken or not checked, or a node that stopped".to_owned()),
         (refused > 0, format!("{} refused", whole(refused as f64))),
         (timed_out > 0, format!("{} expired or held", whole(timed_out as f64))),
         (p99_ms > goal.p99_ms, format!("p99 of {} ms", whole(p99_ms))),

@@ -1,5 +1,6 @@
 //! The report's figures, from samples whose answers are known.
 
+use sb_audit::Verdict;
 use sb_lab::{
     capacity::{Goal, next_rate},
     clock::Schedule,
@@ -32,10 +33,15 @@ fn sample(due_ms: i64, wait_ms: u32, fate: Fate, ledgers: &[u16]) -> Sample {
 }
 
 fn report(bounds: &str, samples: Vec<Sample>, struck: Vec<Struck>) -> Report {
+    report_of(
+        bounds,
+        Findings { samples: vec![samples], struck, signature_check_us: 40.0, ..Findings::default() },
+    )
+}
+
+fn report_of(bounds: &str, findings: Findings) -> Report {
     let scenario = Scenario::parse(&format!("{FILE}{bounds}"), &Overrides::default()).unwrap();
     let schedule = Schedule::not_before(ZERO_US - 1_000_000, &scenario);
-    let findings =
-        Findings { samples: vec![samples], struck, signature_check_us: 40.0, ..Findings::default() };
     Report::new(&scenario, 1, schedule, findings)
 }
 
@@ -145,13 +151,22 @@ fn the_search_closes_in_on_the_capacity_from_either_side() {
 }
 
 #[test]
-fn the_last_line_owns_up_to_what_was_not_checked() {
+fn what_was_not_checked_is_no_pass_unless_it_was_pruned() {
     let last_line = |text: String| text.lines().last().unwrap().to_owned();
-    let mut report = report("", vec![sample(0, 1, Fate::Applied, &[0])], vec![]);
-    assert!(last_line(report.to_string()).starts_with("PASSED: "));
+    let judge = |verdict: Verdict| {
+        let said = last_line(verdict.to_string());
+        let report = report_of("", Findings { verdict, ..Findings::default() });
+        (report.ok, last_line(report.to_string()).split(':').next().unwrap().to_owned(), said)
+    };
+    let some = || [("blocks".to_owned(), 3)].into();
 
-    report.unchecked.insert("pruned blocks".into(), 3);
-    assert!(last_line(report.to_string()).starts_with("PASSED, BUT NOT ALL WAS CHECKED: "));
-    let verdict = sb_audit::Verdict { unchecked: report.unchecked, ..Default::default() };
-    assert!(last_line(verdict.to_string()).ends_with("BUT NOT ALL WAS CHECKED"));
+    let (ok, word, said) = judge(Verdict::default());
+    assert!(ok && word == "PASSED" && said.ends_with("0 violations"));
+    let (ok, word, said) = judge(Verdict { pruned: some(), ..Verdict::default() });
+    assert!(ok && [word, said].iter().all(|it| it.ends_with("BUT PRUNED HISTORY WAS NOT CHECKED")));
+    let (ok, word, said) = judge(Verdict { unchecked: some(), pruned: some(), ..Verdict::default() });
+    assert!(
+        !ok && word.starts_with("FAILED")
+            && [word, said].iter().all(|it| it.ends_with("NOT ALL WAS CHECKED"))
+    );
 }

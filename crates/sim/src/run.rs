@@ -159,7 +159,7 @@ impl Run {
         if world.plan.is_calm() {
             breaches.extend(chains.values().find_map(|blocks| missed_slot(blocks)));
         }
-        if world.network.retention_s.is_none() && breaches.is_empty() {
+        if breaches.is_empty() {
             let unchecked = verdict.unchecked.keys().cloned();
             breaches.extend(unchecked.map(|detail| Breach { check: Check::Unchecked, detail }));
         }

@@ -5,7 +5,7 @@ use std::{fmt::Display, io};
 use sb_protocol::{BundleId, Name, PartStatus, Refusal, Status};
 
 use super::Judge;
-use crate::{Answer, Call, Promise, Seen, index::Transaction};
+use crate::{Answer, Call, Promise, Seen, findings::Gap, index::Transaction};
 
 impl Judge<'_> {
     pub(super) fn call(&self, call: &Call) -> io::Result<()> {
@@ -79,7 +79,7 @@ impl Judge<'_> {
         let (trace, is_there) = (&self.traces[place], known.landed_on.contains(&(place as u16)));
         match part {
             PartStatus::Included { slot } if trace.is_pruned_at(slot) => {
-                self.audit.findings.unchecked("parts seen in blocks that are pruned");
+                self.audit.findings.skipped(Gap::Pruned, "parts seen in blocks that are pruned");
             }
             PartStatus::Included { slot } if !is_there || slot != known.slot => {
                 let said = format_args!("said that {ledger} has it in slot {slot}, which is not so");

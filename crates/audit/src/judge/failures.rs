@@ -11,8 +11,10 @@ use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
 use super::Judge;
 use crate::{
     Promise,
+    findings::Gap,
     index::Transaction,
     model::{self, Key, Run, Use},
+    replay::Trace,
 };
 
 struct Window {
@@ -47,7 +49,11 @@ impl Judge<'_> {
                 self.broken(Promise::HonestFailure, id, detail);
             }
             None => {
-                audit.findings.unchecked("failures that depend on transactions or states that are not known")
+                let place = failure.ledger.and_then(|ledger| self.place(ledger)).or(id.single_on());
+                audit.findings.skipped(
+                    place.and_then(|place| self.traces.get(place)).map_or(Gap::Unknown, Trace::gap),
+                    "failures that depend on transactions or states that are not known",
+                );
             }
         }
         Ok(())
@@ -63,7 +69,8 @@ impl Judge<'_> {
         Some(Window { place, opens, positions: trace.position(opens)?..=last })
     }
 
-    /// Whether the blamed step fails for that reason on some state in the window.
+    /// Whether, on some state in the window, the part gets as far as the blamed step and fails there for
+    /// that reason. Open parts excuse no earlier step: one that depends on them stops the part, unblamed.
     fn did_fail(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
         let Failure { reason, step: Some(number), ledger: Some(ledger) } = failure else {
             return Some(false);
@@ -73,22 +80,16 @@ impl Judge<'_> {
         }
         let window = self.window(known, ledger)?;
         let steps = || bundle.part(ledger).take_while(|&(other, _)| other <= number).map(|(_, step)| step);
-        // What an earlier step credits matters too: if that overflows, the blamed step has more to spend.
+        // An earlier step must not overflow either.
         let all_matter = reason == Reason::Overflow || steps().count() > 1;
         let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || all_matter;
         let keys: Vec<_> = steps().flat_map(|step| model::keys(bundle, step)).filter(matters).collect();
         let fails_at = |position: u64| {
             let mut run =
                 Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
-            let mut reasons = Default::default();
-            for step in steps() {
-                let before = run.writes.clone();
-                reasons = run.step(bundle, step);
-                if !reasons.is_empty() {
-                    run.writes = before;
-                }
-            }
-            reasons.contains(&reason)
+            let mut outcomes = bundle.part(ledger).map(|(other, step)| (other, run.step(bundle, step)));
+            let first = outcomes.find(|(other, reasons)| *other == number || !reasons.is_empty());
+            first.is_some_and(|(other, reasons)| other == number && reasons.contains(&reason))
         };
         // Newest first, since what has run out mostly stays so, and only where one of the keys changes.
         let earlier = |&position: &u64| {

@@ -7,6 +7,7 @@ use sb_protocol::{BundleId, Name, Status};
 use super::Judge;
 use crate::{
     Flaw, Promise,
+    findings::Gap,
     index::{NEVER, Transaction},
 };
 
@@ -61,10 +62,10 @@ impl Judge<'_> {
                 id,
                 format_args!("{} of its {parts} parts fail on replay", known.reverted),
             );
-        } else if self.may_be_out_of_sight(known, slot)? {
+        } else if let Some(gap) = self.out_of_sight(known, slot)? {
             self.audit
                 .findings
-                .unchecked("bundles with a part before the start or past the end of its chain");
+                .skipped(gap, "bundles with a part before the start or past the end of its chain");
             return Ok(());
         } else {
             self.broken(
@@ -77,28 +78,32 @@ impl Judge<'_> {
         Ok(())
     }
 
-    /// Whether each part that is missing may be in a block of `slot` that the chains leave out. They
+    /// Why, if each part that is missing may be in a block of `slot` that the chains leave out. They
     /// are fetched after the record ends, so only what nobody saw may land beyond them.
-    fn may_be_out_of_sight(&self, known: &Transaction, slot: u64) -> io::Result<bool> {
-        let hides = |place: usize| {
+    fn out_of_sight(&self, known: &Transaction, slot: u64) -> io::Result<Option<Gap>> {
+        let gap_at = |place: usize| {
             let trace = &self.traces[place];
-            trace.is_pruned_at(slot) || known.seen_landed_ms == NEVER && trace.ends_before(slot)
+            let is_past_end = known.seen_landed_ms == NEVER && trace.ends_before(slot);
+            trace.is_pruned_at(slot).then_some(Gap::Pruned).or(is_past_end.then_some(Gap::Unknown))
         };
-        let Some(body) = known.body else { return Ok((0..self.traces.len()).any(hides)) };
+        let Some(body) = known.body else { return Ok((0..self.traces.len()).filter_map(gap_at).min()) };
         let ledgers = self.audit.record.sent.get(body)?.signed.bundle.ledgers();
         let places = ledgers.into_iter().filter_map(|ledger| self.place(ledger));
-        Ok(places.filter(|&place| !known.landed_on.contains(&(place as u16))).all(hides))
+        let mut missing = places.filter(|&place| !known.landed_on.contains(&(place as u16)));
+        Ok(missing.try_fold(Gap::Pruned, |worst, place| Some(worst.max(gap_at(place)?))))
     }
 
     fn outcome(&self, id: BundleId, known: &Transaction) -> io::Result<()> {
         let landed_in = (!known.landed_on.is_empty()).then_some(known.slot);
         match (known.outcome, landed_in) {
-            (Some(Status::Applied { slot }), None) if self.may_be_out_of_sight(known, slot)? => {
-                self.audit.findings.unchecked("transactions applied in blocks that are pruned");
-            }
-            (Some(Status::Applied { slot }), None) => {
-                self.broken(Promise::Saved, id, format_args!("applied in slot {slot}, but in no block"));
-            }
+            (Some(Status::Applied { slot }), None) => match self.out_of_sight(known, slot)? {
+                Some(gap) => {
+                    self.audit.findings.skipped(gap, "transactions applied in blocks that are missing")
+                }
+                None => {
+                    self.broken(Promise::Saved, id, format_args!("applied in slot {slot}, but in no block"))
+                }
+            },
             (Some(Status::Applied { slot }), Some(actual)) if slot != actual => {
                 self.broken(
                     Promise::Saved,
@@ -114,7 +119,7 @@ impl Judge<'_> {
             (Some(Status::Failed(failure)), None) => self.failure(id, known, failure)?,
             (None, _) if known.saved_ms == NEVER => {}
             (None, _) if known.was_pruned => {
-                self.audit.findings.unchecked("outcomes that were pruned unseen")
+                self.audit.findings.skipped(Gap::Pruned, "outcomes that were pruned unseen")
             }
             (None, _) => self.broken(Promise::Saved, id, "lost: it was saved, and never seen to be final"),
             (Some(_), _) => {}

@@ -3,7 +3,7 @@
 use sb_protocol::{AsOf, Name};
 
 use super::Judge;
-use crate::{Call, Fact, Promise, Sighting};
+use crate::{Call, Fact, Promise, Sighting, findings::Gap};
 
 impl Judge<'_> {
     pub(super) fn read(&self, call: &Call, ledger: Name, as_of: AsOf, fact: &Fact) {
@@ -25,7 +25,7 @@ impl Judge<'_> {
             return self
                 .audit
                 .findings
-                .unchecked("reads of a state to which the chain could not be replayed");
+                .skipped(trace.gap(), "reads of a state to which the chain could not be replayed");
         };
         let (key, said) = fact.entry();
         let value = self.value(place, &key, position);
@@ -49,10 +49,11 @@ impl Judge<'_> {
             Some(_) => return,
             // A header is seen at the seal, but a block can be fetched only once it is settled.
             None if is_pruned || contents.is_none() => {
+                let gap = if is_pruned { Gap::Pruned } else { Gap::Unknown };
                 return self
                     .audit
                     .findings
-                    .unchecked("blocks seen before the start or past the end of their chain");
+                    .skipped(gap, "blocks seen before the start or past the end of their chain");
             }
             None => "the chain no longer reaches it",
         };

@@ -13,6 +13,7 @@ pub(crate) use trace::{Mark, Trace};
 use crate::{
     Chains, Map, Promise, Sighting,
     check::Audit,
+    findings::Gap,
     index::{NEVER, Watch, fingerprint},
     model::{self, Key, Run, Value},
     parallel,
@@ -236,9 +237,9 @@ impl<'a> Replay<'a> {
             }
         }
         if !model::is_built_in(self.ledger.kind) {
-            findings.unchecked(format_args!("the replay of {name}: its rules are not built in"));
+            findings.skipped(Gap::Unknown, format_args!("the replay of {name}: its rules are not built in"));
         } else if !self.trace.is_replayed {
-            findings.unchecked(format_args!("the replay of {name}: blocks are pruned or missing"));
+            findings.skipped(self.trace.gap(), format_args!("the replay of {name}: blocks are missing"));
         }
         let figures = self.trace.figures(self.audit.options.window_ms.as_ref());
         findings.update(|verdict| {

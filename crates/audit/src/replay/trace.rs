@@ -8,6 +8,7 @@ use sb_protocol::{AsOf, Hash, Name};
 
 use crate::{
     LedgerFigures, Map,
+    findings::Gap,
     index::Transaction,
     model::{Key, Value},
 };
@@ -48,6 +49,11 @@ pub(crate) struct Trace {
 impl Trace {
     pub(crate) fn is_pruned(&self) -> bool {
         self.blocks.first().is_some_and(|first| first.height > 1)
+    }
+
+    /// Why its states are not known, if they are not.
+    pub(crate) fn gap(&self) -> Gap {
+        if self.is_pruned() { Gap::Pruned } else { Gap::Unknown }
     }
 
     /// Whether the block of `slot`, if there was one, may have been pruned.

@@ -62,7 +62,7 @@ pub(crate) fn history() -> (Story, Cast) {
 #[track_caller]
 pub(crate) fn assert_clean(story: &Story) {
     let verdict = story.verdict();
-    assert!(verdict.is_ok() && verdict.unchecked.is_empty(), "{verdict}");
+    assert!(verdict.is_ok() && verdict.pruned.is_empty(), "{verdict}");
 }
 
 #[test]
@@ -90,6 +90,17 @@ fn a_reason_need_only_be_true_for_a_moment_inside_a_block() {
     story.applies(1, vec![pay(Ann, Bob, 100)]);
     story.applies(1, vec![pay(Bob, Ann, 100)]);
     story.fails(1, vec![pay(Ann, Cat, 1)], Failure::at(1, PAY, Reason::InsufficientFunds));
+    assert_clean(&story);
+}
+
+#[test]
+fn a_later_step_may_fail_for_what_an_earlier_one_spent() {
+    let mut story = Story::new();
+    story.fails(
+        1,
+        vec![pay(Ann, Bob, 60), pay(Ann, Cat, 60)],
+        Failure::at(2, PAY, Reason::InsufficientFunds),
+    );
     assert_clean(&story);
 }
 
@@ -143,10 +154,24 @@ fn pruned_history_is_reported_as_not_checked() {
     let verdict = story.verdict();
     assert!(verdict.is_ok(), "{verdict}");
     for what in
-        ["the replay of payments-0", "applied in blocks that are pruned", "bundles with a part", "reads of"]
+        ["the replay of payments-0", "applied in blocks that are missing", "bundles with a part", "reads of"]
     {
         assert!(
-            verdict.to_string().lines().any(|line| line.starts_with("NOT CHECKED") && line.contains(what))
+            verdict
+                .to_string()
+                .lines()
+                .any(|line| line.starts_with("PRUNED, SO NOT CHECKED") && line.contains(what))
         );
     }
+}
+
+#[test]
+fn what_cannot_be_checked_for_any_other_reason_is_no_pass() {
+    let (mut story, cast) = history();
+    Arc::make_mut(&mut story.setting.network).retention_s = Some(9);
+    story.sent.retain(|sent| sent.id != cast.loser);
+    story.setting.allowances.other_clients = true;
+    let verdict = story.verdict();
+    assert!(verdict.totals.is_empty() && verdict.pruned.is_empty(), "{verdict}");
+    assert!(verdict.unchecked.len() == 1 && !verdict.is_ok(), "{verdict}");
 }

@@ -156,6 +156,8 @@ fn dishonest_failures_and_refusals() {
         (HonestFailure, never, |s, _| fail(s, 8, checkout(Cat, 0), Failure::at(1, PAY, Reason::SoldOut))),
         (HonestFailure, never, |s, _| fail(s, 8, checkout(Cat, 0), Failure::at(2, PAY, Reason::SoldOut))),
         (HonestFailure, never, |s, _| fail(s, 8, checkout(Cat, 0), Failure::at(2, TICKETS, Reason::SeatTaken))),
+        // True of the second step only where the first would have failed.
+        (HonestFailure, never, |s, _| fail(s, 8, vec![pay(Ann, Bob, 61), pay(Ann, Cat, 61)], Failure::at(2, PAY, Reason::InsufficientFunds))),
         // Held: not a single; other keys; before the part was open; after it was settled.
         (HonestFailure, never, |s, _| fail(s, 5, checkout(Cat, 1), held())),
         (HonestFailure, never, |s, _| fail(s, 5, vec![pay(Ann, Issuer, 1)], held())),

@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// Fields whose keys or entries are not known before the run.
-const OPEN_FIELDS: [&str; 5] = ["faults.", "nodes.", "footprints.", "violation_totals.", "unchecked."];
+const OPEN_FIELDS: [&str; 6] =
+    ["faults.", "nodes.", "footprints.", "violation_totals.", "unchecked.", "pruned."];
 
 /// One bound, and what came of it.
 #[derive(Debug, Clone, PartialEq, Serialize)]

@@ -67,6 +67,7 @@ pub struct Report {
     pub half_applied: u64,
     pub checked_transactions: u64,
     pub unchecked: BTreeMap<String, u64>,
+    pub pruned: BTreeMap<String, u64>,
     pub problems: Vec<String>,
     pub warnings: Vec<String>,
     pub expect: Vec<Expected>,
@@ -125,6 +126,7 @@ impl Report {
             half_applied: verdict.half_applied,
             checked_transactions: verdict.transactions,
             unchecked: verdict.unchecked,
+            pruned: verdict.pruned,
             problems: findings.problems,
             warnings: findings.warnings,
             expect: Vec::new(),
@@ -159,9 +161,9 @@ impl Report {
         report
     }
 
-    /// Whether something is wrong with the system, and not just with its speed.
+    /// Whether something is or may be wrong with the system, and not just with its speed.
     pub fn shows_a_defect(&self) -> bool {
-        !(self.violation_totals.is_empty() && self.problems.is_empty())
+        !(self.violation_totals.is_empty() && self.unchecked.is_empty() && self.problems.is_empty())
     }
 }
 

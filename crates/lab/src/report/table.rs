@@ -208,17 +208,20 @@ impl Report {
     pub(super) fn complaints(&self) -> Vec<String> {
         let warnings = self.warnings.iter().map(|warning| format!("warning: {warning}"));
         let unchecked = self.unchecked.iter().map(|(what, times)| format!("NOT CHECKED ({times}): {what}"));
+        let pruned =
+            self.pruned.iter().map(|(what, times)| format!("PRUNED, SO NOT CHECKED ({times}): {what}"));
         let violations = self.violations.iter().map(|violation| format!("BROKEN {violation}"));
         let problems = self.problems.iter().map(|problem| format!("PROBLEM: {problem}"));
-        warnings.chain(unchecked).chain(violations).chain(problems).collect()
+        warnings.chain(pruned).chain(unchecked).chain(violations).chain(problems).collect()
     }
 
     pub(super) fn conclusion(&self) -> String {
         let missed = self.expect.iter().filter(|expected| !expected.held).count();
-        let word = match (self.ok, self.unchecked.is_empty()) {
-            (true, true) => "PASSED",
-            (true, false) => "PASSED, BUT NOT ALL WAS CHECKED",
-            (false, _) => "FAILED",
+        let word = match self.ok {
+            true if self.pruned.is_empty() => "PASSED",
+            true => "PASSED, BUT PRUNED HISTORY WAS NOT CHECKED",
+            false if self.unchecked.is_empty() => "FAILED",
+            false => "FAILED, AND NOT ALL WAS CHECKED",
         };
         format!(
             "{word}: {} transactions checked, {} violations, {missed} of {} bounds missed",
