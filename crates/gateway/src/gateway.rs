@@ -9,7 +9,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, eip712, wire};
-use sb_service::{CallEvent, Caller, Response};
+use sb_service::{CallEvent, Caller, Response, Route};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
@@ -67,8 +67,8 @@ impl Gateway {
         let (network, now_ms) = (config.network.clone(), host.uptime_ms());
         let seed = Seed::with_seed(host.random());
         let mut gateway = Self {
+            caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
             config,
-            caller: Caller::new(host, network.clone(), true),
             deadlines: BinaryHeap::new(),
             groups: BTreeMap::new(),
             sendings: Map::with_hasher(seed.clone()),
@@ -236,8 +236,9 @@ impl Process for Gateway {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         if channel == Channel::Service
             && let Ok(message) = wire::decode(&message)
+            && let Some((route, message)) = Route::receive(host, NodeId::GATEWAYS, from, message)
         {
-            self.caller.receive(host, from, message);
+            self.caller.receive(host, route, message);
         }
     }
 

@@ -62,6 +62,8 @@ points! {
     JudgedAfterLink = "judged_after_link",
     /// Bundles were refused for overload.
     Overloaded = "overloaded",
+    /// A call has reached a leader through a follower, since its caller could not reach it directly.
+    RelayedCall = "relayed_call",
     /// A replica has become its group's leader.
     Elected = "elected",
     /// A leader has passed the lead to a fitter replica.

@@ -209,6 +209,11 @@ impl<M: Machine> Replica<M> {
         self.keeper.machine()
     }
 
+    /// Which replica this is.
+    pub fn id(&self) -> NodeId {
+        self.config.id
+    }
+
     /// Whether the last word on the lead was [`Event::Leading`].
     pub fn is_leading(&self) -> bool {
         self.tenure.is_some()

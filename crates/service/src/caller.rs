@@ -8,7 +8,7 @@ use std::{
 use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
-use crate::{Message, Pulse, Request, Response, Stamp};
+use crate::{Message, Pulse, Request, Response, Route, Stamp};
 
 /// Between pings to a leader.
 const PING_MS: u64 = 100;
@@ -59,7 +59,7 @@ struct Call<T> {
 }
 
 struct Leader {
-    number: u16,
+    route: Route,
     term: u64,
     stamp: Stamp,
     heard_ms: u64,
@@ -79,7 +79,7 @@ struct Group<T> {
 /// up by itself, and puts no bound on their number: both are for its owner.
 pub struct Caller<T> {
     network: Arc<Network>,
-    calls_builders: bool,
+    id: NodeId,
     groups: BTreeMap<Name, Group<T>>,
     /// The last call's number. It starts at random, so that no answer to an earlier
     /// run of this node fits.
@@ -88,11 +88,11 @@ pub struct Caller<T> {
 }
 
 impl<T> Caller<T> {
-    /// A caller of all ledgers and, if `calls_builders`, of all builder groups.
-    pub fn new(host: &mut dyn Host, network: Arc<Network>, calls_builders: bool) -> Self {
+    /// The caller of the node `id`. A builder calls all ledgers, and a gateway all groups.
+    pub fn new(host: &mut dyn Host, network: Arc<Network>, id: NodeId) -> Self {
         let mut caller = Self {
             network: network.clone(),
-            calls_builders,
+            id,
             groups: BTreeMap::new(),
             counter: (host.random() >> 2) / SERIALS_PER_CALL * SERIALS_PER_CALL,
             events: VecDeque::new(),
@@ -103,7 +103,7 @@ impl<T> Caller<T> {
 
     /// Takes a newer description of the network.
     pub fn set_network(&mut self, network: Arc<Network>) {
-        for name in network.groups().filter(|&name| self.calls_builders || network.ledger(name).is_some()) {
+        for name in network.groups().filter(|&name| self.id.is_gateway() || network.ledger(name).is_some()) {
             self.groups.entry(name).or_insert_with(|| Group {
                 leader: None,
                 calls: BTreeMap::new(),
@@ -139,7 +139,7 @@ impl<T> Caller<T> {
     pub fn leader(&self, host: &dyn Host, group: Name) -> Option<NodeId> {
         let leader = self.groups.get(&group)?.leader.as_ref()?;
         (host.uptime_ms() <= leader.heard_ms + SILENCE_MS + 2 * self.network.delay_ms)
-            .then_some(NodeId { group, number: leader.number })
+            .then_some(leader.route.peer)
     }
 
     /// The last that a leader of the group said of it, however long ago.
@@ -157,7 +157,8 @@ impl<T> Caller<T> {
     }
 
     /// Takes a message. One that is not for a caller is dropped.
-    pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
+    pub fn receive(&mut self, host: &mut dyn Host, route: Route, message: Message) {
+        let (from, search_after_ms) = (route.peer, self.search_after_ms());
         let was_missing = self.leader(host, from.group).is_none();
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         let now_ms = host.uptime_ms();
@@ -186,12 +187,18 @@ impl<T> Caller<T> {
                 self.events.push_back(CallEvent::Outcomes(outcomes));
             }
             Message::Pong { term, stamp, forgotten, pulse } => {
+                let was_sought =
+                    group.leader.as_ref().is_none_or(|it| now_ms > it.heard_ms + search_after_ms);
                 if let Some(seen) = group.hear(stamp, now_ms) {
                     group.watches_lost |= stamp.notices > seen;
-                    group.leader.as_mut().expect("just heard").pulse = pulse;
+                    let leader = group.leader.as_mut().expect("just heard");
+                    leader.pulse = pulse;
+                    if was_sought || route.relays() < leader.route.relays() {
+                        leader.route = route;
+                    }
                     again.extend(forgotten.iter().filter_map(|serial| Some(group.attempts.get(serial)?.0)));
                 } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
-                    group.leader = Some(Leader { number: from.number, term, stamp, heard_ms: now_ms, pulse });
+                    group.leader = Some(Leader { route, term, stamp, heard_ms: now_ms, pulse });
                     group.watches_lost = true;
                     again.extend(group.attempts.values().map(|&(number, _)| number));
                 } else {
@@ -226,19 +233,35 @@ impl<T> Caller<T> {
         call.attempts += 1;
         call.serial.replace(serial).map(|superseded| group.attempts.remove(&superseded));
         group.attempts.insert(serial, (id.number, host.uptime_ms()));
-        let leader =
-            NodeId { group: id.group, number: group.leader.as_ref().expect("a known leader").number };
-        Message::Call { serial, request: call.request.clone() }.send(host, leader);
+        let leader = group.leader.as_ref().expect("a known leader");
+        leader.route.send(host, &Message::Call { serial, request: call.request.clone() });
+    }
+
+    fn overdue_ms(&self) -> u64 {
+        URGENT_PING_MS / 2 + 2 * self.network.delay_ms
+    }
+
+    /// One late pong is enough to start looking: the leader may have changed already.
+    fn search_after_ms(&self) -> u64 {
+        2 * PING_MS + self.overdue_ms()
+    }
+
+    /// Whose turn it is, of a builder's followers, to search for it as well.
+    fn helper(&self, now_ms: u64) -> Option<NodeId> {
+        let members = self.network.members(self.id.group)?;
+        let mut followers = members.iter().filter(|&&number| number != self.id.number);
+        let turn = ((now_ms / URGENT_PING_MS) as usize).checked_rem(followers.clone().count())?;
+        followers.nth(turn).map(|&number| NodeId { number, ..self.id })
     }
 
     /// Sends the pings that are due, and returns when to be called again.
     pub fn advance(&mut self, host: &mut dyn Host) -> u64 {
         let now_ms = host.uptime_ms();
-        let overdue_ms = URGENT_PING_MS / 2 + 2 * self.network.delay_ms;
+        let (overdue_ms, search_after_ms, helper) =
+            (self.overdue_ms(), self.search_after_ms(), self.helper(now_ms));
         let mut wake_ms = u64::MAX;
         for (&name, group) in &mut self.groups {
-            // One late pong is enough to start looking: the leader may have changed already.
-            let leader = group.leader.as_ref().filter(|it| now_ms <= it.heard_ms + 2 * PING_MS + overdue_ms);
+            let leader = group.leader.as_ref().filter(|it| now_ms <= it.heard_ms + search_after_ms);
             let period_ms =
                 if leader.is_none() || !group.attempts.is_empty() { URGENT_PING_MS } else { PING_MS };
             // Pings fall on multiples of their period, so that all groups share one wakeup.
@@ -249,9 +272,17 @@ impl<T> Caller<T> {
             group.pinged_ms = now_ms;
             let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
             let ping = Message::Ping { awaited: overdue.map(|(&serial, _)| serial).collect() };
-            let members = self.network.members(name).unwrap_or_default();
-            for &number in leader.map_or(members, |leader| std::slice::from_ref(&leader.number)) {
-                ping.send(host, NodeId { group: name, number });
+            if let Some(Leader { route, .. }) = leader {
+                route.send(host, &ping);
+                if route.relays() > 0 {
+                    ping.send(host, route.peer);
+                }
+                continue;
+            }
+            for &number in self.network.members(name).unwrap_or_default() {
+                let member = NodeId { group: name, number };
+                ping.send(host, member);
+                helper.into_iter().for_each(|helper| Route::through(helper, member).send(host, &ping));
             }
         }
         wake_ms

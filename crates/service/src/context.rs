@@ -10,8 +10,8 @@ use sb_replica::{Replica, Ticket};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Statuses, Trouble, Verdicts,
-    checker::Checker, desk::Desk, lead::Checking,
+    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Trouble,
+    Verdicts, checker::Checker, desk::Desk, lead::Checking,
 };
 
 /// The most reads from disk that a leader has under way for its callers.
@@ -52,7 +52,7 @@ pub trait Leader: Sized {
     fn checked(&mut self, cx: &mut Context<Self>, call: Call, verdicts: Verdicts) {}
 
     /// Takes a message that is not a call.
-    fn receive(&mut self, cx: &mut Context<Self>, from: NodeId, message: Message) {}
+    fn receive(&mut self, cx: &mut Context<Self>, from: Route, message: Message) {}
 
     /// Learns that `from` is alive: it has called, or pinged.
     fn heard(&mut self, cx: &mut Context<Self>, from: NodeId) {}
@@ -123,6 +123,11 @@ impl<L: Leader> Context<'_, L> {
     /// The final statuses.
     pub fn statuses(&self) -> &Statuses {
         &self.machine().0.statuses
+    }
+
+    /// This node.
+    pub fn id(&self) -> NodeId {
+        self.replica.id()
     }
 
     /// The replica's store.

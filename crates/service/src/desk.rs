@@ -7,7 +7,7 @@ use sb_host::Host;
 use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
-use crate::{Message, Pulse, Response, Stamp};
+use crate::{Message, Pulse, Response, Route, Stamp};
 
 /// How many calls are remembered, to know a message that the network has repeated.
 const MAX_REMEMBERED_CALLS: usize = 8192;
@@ -50,6 +50,8 @@ pub(crate) struct Desk {
     /// The numbers of the gateways that watch each pending bundle.
     watchers: HashMap<BundleId, SmallVec<[u16; 4]>>,
     notices: BTreeMap<NodeId, u64>,
+    /// The way by which each caller's last call came, which is the one that it has found to work.
+    routes: BTreeMap<NodeId, Route>,
 }
 
 impl Desk {
@@ -59,11 +61,13 @@ impl Desk {
             open: HashMap::new(),
             watchers: HashMap::new(),
             notices: BTreeMap::new(),
+            routes: BTreeMap::new(),
         }
     }
 
-    pub(crate) fn accept(&mut self, call: Call) {
+    pub(crate) fn accept(&mut self, call: Call, route: Route) {
         self.open.insert(call, None);
+        self.routes.insert(call.from, route);
     }
 
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
@@ -77,20 +81,20 @@ impl Desk {
     pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
         if let Some(stamp) = self.open.remove(&call) {
             let stamp = stamp.unwrap_or_else(|| self.stamp(call.from));
-            Message::Answer { serial: call.serial, stamp, response }.send(host, call.from);
+            self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
         }
     }
 
     pub(crate) fn pong(
         &self,
         host: &mut dyn Host,
-        to: NodeId,
+        to: &Route,
         mut awaited: Vec<u64>,
         term: u64,
         pulse: Pulse,
     ) {
-        awaited.retain(|&serial| !self.open.contains_key(&Call { from: to, serial }));
-        Message::Pong { term, stamp: self.stamp(to), forgotten: awaited, pulse }.send(host, to);
+        awaited.retain(|&serial| !self.open.contains_key(&Call { from: to.peer, serial }));
+        to.send(host, &Message::Pong { term, stamp: self.stamp(to.peer), forgotten: awaited, pulse });
     }
 
     fn stamp(&self, caller: NodeId) -> Stamp {
@@ -123,6 +127,6 @@ impl Desk {
     fn send_notice(&mut self, host: &mut dyn Host, gateway: u16, outcomes: Vec<(BundleId, Status)>) {
         let gateway = NodeId::gateway(gateway);
         *self.notices.entry(gateway).or_default() += 1;
-        Message::Notice { stamp: self.stamp(gateway), outcomes }.send(host, gateway);
+        self.routes[&gateway].send(host, &Message::Notice { stamp: self.stamp(gateway), outcomes });
     }
 }

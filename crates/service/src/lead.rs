@@ -7,8 +7,8 @@ use sb_protocol::{BundleId, Cancellation, NodeId, Refusal, SignedBundle, Status,
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Trouble,
-    Verdicts,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route,
+    Trouble, Verdicts,
     intake::{Gathered, Saving, Senders, gather_ms},
     machine::Applied,
 };
@@ -67,7 +67,6 @@ impl<L: Leader> Lead<L> {
     }
 
     pub(crate) fn call(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
-        cx.office.desk.accept(call);
         if !request.is_allowed_from(call.from, cx.network) {
             return cx.answer(call, Response::Trouble(Trouble::Rejected));
         }
@@ -255,7 +254,7 @@ impl<L: Leader> Lead<L> {
         });
     }
 
-    pub(crate) fn pong(&self, cx: &mut Context<L>, to: NodeId, awaited: Vec<u64>) {
+    pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>) {
         let mut healthy = cx.replica.healthy_peers();
         healthy.extend(cx.replica.leader());
         healthy.sort_unstable();
@@ -295,7 +294,7 @@ impl<L: Leader> Lead<L> {
                 builders.flat_map(|it| it.members.iter().map(|&number| NodeId { group: it.name, number }));
             let callers: Vec<_> =
                 network.gateways.iter().copied().map(NodeId::gateway).chain(builders).collect();
-            callers.into_iter().for_each(|caller| self.pong(cx, caller, Vec::new()));
+            callers.into_iter().for_each(|caller| self.pong(cx, &Route::direct(caller), Vec::new()));
         }
         if self.announced.0 < ANNOUNCEMENTS { self.announced.1 } else { u64::MAX }
     }

@@ -4,7 +4,8 @@
 //!
 //! Gateways call ledgers and builder groups, and builder groups call ledgers. Every [`Request`] is
 //! safe to repeat. A [`Caller`] finds each group's leader, and repeats a call until it is answered,
-//! across lost messages and changes of leader.
+//! across lost messages and changes of leader. A leader that it cannot reach directly, it reaches
+//! through followers: see [`Route`].
 //!
 //! # Groups
 //!
@@ -30,6 +31,7 @@ mod intake;
 mod lead;
 mod machine;
 mod message;
+mod route;
 mod server;
 mod statuses;
 
@@ -40,6 +42,7 @@ pub use desk::Call;
 pub use health::{Gauge, ServerStatus};
 pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
 pub use message::{BlockAt, CancelOutcome, Message, Pulse, Request, Response, Stamp, Trouble};
+pub use route::Route;
 pub use server::Server;
 pub use statuses::{StatusReader, Statuses};
 

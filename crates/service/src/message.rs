@@ -29,6 +29,9 @@ pub enum Message {
     Check { job: u64, bundles: Arc<[SignedBundle]> },
     /// The follower's verdicts.
     Checked { job: u64, verdicts: Vec<Result<BundleId, Refusal>> },
+    /// An encoded `message` on its [`Route`](crate::Route). It was at the nodes `behind`, its origin
+    /// first, before it was at the sender, and has those `ahead` to go to after the receiver.
+    Relayed { behind: Vec<NodeId>, ahead: Vec<NodeId>, message: Bytes },
 }
 
 impl Message {

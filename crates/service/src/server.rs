@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
+use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
 use sb_protocol::{Name, Network, NodeId, wire};
 use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig};
 
 use crate::{
-    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, ServerStatus, Trouble,
+    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus, Trouble,
     checker::{CheckedHere, Checker, check_here},
     context::{Office, ReadDone},
     desk::{Desk, RecentCalls},
@@ -161,7 +161,14 @@ impl<L: Leader> Server<L> {
     }
 
     fn serve(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
+        let Some((route, message)) = Route::receive(host, self.group, from, message) else { return };
+        let from = route.peer;
         match message {
+            Message::Ping { .. } if !self.replica.is_leading() => {
+                let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
+                let other = leader.filter(|&leader| leader != self.replica.id());
+                return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
+            }
             Message::Check { job, bundles } if from.group == self.group => {
                 return check_here(host, &self.network, (job, Some(from)), bundles.to_vec());
             }
@@ -170,18 +177,22 @@ impl<L: Leader> Server<L> {
         }
         self.as_leader(host, |lead, cx| match message {
             Message::Call { serial, request } => {
+                if route.relays() > 0 {
+                    cx.host.reach(Point::RelayedCall);
+                }
+                cx.office.desk.accept(Call { from, serial }, route);
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
             }
             Message::Ping { awaited } => {
                 lead.role.heard(cx, from);
-                lead.pong(cx, from, awaited);
+                lead.pong(cx, &route, awaited);
             }
             Message::Checked { job, verdicts } if from.group == cx.group => {
                 if let Some((purpose, verdicts)) = cx.office.checker.checked_there(job, verdicts) {
                     lead.checked(cx, purpose, verdicts);
                 }
             }
-            message => lead.role.receive(cx, from, message),
+            message => lead.role.receive(cx, route, message),
         });
     }
 }

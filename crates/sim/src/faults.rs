@@ -297,9 +297,6 @@ impl Fault {
             && others.contains(&id)
         {
             conditions.cut_from.extend(self.nodes.iter().filter(|_| *inward));
-            // A gateway that has lost a leader whom its peers still hear is at fault itself.
-            let is_whole_cut = others.iter().any(|other| self.nodes.iter().any(|it| it.group == other.group));
-            conditions.is_targeted |= id.is_gateway() && !is_whole_cut;
         }
         if !self.nodes.contains(&id) {
             return;

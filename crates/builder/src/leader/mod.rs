@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use sb_execution::Rulebook;
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, NodeId, Refusal, Status, WaitingFor};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Refusal, Status, WaitingFor};
 use sb_replica::Ticket;
-use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response};
+use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response, Route};
 
 use self::{certificates::Certificates, round::Round, simulation::Doubtful, staging::Staging};
 use crate::{Queue, QueueEvent};
@@ -52,7 +52,8 @@ impl Leader for BuilderLeader {
     type Settings = Rulebook;
 
     fn new(cx: &mut Context) -> Self {
-        let ledgers = Caller::new(cx.host, cx.network.clone(), false);
+        let id = cx.id();
+        let ledgers = Caller::new(cx.host, cx.network.clone(), id);
         if cx.core().undecided().is_some() {
             cx.host.reach(Point::OfferedAgain);
         }
@@ -94,7 +95,7 @@ impl Leader for BuilderLeader {
         certificates::serve(cx, call, &request);
     }
 
-    fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+    fn receive(&mut self, cx: &mut Context, from: Route, message: Message) {
         self.ledgers.receive(cx.host, from, message);
         while let Some(event) = self.ledgers.next_event() {
             match event {

@@ -1,0 +1,86 @@
+//! The way between a caller and a leader, which may lead through their followers.
+//!
+//! A leader that its group still hears keeps the lead, whoever else it is cut off from. So a follower
+//! passes a caller's search on to its leader, and a builder's leader also searches through a follower
+//! of its own. The pong comes back the same way, and the caller keeps to that way until a shorter one
+//! answers. Relays remember nothing: each message carries its route.
+
+use sb_host::Host;
+use sb_protocol::{Name, NodeId, wire};
+use smallvec::SmallVec;
+
+use crate::Message;
+
+/// One follower at each end.
+const MAX_RELAYS: usize = 2;
+
+/// A node of another group, and how to reach it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Route {
+    /// The node at the far end.
+    pub peer: NodeId,
+    /// Nearest first.
+    relays: SmallVec<[NodeId; MAX_RELAYS]>,
+}
+
+impl Route {
+    /// Straight to `peer`.
+    pub fn direct(peer: NodeId) -> Self {
+        Self { peer, relays: SmallVec::new() }
+    }
+
+    pub(crate) fn through(relay: NodeId, peer: NodeId) -> Self {
+        Self { peer, relays: [relay].into_iter().collect() }
+    }
+
+    pub(crate) fn relays(&self) -> usize {
+        self.relays.len()
+    }
+
+    pub(crate) fn send(&self, host: &mut dyn Host, message: &Message) {
+        let Some((&first, others)) = self.relays.split_first() else { return message.send(host, self.peer) };
+        let ahead = others.iter().copied().chain([self.peer]).collect();
+        Message::Relayed { behind: Vec::new(), ahead, message: wire::encode(message).into() }
+            .send(host, first);
+    }
+
+    /// Takes a `message` that a node of `group` has had `from` another. If it ends here, returns it
+    /// with the way back to its origin. If it is for someone else, passes it on.
+    pub fn receive(
+        host: &mut dyn Host,
+        group: Name,
+        from: NodeId,
+        message: Message,
+    ) -> Option<(Self, Message)> {
+        let Message::Relayed { mut behind, mut ahead, message } = message else {
+            return Some((Self::direct(from), message));
+        };
+        // Only a replica of the origin's group, or of this one, is believed about the origin.
+        let origin = behind.first().copied().unwrap_or(from);
+        let is_believed =
+            behind.is_empty() || !from.is_gateway() && [origin.group, group].contains(&from.group);
+        if !is_believed || behind.len() + ahead.len() > MAX_RELAYS {
+            return None;
+        }
+        behind.push(from);
+        if ahead.is_empty() {
+            let relays = behind[1..].iter().rev().copied().collect();
+            return Some((Self { peer: origin, relays }, wire::decode(&message).ok()?));
+        }
+        let next = ahead.remove(0);
+        if group != NodeId::GATEWAYS && [origin.group, next.group].contains(&group) {
+            Message::Relayed { behind, ahead, message }.send(host, next);
+        }
+        None
+    }
+
+    /// Passes a `ping` that came this way on to the `leader` of this node's group, unless another
+    /// follower has done so already.
+    pub(crate) fn refer(&self, host: &mut dyn Host, leader: NodeId, ping: &Message) {
+        let behind: Vec<_> = [self.peer].into_iter().chain(self.relays.iter().rev().copied()).collect();
+        if behind.iter().all(|node| node.group != leader.group) {
+            Message::Relayed { behind, ahead: Vec::new(), message: wire::encode(ping).into() }
+                .send(host, leader);
+        }
+    }
+}
