@@ -26,6 +26,9 @@ const SLOT_STEPS: [Point; 6] = [
     Point::AfterDecide,
 ];
 
+/// Whether a cut loses what its nodes send, and what they are sent.
+const CUT_WAYS: [(bool, bool); 4] = [(true, true), (true, true), (true, false), (false, true)];
+
 /// A kind of fault. Each seed draws some of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultKind {
@@ -59,6 +62,8 @@ pub enum FaultKind {
     ClockJump,
     /// A ledger says *not now* to some parts, and reverses the rest.
     Veto,
+    /// A leader loses some of those that it calls or serves, perhaps one way, and keeps its followers.
+    CutLeader,
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -182,11 +187,18 @@ impl Faults {
                 Ailment::FailingDisk
             }
             FaultKind::Cut => {
-                let (outward, inward) =
-                    dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+                let (outward, inward) = dice.pick(&CUT_WAYS);
                 let mut others = if dice.percent(60) { world.ids() } else { self.draw_target(world) };
                 others.retain(|other| !nodes.contains(other));
                 Ailment::Cut { others, outward, inward }
+            }
+            FaultKind::CutLeader => {
+                let group = dice.pick(&world.network.groups().collect::<Vec<_>>());
+                nodes = world.leader(group).into_iter().collect();
+                let lost = dice.some_of(world.network.groups().chain([NodeId::GATEWAYS]), 60);
+                let others = lost.into_iter().filter(|&it| it != group).flat_map(|it| world.members(it));
+                let (outward, inward) = dice.pick(&CUT_WAYS);
+                Ailment::Cut { others: others.collect(), outward, inward }
             }
             FaultKind::BadLink | FaultKind::BadWeather => {
                 if kind == FaultKind::BadWeather {

@@ -11,12 +11,14 @@
 //! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
+//! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
 //!
 //! No more disks are harmed at once than a group can do without. Nothing else is held back: any
 //! number of nodes may be down, frozen or cut off. A process takes no simulated time over its own
 //! work, so the simulator says nothing about capacity.
 
+mod bundle_waits;
 mod clients;
 mod dice;
 mod faults;

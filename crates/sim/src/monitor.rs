@@ -5,13 +5,18 @@ use std::collections::{BTreeMap, VecDeque};
 use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{ReplicaStatus, Standing};
 
-use crate::{Check, Waits, clients::Clients, waits::Wait, world::World};
+use crate::{
+    Check, Waits,
+    clients::{Clients, Transaction},
+    waits::Wait,
+    world::World,
+};
 
 /// Promise 5.
 pub(crate) const SINGLE_WITHIN_MS: u64 = 2000;
 /// A ledger is healthy for a single if it has been so for this long before, and stays so meanwhile.
 const HEALTHY_BEFORE_MS: u64 = 2000;
-const LOOK_EVERY_MS: u64 = 100;
+pub(crate) const LOOK_EVERY_MS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -88,13 +93,18 @@ impl Monitor {
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
     }
 
+    /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
+    pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
+        let members = world.members(group);
+        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= sent.sent_ms;
+        let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
+        2 * well > members.len() && !sent.hindrance.excuses(world.now_ms)
+    }
+
     fn judge_wait(&mut self, world: &mut World, clients: &Clients, id: BundleId) {
         let single = &clients.transactions[&id];
         let ledger = single.signed.bundle.steps[0].ledger;
-        let members = world.members(ledger);
-        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= single.sent_ms;
-        let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
-        if 2 * well <= members.len() || single.hindrance.excuses(world.now_ms) {
+        if !self.is_healthy_for(world, ledger, single) {
             return;
         }
         let (sent_ms, gateway) = (single.sent_ms, single.gateway);

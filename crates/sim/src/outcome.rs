@@ -102,6 +102,8 @@ pub struct Tally {
     pub transactions: u64,
     /// The singles that were held to the 2 s promise. One that broke it counts as 2 s.
     pub healthy_singles: Waits,
+    /// The bundles that were timed, by the length of a slot.
+    pub healthy_bundles: BTreeMap<u64, Waits>,
     /// How often a status was *pruned*.
     pub pruned_statuses: u64,
     /// The steps that landed, by action.
@@ -132,6 +134,9 @@ impl Tally {
         self.simulated_ms += other.simulated_ms;
         self.transactions += other.transactions;
         self.healthy_singles.add(other.healthy_singles);
+        for (slot_ms, waits) in other.healthy_bundles {
+            self.healthy_bundles.entry(slot_ms).or_default().add(waits);
+        }
         self.pruned_statuses += other.pruned_statuses;
         merge(&mut self.actions, other.actions);
         merge(&mut self.failures, other.failures);
@@ -155,6 +160,9 @@ impl fmt::Display for Tally {
         writeln!(f, "changes: {}", list(&self.changes, |change| format!("{change:?}")))?;
         let Self { seeds, transactions, healthy_singles, pruned_statuses, .. } = self;
         writeln!(f, "singles: {healthy_singles}")?;
+        for (&slot_ms, waits) in &self.healthy_bundles {
+            writeln!(f, "bundles: in slots of {slot_ms} ms, {}\n         {waits}", waits.in_slots(slot_ms))?;
+        }
         let hours = self.simulated_ms as f64 / 3_600_000.0;
         write!(f, "{seeds} seeds, {hours:.2} simulated hours, {transactions} transactions, ")?;
         write!(f, "{} singles held to 2 s, {pruned_statuses} statuses pruned", healthy_singles.count())

@@ -7,6 +7,7 @@ use sb_protocol::{Block, Failure, Header, Reason, Status};
 
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
+    bundle_waits::BundleWaits,
     clients::Clients,
     faults::{FaultKind, Faults, MAX_SKEW_MS},
     monitor::{self, Monitor},
@@ -28,6 +29,7 @@ struct Run {
     clients: Clients,
     operator: Operator,
     monitor: Monitor,
+    bundle_waits: BundleWaits,
 }
 
 /// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
@@ -38,6 +40,7 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
         clients: Clients::new(plan.clone()),
         operator: Operator::new(&plan),
         monitor: Monitor::default(),
+        bundle_waits: BundleWaits::default(),
         world: World::new(plan),
     };
     run.storm();
@@ -48,11 +51,14 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
 
 impl Run {
     fn tick(&mut self) {
-        let Self { world, clients, operator, monitor } = self;
+        let Self { world, clients, operator, monitor, bundle_waits } = self;
         world.tick();
         clients.tick(world);
         operator.tick(world);
         monitor.tick(world, clients);
+        if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
+            bundle_waits.look(world, clients, monitor);
+        }
         // What will be pruned must be fetched as it comes.
         if world.network.retention_s.is_some() && world.now_ms.is_multiple_of(world.network.slot_ms) {
             clients.follow_chains(world);
@@ -62,6 +68,7 @@ impl Run {
     fn tick_with_traffic(&mut self) {
         self.tick();
         self.monitor.time(self.clients.send_traffic(&mut self.world));
+        self.bundle_waits.probe(&mut self.world, &mut self.clients);
         self.clients.read_traffic(&mut self.world);
     }
 
@@ -140,7 +147,7 @@ impl Run {
     }
 
     fn check(self) -> Outcome {
-        let Self { mut world, mut clients, operator, monitor } = self;
+        let Self { mut world, mut clients, operator, monitor, bundle_waits } = self;
         let plan = &world.plan;
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS
@@ -168,6 +175,7 @@ impl Run {
             seeds: 1,
             simulated_ms: world.now_ms,
             healthy_singles: monitor.healthy_singles,
+            healthy_bundles: bundle_waits.waits,
             pruned_statuses: clients.pruned_statuses,
             points: world.reached,
             ..Tally::default()

@@ -34,6 +34,21 @@ impl Waits {
         self.by_step.values().sum()
     }
 
+    /// The longest.
+    pub fn longest_ms(&self) -> u64 {
+        self.longest.first().map_or(0, |wait| wait.ms)
+    }
+
+    /// How many took up to one slot and a half, how many one slot more, and so on.
+    pub(crate) fn in_slots(&self, slot_ms: u64) -> String {
+        let mut by_slots = BTreeMap::<u64, u64>::new();
+        for (step, count) in &self.by_step {
+            *by_slots.entry(((step * STEP_MS + slot_ms / 2) / slot_ms).max(1)).or_default() += count;
+        }
+        let counts: Vec<_> = by_slots.iter().map(|(slots, count)| format!("{count} took {slots}")).collect();
+        counts.join(", ")
+    }
+
     pub(crate) fn note(&mut self, wait: Wait) {
         self.add(Self { by_step: [(wait.ms / STEP_MS, 1)].into(), longest: vec![wait] });
     }

@@ -69,6 +69,7 @@ pub(crate) struct Clients {
     subscribed: Vec<(u16, BundleId)>,
     counter: u64,
     workload: Workload,
+    probes: Workload,
     dice: Dice,
 }
 
@@ -85,7 +86,8 @@ impl Clients {
             subscribed: Vec::new(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),
-            workload: Workload::new(plan),
+            workload: Workload::new(plan.clone(), "workload"),
+            probes: Workload::new(plan, "probes"),
         }
     }
 

@@ -5,7 +5,7 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, NodeId, SignedBundle, Status};
+use sb_protocol::{BundleId, Network, NodeId, SignedBundle, Status};
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
@@ -37,10 +37,7 @@ impl Clients {
     }
 
     fn send_one(&mut self, world: &mut World) -> BundleId {
-        // Clients learn of a new ledger from a gateway, and then use any: all must know of it.
-        let gateways = world.members(NodeId::GATEWAYS).into_iter();
-        let known = gateways.map(|id| &world.node(id).network).min_by_key(|network| network.revision);
-        let (signed, flaw) = self.workload.next(known.expect("there is a gateway"), EPOCH_MS + world.now_ms);
+        let (signed, flaw) = self.workload.next(known_network(world), EPOCH_MS + world.now_ms);
         let signer = self.dice.pick(&signed.bundle.signers());
         let id = self.send(world, signed, flaw);
         if self.dice.percent(12) {
@@ -57,7 +54,18 @@ impl Clients {
 
     /// Sends a bundle that nothing but a fault can keep from landing.
     pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
-        let signed = self.workload.sure_to_land(&world.network, EPOCH_MS + world.now_ms);
+        let signed =
+            self.workload.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
+        self.send(world, signed, None)
+    }
+
+    /// The same, on two or three ledgers.
+    pub(crate) fn send_probe(&mut self, world: &mut World) -> BundleId {
+        let (network, dice) = (known_network(world), &mut self.probes.dice);
+        let mut ledgers = network.ledgers.clone();
+        ledgers.sort_by_cached_key(|_| dice.roll());
+        ledgers.truncate(dice.pick(&[2, 2, 3]));
+        let signed = self.probes.sure_to_land(network, &ledgers, EPOCH_MS + world.now_ms);
         self.send(world, signed, None)
     }
 
@@ -184,4 +192,10 @@ impl Clients {
             self.look_for_halves(world, id);
         }
     }
+}
+
+/// Clients learn of a new ledger from a gateway, and then use any: all must know of it.
+fn known_network(world: &World) -> &Network {
+    let known = world.members(NodeId::GATEWAYS).into_iter().map(|id| &world.node(id).network);
+    known.min_by_key(|network| network.revision).expect("there is a gateway")
 }

@@ -32,10 +32,10 @@ pub(super) struct Workload {
 }
 
 impl Workload {
-    pub(super) fn new(plan: Arc<Plan>) -> Self {
+    pub(super) fn new(plan: Arc<Plan>, purpose: &str) -> Self {
         let Genesis { issuer, users, merchants, .. } = &*plan.genesis;
         let addresses = [&[*issuer], &users[..], merchants].concat();
-        Self { addresses, dice: Dice::new(plan.seed, "workload"), plan }
+        Self { addresses, dice: Dice::new(plan.seed, purpose), plan }
     }
 
     pub(super) fn wallet(&self, address: Address) -> &Wallet {
@@ -68,8 +68,13 @@ impl Workload {
         (signed, flaw)
     }
 
-    /// A bundle with a part on every ledger, which no state and no policy can stop.
-    pub(super) fn sure_to_land(&mut self, network: &Network, wall_ms: u64) -> SignedBundle {
+    /// A bundle with a part on each of `ledgers`, which no state and no deny list can stop.
+    pub(super) fn sure_to_land(
+        &mut self,
+        network: &Network,
+        ledgers: &[LedgerInfo],
+        wall_ms: u64,
+    ) -> SignedBundle {
         let (issuer, asset) = (self.plan.genesis.issuer, Name::new(&format!("new-{:x}", self.dice.roll())));
         let step = |ledger: &LedgerInfo| {
             let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
@@ -82,7 +87,7 @@ impl Workload {
             }
         };
         let expiry_s = wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1;
-        let bundle = self.bundle(network, network.ledgers.iter().map(step).collect(), expiry_s);
+        let bundle = self.bundle(network, ledgers.iter().map(step).collect(), expiry_s);
         self.sign(bundle)
     }
 
