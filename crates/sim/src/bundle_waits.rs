@@ -16,8 +16,6 @@ use crate::{
     world::World,
 };
 
-/// Between two probes. It shares no factor with any slot's length.
-const PROBE_GAP_MS: u64 = 293;
 /// A probe whose groups fall ill counts with its wait so far, if that is this much over a slot.
 const TELLING_MS: u64 = 1000;
 /// A ledger whose time is off by more than this share of a slot is a slow ledger (rule 8).
@@ -27,25 +25,18 @@ const CLOCK_OFF_PERCENT: u64 = 10;
 pub(crate) struct BundleWaits {
     /// By the length of a slot.
     pub(crate) waits: BTreeMap<u64, Waits>,
-    probes: Vec<BundleId>,
     /// When each ledger last vetoed parts at will, or was off the time.
     excused_ms: BTreeMap<Name, u64>,
 }
 
 impl BundleWaits {
-    pub(crate) fn probe(&mut self, world: &mut World, clients: &mut Clients) {
-        if world.now_ms.is_multiple_of(PROBE_GAP_MS) {
-            self.probes.push(clients.send_probe(world));
-        }
-    }
-
-    pub(crate) fn look(&mut self, world: &mut World, clients: &Clients, monitor: &Monitor) {
+    pub(crate) fn look(&mut self, world: &mut World, clients: &mut Clients, monitor: &Monitor) {
         for ledger in &world.network.ledgers {
             if is_excused(world, ledger.name) {
                 self.excused_ms.insert(ledger.name, world.now_ms);
             }
         }
-        for id in std::mem::take(&mut self.probes) {
+        for id in std::mem::take(&mut clients.timed_probes) {
             let probe = &clients.transactions[&id];
             let (sent_ms, slot_ms) = (probe.sent_ms, world.network.slot_ms);
             let wait = Wait {
@@ -56,7 +47,7 @@ impl BundleWaits {
             };
             let is_timed = self.is_timed(world, monitor, id, probe);
             if is_timed && probe.answered_ms.is_none() {
-                self.probes.push(id);
+                clients.timed_probes.push(id);
             } else if is_timed || wait.ms > slot_ms + TELLING_MS {
                 self.waits.entry(slot_ms).or_default().note(wait);
             }

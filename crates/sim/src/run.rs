@@ -68,7 +68,7 @@ impl Run {
     fn tick_with_traffic(&mut self) {
         self.tick();
         self.monitor.time(self.clients.send_traffic(&mut self.world));
-        self.bundle_waits.probe(&mut self.world, &mut self.clients);
+        self.clients.send_probe(&mut self.world);
         self.clients.read_traffic(&mut self.world);
     }
 

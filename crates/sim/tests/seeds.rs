@@ -54,6 +54,14 @@ fn planned_changes_miss_no_slot() {
 }
 
 #[test]
+fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
+    let faults = Some(vec![FaultKind::CutLeader]);
+    let tally = pass(0..24, &Focus { faults, changes: Some(Vec::new()), delay_ms: Some(0) });
+    let waits = &tally.healthy_bundles[&1000];
+    assert!(waits.count() > 500 && waits.longest_ms() < 2500, "{tally}");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let outcomes: Vec<_> =
         (0..4).map(|seed| (run(seed, &Focus::default()), run(seed, &Focus::default()))).collect();

@@ -29,18 +29,17 @@ impl Hindrance {
 }
 
 impl Clients {
-    /// Counts this millisecond for each single that is hindered in it.
+    /// Counts this millisecond for each single, or probe, that is hindered in it.
     pub(super) fn note_hindrances(&mut self, world: &World) {
         let (gateways, oldest_ms) = (&world.network.gateways, world.now_ms.saturating_sub(SINGLE_WITHIN_MS));
         if gateways.iter().all(|&gateway| is_sound_since(world, gateway, oldest_ms)) {
             return;
         }
         let awaited_at = self.awaited_at();
-        for id in self.sent.iter().rev().filter(|id| id.single_on().is_some()) {
+        let recent = self.sent.iter().rev().take_while(|id| self.transactions[id].sent_ms >= oldest_ms);
+        let singles: Vec<_> = recent.filter(|id| id.single_on().is_some()).collect();
+        for id in singles.into_iter().chain(&self.timed_probes) {
             let single = self.transactions.get_mut(id).expect("it was sent");
-            if single.sent_ms < oldest_ms {
-                break;
-            }
             // Between two calls, any gateway is to be had.
             let at = awaited_at.get(id).unwrap_or(gateways);
             let is_awaited = single.answered_ms.is_none();

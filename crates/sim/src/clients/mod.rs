@@ -60,6 +60,8 @@ pub(crate) struct Clients {
     pub(crate) chains: BTreeMap<Name, Fetch>,
     /// How often a transaction's status was *pruned*.
     pub(crate) pruned_statuses: u64,
+    /// The probes whose waits are being timed.
+    pub(crate) timed_probes: Vec<BundleId>,
     /// In the order in which they were first sent.
     sent: Vec<BundleId>,
     open: BTreeMap<CallId, OpenCall>,
@@ -80,6 +82,7 @@ impl Clients {
             transactions: BTreeMap::new(),
             chains: BTreeMap::new(),
             pruned_statuses: 0,
+            timed_probes: Vec::new(),
             sent: Vec::new(),
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),

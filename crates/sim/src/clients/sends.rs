@@ -13,6 +13,9 @@ use super::{
 };
 use crate::world::{EPOCH_MS, World};
 
+/// Between two probes. It shares no factor with any slot's length.
+const PROBE_GAP_MS: u64 = 293;
+
 /// What its client knows of a transaction.
 pub(crate) struct Transaction {
     pub(crate) signed: SignedBundle,
@@ -59,14 +62,18 @@ impl Clients {
         self.send(world, signed, None)
     }
 
-    /// The same, on two or three ledgers.
-    pub(crate) fn send_probe(&mut self, world: &mut World) -> BundleId {
+    /// The same on two or three ledgers, if one is due, to be timed.
+    pub(crate) fn send_probe(&mut self, world: &mut World) {
+        if !world.now_ms.is_multiple_of(PROBE_GAP_MS) {
+            return;
+        }
         let (network, dice) = (known_network(world), &mut self.probes.dice);
         let mut ledgers = network.ledgers.clone();
         ledgers.sort_by_cached_key(|_| dice.roll());
         ledgers.truncate(dice.pick(&[2, 2, 3]));
         let signed = self.probes.sure_to_land(network, &ledgers, EPOCH_MS + world.now_ms);
-        self.send(world, signed, None)
+        let id = self.send(world, signed, None);
+        self.timed_probes.push(id);
     }
 
     fn send(&mut self, world: &mut World, signed: SignedBundle, flaw: Option<Flaw>) -> BundleId {
