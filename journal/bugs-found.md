@@ -203,3 +203,10 @@
 - **Cause:** each miss came about ten seconds after another network was started on the same disk. A store synced only at a checkpoint, so its 36 replicas each wrote a whole genesis and then synced it, 4 GB in all. Adding a ledger does the same to its hosts, on a smaller scale.
 - **Found by:** running scenarios side by side. A probe that syncs 4 KB every 5 ms saw a longest fsync of 130 and 201 ms in two starts of `tidewell.toml`, on a quieter machine. It did not reproduce the stalls of a second.
 - **Fix:** a stream is synced after every 2 MiB. The probe then saw 21 and 41 ms, in runs that alternated with those. A fetched checkpoint is still synced all at once.
+
+## Finishing an interrupted `add-builder-group` lost bundles
+
+- **Symptom:** a bundle that had been acknowledged ended as `unknown`.
+- **Cause:** the command fixed the new group's first expiry before any node had heard of it. Killed, it left the old group saving bundles past that expiry. `finish` then published it unchanged, which gave them a new home.
+- **Found by:** killing the command on real processes, and running `finish` after the notice (`crates/cli/tests/operations/interruptions.rs`).
+- **Fix:** the group is [announced, and then confirmed](changing-a-running-network.md#a-new-builder-group). `status` also reports a group that is still being added, which it had not.

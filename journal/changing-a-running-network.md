@@ -16,8 +16,13 @@ all its replicas are ready, and the next revision drops it.
 
 An id's group must never change, so the new group takes only bundles that expire beyond the longest lifetime plus a notice. That leaves a node that
 misses the revision: as leader of an old group it would save the new group's bundles. Carrying the routing table in every group's log was set aside
-as a second mechanism for a rare event. The command begins only if every node answers, and suspends any that then fails. This is reasoned, and tested
-only for a node that refuses the revision. It does not cover the command being killed while it publishes.
+as a second mechanism for a rare event. At first the command began only if every node answered, and suspended any that then failed.
+
+That did not cover the command being killed while it publishes. On real processes, with the command killed before the builder's hosts had heard and `finish`
+run after the notice, bundles that the old group had applied got a new home, where they were unknown (`bugs-found.md`). No order of steps helps while
+an expiry is fixed before all have heard of it. So there are now two revisions. The first only announces: builder replicas run on a network that has the
+group, and so refuse its share; all others run without it. Nothing has then been done on the strength of the expiry, so it can be put off. The second
+confirms, and may come at any time and to any nodes in any order. That needed no change to any role, and made suspending needless, so it is gone.
 
 Nor did it cover a network file restored from a backup. So each second's housekeeping entry now carries the number of builder groups that the leader
 knows of, and a replica that knows of fewer stops when it is elected. Logging the revision instead would also stop a replica that has only missed a

@@ -79,9 +79,9 @@ enum Change {
         name: Name,
         #[command(flatten)]
         replicas: Replicas,
-        /// The group gets no bundle for this long. Start its nodes within that time.
-        #[arg(long, default_value_t = 600, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(8..=86_400))]
-        notice_s: u64,
+        /// The group gets no bundle for this long, or for longer if its nodes are slow to be started.
+        #[arg(long, default_value_t = 600, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(8..=86_400))]
+        notice_s: u32,
     },
     /// Have one replica trust its disk and become its whole group. This can lose acknowledged bundles.
     Override {
@@ -161,9 +161,7 @@ async fn make(change: Change, mut deployment: Deployment, patience: Duration) ->
             deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
         Change::AddBuilderGroup { name, replicas, notice_s } => {
-            let notice = Duration::from_secs(notice_s);
-            let from_s = deployment.add_builder_group(name, replicas.count, &replicas.on, notice).await?;
-            println!("{name} takes its share of the bundles that expire from {from_s} s since 1970 on.");
+            deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s).await?
         }
         Change::Override { node, accept_data_loss } => {
             eprintln!("{OVERRIDE_WARNING}");

@@ -53,6 +53,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
+        .chain(unfinished(&file))
         .collect();
     if arguments.format.json {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
@@ -67,6 +68,15 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         println!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") });
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Left so, a replica that lost its disk would found its group again, or a builder group's share be refused.
+fn unfinished(file: &NetworkFile) -> Option<String> {
+    let announced = file.announcement.and(file.network.builders.last()).map(|group| &group.name);
+    let group = announced.or(file.founding.first())?;
+    Some(format!(
+        "{group} is still being added: run `superbuilder admin finish`, unless the command still runs"
+    ))
 }
 
 fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Option<String> {

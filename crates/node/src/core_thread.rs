@@ -139,7 +139,7 @@ impl<P: Hosted> Core<P> {
         self.policy = policy;
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
-            self.process.set_network(Arc::new(file.network.clone()));
+            self.process.set_network(Arc::new(file.network_for(self.id)));
         }
         self.file = Arc::new(file);
         self.host.transport.set_network(self.file.clone());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use sb_protocol::{Genesis, Hash, Hasher, Name, Network, NodeId, wire};
+use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, Name, Network, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, InFile, SetupError};
@@ -20,13 +20,22 @@ pub struct NetworkFile {
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub founding: BTreeSet<Name>,
-    /// Nodes that have missed a revision which they must not act without. Nobody talks to them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub suspended: BTreeSet<NodeId>,
+    /// Set while the last builder group is only announced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<Announcement>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
     pub nodes: BTreeMap<NodeId, Endpoint>,
+}
+
+/// The first half of adding a builder group. The other builder groups leave its share alone, but
+/// ledgers and gateways go on without it, so its `fromExpiryS` can still be put off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Announcement {
+    /// How long after each putting off the first bundle of its share can be sent.
+    pub notice_s: u32,
 }
 
 /// Where one node listens.
@@ -58,7 +67,7 @@ impl NetworkFile {
         Self {
             genesis: genesis_hash(&wire::encode(genesis)),
             founding: BTreeSet::new(),
-            suspended: BTreeSet::new(),
+            announcement: None,
             network,
             nodes: BTreeMap::new(),
         }
@@ -111,9 +120,18 @@ impl NetworkFile {
         self.nodes.values().filter_map(Endpoint::rpc_url).collect()
     }
 
-    /// Where `node` listens, if it may be talked to.
-    pub(crate) fn admitted(&self, node: NodeId) -> Option<&Endpoint> {
-        self.nodes.get(&node).filter(|_| !self.suspended.contains(&node))
+    /// The network that `node` is to run on.
+    pub(crate) fn network_for(&self, node: NodeId) -> Network {
+        let mut network = self.network.clone();
+        if network.builder(node.group).is_none() {
+            network.builders.truncate(self.confirmed_builders().len());
+        }
+        network
+    }
+
+    fn confirmed_builders(&self) -> &[BuilderInfo] {
+        let builders = &self.network.builders;
+        &builders[..builders.len().saturating_sub(self.announcement.is_some().into())]
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
@@ -127,7 +145,7 @@ impl NetworkFile {
         if !(1..=Network::LONGEST_LIFETIME_S).contains(&network.max_lifetime_s) {
             return Err(format!("`network.maxLifetimeS` must be from 1 to {}", Network::LONGEST_LIFETIME_S));
         }
-        if network.builders.first().is_none_or(|first| first.from_expiry_s != 0) {
+        if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
         }
         let mut names = BTreeSet::from([NodeId::GATEWAYS]);
@@ -156,8 +174,11 @@ impl NetworkFile {
         let ledgers = |network: &Network| -> Vec<_> {
             network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind, ledger.key)).collect()
         };
-        let builders = |network: &Network| -> Vec<_> {
-            network.builders.iter().map(|group| (group.name, group.key, group.from_expiry_s)).collect()
+        let builders = |file: &Self| -> Vec<_> {
+            file.network.builders.iter().map(|group| (group.name, group.key)).collect()
+        };
+        let shares = |file: &Self| -> Vec<_> {
+            file.confirmed_builders().iter().map(|group| group.from_expiry_s).collect()
         };
         if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
@@ -165,7 +186,7 @@ impl NetworkFile {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if !ledgers(new).starts_with(&ledgers(old)) {
             Err("`network.ledgers` only ever grows at its end".into())
-        } else if !builders(new).starts_with(&builders(old)) {
+        } else if !builders(next).starts_with(&builders(self)) || !shares(next).starts_with(&shares(self)) {
             Err("`network.builders` only ever grows at its end".into())
         } else {
             Ok(())

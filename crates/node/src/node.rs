@@ -136,7 +136,7 @@ impl Node {
     }
 
     pub(crate) fn network(&self) -> Arc<Network> {
-        Arc::new(self.file.network.clone())
+        Arc::new(self.file.network_for(self.config.id))
     }
 
     pub(crate) fn replica_config(&self) -> Result<ReplicaConfig, SetupError> {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use sb_node::NetworkFile;
 use sb_node::deploy::{Deployment, Description};
-use sb_protocol::{Genesis, Name};
+use sb_node::{Announcement, NetworkFile};
+use sb_protocol::{BuilderInfo, Genesis, Name, NodeId};
 
 fn lay_out(description: &str) -> Result<Deployment, String> {
     let description: Description = toml::from_str(description).map_err(|error| error.to_string())?;
@@ -83,4 +83,19 @@ fn no_revision_may_change_the_meaning_of_an_id_or_a_vote() {
     assert!(!revised(|new| new.network.ledgers.truncate(11)));
     assert!(!revised(|new| new.network.ledgers[0].key = new.network.ledgers[1].key));
     assert!(!revised(|new| new.network.builders[0].key = new.network.ledgers[1].key));
+
+    let mut announced = old.clone();
+    let first = old.network.builders[0].clone();
+    announced.network.builders.push(BuilderInfo { name: Name::new("builder-1"), from_expiry_s: 9, ..first });
+    let newcomers = old.group(first.name).into_iter();
+    announced
+        .nodes
+        .extend(newcomers.map(|id| (NodeId { group: Name::new("builder-1"), ..id }, old.nodes[&id].clone())));
+    let may_be_put_off = |announcement| {
+        let before = NetworkFile { announcement, ..announced.clone() };
+        let mut after = NetworkFile { announcement: Some(Announcement { notice_s: 8 }), ..before.clone() };
+        (after.network.revision, after.network.builders[1].from_expiry_s) = (99, 10);
+        before.allows(&after).is_ok()
+    };
+    assert!(may_be_put_off(Some(Announcement { notice_s: 8 })) && !may_be_put_off(None));
 }

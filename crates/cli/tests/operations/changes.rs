@@ -106,8 +106,8 @@ async fn a_builder_group_is_added_and_no_id_changes_its_home() {
     let mut fleet = Fleet::found(3).await;
     let (before, load) = (fleet.file().network, Load::start(fleet.client()).await);
     fleet.change("add-builder-group builder-1 --notice-s 8").await;
-    let NetworkFile { network, suspended, .. } = fleet.file();
-    assert!(suspended.is_empty());
+    let NetworkFile { network, announcement, .. } = fleet.file();
+    assert_eq!(announcement, None);
     let from_s = network.builders[1].from_expiry_s;
     for group in &network.builders {
         load.applies(|id| id.expiry_s() >= from_s && network.home(id) == Some(group.name)).await;
@@ -129,20 +129,25 @@ async fn no_builder_group_is_added_while_a_node_cannot_hear_of_it() {
 }
 
 #[tokio::test]
-async fn a_node_that_misses_a_new_builder_group_is_suspended_until_it_has_heard() {
+async fn a_new_builder_group_is_put_off_until_every_builder_replica_has_heard() {
     let fleet = Fleet::found(3).await;
     // Its nodes still answer, but can save no new revision.
     let (path, before) = (fleet.path("machine-2/network.toml"), fleet.file());
     std::fs::write(&path, "unreadable").unwrap();
-    let adding = tokio::spawn(fleet.run_admin("add-builder-group builder-1 --notice-s 8"));
-    let suspended = async || Some(fleet.file().suspended).filter(|suspended| !suspended.is_empty());
-    let on_host = fleet.nodes_on(2).into_iter().filter(|id| before.nodes.contains_key(id));
-    assert_eq!(eventually("nodes are suspended", suspended).await, on_host.collect());
+    let adding =
+        tokio::spawn(fleet.run_admin("add-builder-group builder-1 --replicas 1 --on h0 --notice-s 8"));
+    let from_s = async || Some(fleet.file().network.builders.get(1)?.from_expiry_s);
+    let first_s = eventually("the group is announced", from_s).await;
+    let is_put_off = async || {
+        fleet.ship(0);
+        from_s().await.filter(|&from_s| from_s > first_s + 8)
+    };
+    eventually("its share is put off by more than the notice", is_put_off).await;
+    assert!(fleet.file().announcement.is_some() && !adding.is_finished());
 
     before.save(&path).unwrap();
-    (0..3).for_each(|host| fleet.ship(host));
     adding.await.unwrap().unwrap();
-    assert!(fleet.file().suspended.is_empty());
+    assert_eq!(fleet.file().announcement, None);
     fleet.all_is_well().await;
 }
 

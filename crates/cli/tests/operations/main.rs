@@ -3,6 +3,7 @@
 mod changes;
 mod drivers;
 mod fleet;
+mod interruptions;
 mod load;
 mod local;
 mod nodes;

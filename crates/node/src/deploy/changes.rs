@@ -1,11 +1,11 @@
 //! The changes that an operator can begin. Each needs [`Deployment::finish`] afterwards.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sb_protocol::{BuilderInfo, LedgerInfo, Name, NodeId};
+use sb_protocol::{LedgerInfo, Name, NodeId};
 
-use super::{Deployment, Host, description, leaders, persist};
+use super::{Deployment, Host, description, leaders};
 use crate::admin::{NodeStatus, Operation, Standing};
 
 impl Deployment {
@@ -70,53 +70,6 @@ impl Deployment {
         self.grow(name, replicas.into(), hosts)?;
         self.file.founding.insert(name);
         self.save_revision()
-    }
-
-    /// Adds a builder group, and returns the expiry from which it takes its share of the bundles.
-    ///
-    /// No bundle that can be saved within `notice` from now expires so late, so until then it does not
-    /// matter which revision a node runs on. Well before then, every node has the new one or is suspended.
-    pub async fn add_builder_group(
-        &mut self,
-        name: Name,
-        replicas: u16,
-        hosts: &[Name],
-        notice: Duration,
-    ) -> Result<u32> {
-        ensure!(self.role(name).is_err(), "there is a group {name} already");
-        let (admin, running) = (self.operator.admin()?, self.file.members());
-        let mut now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        for status in admin.statuses(running.clone()).await.into_values() {
-            let status: NodeStatus =
-                status.context("every node must be up to learn of a new builder group")?;
-            now_ms = now_ms.max(status.time_ms);
-        }
-        let from_expiry_s =
-            (now_ms.div_ceil(1000) + notice.as_secs()) as u32 + self.file.network.max_lifetime_s;
-        let key = self.operator.group_key(name)?;
-        self.file.network.builders.push(BuilderInfo { name, key, members: Vec::new(), from_expiry_s });
-        self.grow(name, replicas.into(), hosts)?;
-        self.file.founding.insert(name);
-        self.save_revision()?;
-
-        let (mut uninformed, admin) = (running, admin.with_patience(notice / 8));
-        let informed = persist(notice / 4, async || {
-            let failures = self.publish(&admin, uninformed.clone()).await;
-            uninformed.retain(|id| failures.contains_key(id));
-            Ok(failures
-                .values()
-                .next()
-                .map(|error| format!("every node to take the new revision, but {error}")))
-        });
-        if let Err(error) = informed.await {
-            tracing::warn!(
-                "{error}: suspending {uninformed:?}, until `superbuilder admin finish` finds them up to date"
-            );
-            self.file.suspended.extend(uninformed);
-            self.save_revision()?;
-            self.publish(&admin, self.file.members()).await;
-        }
-        Ok(from_expiry_s)
     }
 
     /// Rule 9's override: `survivor` trusts its disk and becomes its whole group. Whatever only the

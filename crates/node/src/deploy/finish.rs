@@ -54,6 +54,7 @@ impl Deployment {
         only: Option<Name>,
         answers: &[NodeStatus],
     ) -> Result<Option<String>> {
+        self.advance_announcement(answers)?;
         let revision = self.file.network.revision;
         let behind: Vec<NodeId> =
             answers.iter().filter(|status| status.revision != revision).map(|status| status.id).collect();
@@ -64,19 +65,20 @@ impl Deployment {
         }
 
         let is_ready = |id: &NodeId| answers.iter().any(|status| status.id == *id && status.role.ready);
-        let marks = self.file.founding.len() + self.file.suspended.len();
+        let marks = self.file.founding.len();
         let unready: BTreeSet<Name> =
             self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
         self.file.founding.retain(|group| unready.contains(group));
-        self.file.suspended.retain(|id| answers.iter().all(|status| status.id != *id));
-        if self.file.founding.len() + self.file.suspended.len() < marks {
+        if self.file.founding.len() < marks {
             self.save_revision()?;
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
 
         let mut awaited = None;
         for group in self.file.network.groups().filter(|&group| only.is_none_or(|only| only == group)) {
-            awaited = awaited.or(self.change_members(admin, group, answers).await);
+            awaited = awaited
+                .or(self.change_members(admin, group, answers).await)
+                .or(self.awaited_by(group, answers));
         }
         Ok(awaited)
     }

@@ -9,6 +9,7 @@
 //! hosts/NAME/    is copied to that host
 //! ```
 
+mod announcement;
 mod changes;
 mod description;
 mod finish;
@@ -151,7 +152,8 @@ impl Deployment {
             self.file.save(&folder.network_file())?;
             for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
                 if file(&self.template()).exists() && !file(&folder).exists() {
-                    std::fs::copy(file(&self.template()), file(&folder)).in_file(&file(&folder))?;
+                    let source = file(&self.template());
+                    files::write_public(&file(&folder), &std::fs::read(&source).in_file(&source)?)?;
                 }
             }
             for id in self.nodes_on(host).into_iter().filter(|&id| !folder.config_file(id).exists()) {

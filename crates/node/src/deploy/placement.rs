@@ -53,7 +53,6 @@ impl Deployment {
     pub(super) fn retire(&mut self, id: NodeId) {
         self.members_mut(id.group).retain(|&number| number != id.number);
         self.file.nodes.remove(&id);
-        self.file.suspended.remove(&id);
     }
 
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its

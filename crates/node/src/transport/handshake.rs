@@ -71,7 +71,7 @@ impl Handshakes {
     }
 
     pub(super) fn knows(&self, node: NodeId) -> bool {
-        self.file.borrow().admitted(node).is_some()
+        self.file.borrow().nodes.contains_key(&node)
     }
 
     /// Makes one attempt, and posts its outcome.
@@ -91,7 +91,7 @@ impl Handshakes {
         peer: NodeId,
         channel: Channel,
     ) -> io::Result<(mio::net::TcpStream, Box<ClientConnection>)> {
-        let endpoint = self.file.borrow().admitted(peer).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let endpoint = self.file.borrow().nodes.get(&peer).cloned().ok_or(io::ErrorKind::NotFound)?;
         let connecting = TcpStream::connect((endpoint.address.as_str(), endpoint.peer_port));
         let socket = within(self.allowing_delay(CONNECT_PATIENCE), connecting).await?;
         let (socket, session) =
@@ -125,7 +125,7 @@ impl Handshakes {
         let is_colleague =
             matches!(self.credentials.identity(), Identity::Node(own) if own.group == peer.group);
         if !self.knows(peer) {
-            Err(format!("{peer} is suspended, or not in the network file"))
+            Err(format!("{peer} is not in the network file"))
         } else if channel == Channel::Replication && !is_colleague {
             Err(format!("{peer} is of another group, and has no part in the log"))
         } else {

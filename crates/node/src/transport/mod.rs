@@ -132,7 +132,7 @@ impl Transport {
 
     /// Hangs up on the nodes that `file` no longer admits.
     pub(crate) fn set_network(&mut self, file: Arc<NetworkFile>) {
-        for route in self.routes.iter_mut().filter(|route| file.admitted(route.peer).is_none()) {
+        for route in self.routes.iter_mut().filter(|route| !file.nodes.contains_key(&route.peer)) {
             route.inbound = None;
             route.hang_up(&io::ErrorKind::NotFound.into(), &mut self.traffic);
         }

@@ -192,19 +192,13 @@ fn the_operator_cannot_speak_as_a_node() {
 }
 
 #[test]
-fn a_node_that_is_revoked_or_suspended_is_cut_off_at_once() {
-    let bans: [fn(&mut NetworkFile); 2] = [
-        |file| drop(file.nodes.remove(&id("builder-0/0"))),
-        |file| file.suspended.extend([id("builder-0/0")]),
-    ];
-    for ban in bans {
-        let mut bench = Bench::new();
-        let (mut sender, mut receiver) = (bench.start("builder-0/0"), bench.start("payments-0/0"));
-        deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "welcome"));
-        ban(&mut bench.file);
-        receiver.set_network(Arc::new(bench.file.clone()));
-        assert_refused(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "unwelcome"));
-    }
+fn a_node_that_is_revoked_is_cut_off_at_once() {
+    let mut bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("builder-0/0"), bench.start("payments-0/0"));
+    deliver(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "welcome"));
+    bench.file.nodes.remove(&id("builder-0/0"));
+    receiver.set_network(Arc::new(bench.file.clone()));
+    assert_refused(&mut sender, &mut receiver, letter("payments-0/0", Channel::Service, "unwelcome"));
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Adding a builder group, so that no bundle ever has two homes, wherever the operator is interrupted.
+//!
+//! The group is first only announced, with the expiry from which it is to take its share. The old
+//! groups then save nothing of that share, and nobody else acts on it. It is confirmed once all their
+//! replicas are seen to have heard before they could save a bundle that expires so late. Until then
+//! the expiry is put off as often as it takes. Afterwards a node that is behind can only refuse.
+
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use sb_protocol::{BuilderInfo, Name, NodeId};
+
+use super::Deployment;
+use crate::Announcement;
+use crate::admin::NodeStatus;
+
+impl Deployment {
+    /// Announces a builder group, whose share begins with the bundles that can be sent `notice_s`
+    /// from now, or later. It needs [`Deployment::finish`] afterwards.
+    pub async fn add_builder_group(
+        &mut self,
+        name: Name,
+        replicas: u16,
+        hosts: &[Name],
+        notice_s: u32,
+    ) -> Result<()> {
+        ensure!(self.role(name).is_err(), "there is a group {name} already");
+        ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
+        let statuses = self.operator.admin()?.statuses(self.file.members()).await;
+        let answers: Result<Vec<_>, _> = statuses.into_values().collect();
+        let answers = answers.context("every node must be up to learn of a new builder group")?;
+        let from_expiry_s = self.latest_expiry_s(&answers)?.saturating_add(notice_s);
+        let key = self.operator.group_key(name)?;
+        self.file.network.builders.push(BuilderInfo { name, key, members: Vec::new(), from_expiry_s });
+        self.grow(name, replicas.into(), hosts)?;
+        self.file.founding.insert(name);
+        self.file.announcement = Some(Announcement { notice_s });
+        self.save_revision()
+    }
+
+    /// Puts the announced share off if half its notice is gone, or else confirms it if every builder
+    /// replica has heard. The new group's must have too, so that its share does not wait for them.
+    pub(super) fn advance_announcement(&mut self, answers: &[NodeStatus]) -> Result<()> {
+        let Some(Announcement { notice_s }) = self.file.announcement else { return Ok(()) };
+        let (latest_expiry_s, all_have_heard) =
+            (self.latest_expiry_s(answers)?, self.unaware(answers).is_none());
+        let announced = self.file.network.builders.last_mut().expect("the file has been checked");
+        if announced.from_expiry_s <= latest_expiry_s.saturating_add(notice_s / 2) {
+            announced.from_expiry_s = latest_expiry_s.saturating_add(notice_s.max(1));
+        } else if all_have_heard {
+            tracing::info!(
+                "{} takes its share of the bundles that expire from {} s since 1970 on",
+                announced.name,
+                announced.from_expiry_s
+            );
+            self.file.announcement = None;
+        } else {
+            return Ok(());
+        }
+        self.save_revision()
+    }
+
+    /// A builder replica that the announcement waits for, if `group` is the one announced.
+    pub(super) fn awaited_by(&self, group: Name, answers: &[NodeStatus]) -> Option<String> {
+        self.file.announcement.and(self.file.network.builders.last()).filter(|last| last.name == group)?;
+        self.unaware(answers).map(|id| format!("{id} to hear of {group}"))
+    }
+
+    fn unaware(&self, answers: &[NodeStatus]) -> Option<NodeId> {
+        let network = &self.file.network;
+        let has_heard =
+            |id| answers.iter().any(|status| (status.id, status.revision) == (id, network.revision));
+        self.file.members().into_iter().find(|&id| network.builder(id.group).is_some() && !has_heard(id))
+    }
+
+    /// No bundle that these nodes have saved so far expires later.
+    fn latest_expiry_s(&self, answers: &[NodeStatus]) -> Result<u32> {
+        let own_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let now_ms = answers.iter().map(|status| status.time_ms).fold(own_ms, u64::max);
+        Ok((now_ms.div_ceil(1000) + u64::from(self.file.network.max_lifetime_s)).try_into()?)
+    }
+}
