@@ -63,10 +63,19 @@ pub struct Network {
 pub struct Timing {
     /// A builder stops waiting for ledgers' state.
     pub read_ms: u64,
+    /// The same, when a leader on either side is being replaced.
+    pub failover_read_ms: u64,
     /// A ledger stops waiting for candidates.
     pub grace_ms: u64,
     /// A builder stops waiting for votes.
     pub close_ms: u64,
+}
+
+impl Timing {
+    /// When a builder stops waiting for ledgers' state.
+    pub fn reads_end_ms(&self, is_failover: bool) -> u64 {
+        if is_failover { self.failover_read_ms } else { self.read_ms }
+    }
 }
 
 impl Network {
@@ -130,9 +139,12 @@ impl Network {
         let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
             (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
         };
+        let (read_ms, grace_ms) = (allow(200 + extra_ms / 2, 4, 45), allow(400 + extra_ms, 7, 85));
         Timing {
-            read_ms: allow(200 + extra_ms / 2, 4, 45),
-            grace_ms: allow(400 + extra_ms, 7, 85),
+            read_ms,
+            // Half of the time to spare, once the link has been logged and has reached the ledgers.
+            failover_read_ms: read_ms + (grace_ms - read_ms).saturating_sub(3 * self.delay_ms) / 2,
+            grace_ms,
             close_ms: allow(600 + extra_ms, 10, 150),
         }
     }

@@ -89,6 +89,7 @@ pub(crate) struct Office {
     pub(crate) reads: usize,
     /// The group's time, and the uptime at which it was taken.
     pub(crate) clock: (u64, u64),
+    pub(crate) slot_shift_ms: i64,
 }
 
 /// A leader's world.
@@ -155,19 +156,28 @@ impl<L: Leader> Context<'_, L> {
         self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)
     }
 
-    /// The present slot.
-    pub fn slot(&self) -> u64 {
-        self.time_ms() / self.network.slot_ms
+    /// Counts slots by a time that is `ahead_ms` ahead of the group's own, from now on.
+    pub fn shift_slots(&mut self, ahead_ms: i64) {
+        self.office.slot_shift_ms = ahead_ms;
     }
 
-    /// How much of the group's time has passed since `slot` began.
+    pub(crate) fn slot_time_ms(&self) -> u64 {
+        self.time_ms().saturating_add_signed(self.office.slot_shift_ms)
+    }
+
+    /// The present slot.
+    pub fn slot(&self) -> u64 {
+        self.slot_time_ms() / self.network.slot_ms
+    }
+
+    /// How much time has passed since `slot` began.
     pub fn since_ms(&self, slot: u64) -> u64 {
-        self.time_ms().saturating_sub(slot.saturating_mul(self.network.slot_ms))
+        self.slot_time_ms().saturating_sub(slot.saturating_mul(self.network.slot_ms))
     }
 
     /// The uptime at which `slot` will be `offset_ms` old.
     pub fn uptime_at(&self, slot: u64, offset_ms: u64) -> u64 {
-        self.host.uptime_ms() + (slot * self.network.slot_ms + offset_ms).saturating_sub(self.time_ms())
+        self.host.uptime_ms() + (slot * self.network.slot_ms + offset_ms).saturating_sub(self.slot_time_ms())
     }
 
     /// Writes one of the role's commands to the log. If that fails, the lead is about to end.

@@ -275,7 +275,7 @@ impl<L: Leader> Lead<L> {
         }
         let slot_ms = cx.network.slot_ms;
         // What must still cross the network before the slot ends has to start that much earlier.
-        let until_slot_ms = (slot_ms - cx.time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
+        let until_slot_ms = (slot_ms - cx.slot_time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
         let due_ms = self.flushed_ms + gather_ms(cx.network, until_slot_ms);
         if cx.host.uptime_ms() < due_ms {
             return due_ms;

@@ -118,7 +118,8 @@ impl<L: Leader> Server<L> {
             )));
         }
         let clock = (replica.time_ms(host).max(logged.time_ms), host.uptime_ms());
-        let mut office = Office { desk: Desk::new(host), checker: Checker::new(host), reads: 0, clock };
+        let mut office =
+            Office { desk: Desk::new(host), checker: Checker::new(host), reads: 0, clock, slot_shift_ms: 0 };
         let lead =
             Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
         self.lead = Some((lead, office));

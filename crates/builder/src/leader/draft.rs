@@ -10,7 +10,7 @@ use sb_execution::{Footprint, PartKeys, Rules};
 use sb_protocol::{BundleId, CheckedBundle, Name};
 use smallvec::SmallVec;
 
-use super::{Context, Ledgers, caps::Caps, staging::Staging};
+use super::{Context, caps::Caps, staging::Staging};
 
 /// One ledger's side of a draft.
 pub(super) struct Sheet {
@@ -49,10 +49,10 @@ impl Draft {
     pub(super) fn extend(
         &mut self,
         cx: &Context,
-        (ledgers, caps, staging): (&Ledgers, &Caps, &mut Staging),
+        (is_up, caps, staging): (&dyn Fn(Name) -> bool, &Caps, &mut Staging),
         most: usize,
     ) -> bool {
-        if self.down.iter().any(|&ledger| ledgers.leader(cx.host, ledger).is_some()) {
+        if self.down.iter().any(|&ledger| is_up(ledger)) {
             // Its bundles are ahead in line of those drafted since.
             *self = Self::default();
         }
@@ -60,7 +60,7 @@ impl Draft {
         let mut line = cx.core().free_from(self.next_turn);
         for (turn, bundle) in line.by_ref().take(most) {
             self.next_turn = turn + 1;
-            let sheet_of = |ledger| self.sheet_of(cx, ledgers, caps, ledger);
+            let sheet_of = |ledger| self.sheet_of(cx, is_up, caps, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
@@ -74,11 +74,17 @@ impl Draft {
     }
 
     /// The place of the ledger's sheet, unless the ledger is down.
-    fn sheet_of(&mut self, cx: &Context, ledgers: &Ledgers, caps: &Caps, ledger: Name) -> Option<u16> {
+    fn sheet_of(
+        &mut self,
+        cx: &Context,
+        is_up: &dyn Fn(Name) -> bool,
+        caps: &Caps,
+        ledger: Name,
+    ) -> Option<u16> {
         if let Some(&place) = self.places.get(&ledger) {
             return Some(place);
         }
-        if self.down.contains(&ledger) || ledgers.leader(cx.host, ledger).is_none() {
+        if self.down.contains(&ledger) || !is_up(ledger) {
             self.down.insert(ledger);
             return None;
         }

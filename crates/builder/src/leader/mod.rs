@@ -3,6 +3,7 @@
 mod caps;
 mod certificates;
 mod draft;
+mod lookout;
 mod round;
 mod simulation;
 mod staging;
@@ -102,7 +103,10 @@ impl Leader for BuilderLeader {
                 CallEvent::Answer { group, tag, request, response, .. } => {
                     self.answered(cx, group, tag, &request, response)
                 }
-                CallEvent::Pulse(ledger) => self.certificates.note_pulse(cx, &self.ledgers, ledger),
+                CallEvent::Pulse(ledger) => {
+                    self.round.lookout.note_pulse(cx, &self.ledgers, ledger);
+                    self.certificates.note_pulse(cx, &self.ledgers, ledger);
+                }
                 CallEvent::Outcomes(_) | CallEvent::WatchesLost(_) => {}
             }
         }

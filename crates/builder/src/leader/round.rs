@@ -11,6 +11,7 @@ use super::{
     Asked, Context, Ledgers,
     caps::Caps,
     draft::{Draft, Drafted, Sheet},
+    lookout::Lookout,
     simulation::{Doubtful, LedgerCopy, Simulated, simulate},
     staging::Staging,
 };
@@ -31,6 +32,8 @@ struct Reading {
     copies: Vec<Option<LedgerCopy>>,
     /// Every ledger that was asked, and so still expects a word.
     asked: Vec<Name>,
+    /// After a change of leader, the staging that it held up is awaited too. So many bundles are past that.
+    staged_through: Option<usize>,
 }
 
 /// A link whose candidates are out.
@@ -62,6 +65,7 @@ pub(super) struct Round {
     left_over: HashMap<Name, usize>,
     /// About how many bundles are in line for the next link.
     pub(super) in_line: usize,
+    pub(super) lookout: Lookout,
     caps: Caps,
     next: Draft,
 }
@@ -80,6 +84,7 @@ impl Round {
             all_held: HashSet::new(),
             left_over: HashMap::new(),
             in_line: cx.core().len(),
+            lookout: Lookout::new(cx),
             caps: Caps::default(),
             next: Draft::default(),
         }
@@ -108,11 +113,15 @@ impl Round {
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, staging: &mut Staging) -> u64 {
         let now = cx.slot();
         let mut wake_ms = self.collect_votes(cx, ledgers).min(cx.uptime_at(now + 1, 0));
+        if cx.host.uptime_ms() < self.lookout.blind_until_ms(cx) {
+            return wake_ms.min(self.lookout.blind_until_ms(cx));
+        }
         if self.reading.is_none() && !self.opening {
             // A void bundle keeps its turn, so drafting waits until the last link is decided.
             let is_ready = cx.core().may_open() && {
                 self.bundles.clear();
-                let is_drafted = self.next.extend(cx, (ledgers, &self.caps, staging), DRAFT_STEP);
+                let is_up = |ledger| self.lookout.expects(cx, ledgers, ledger);
+                let is_drafted = self.next.extend(cx, (&is_up, &self.caps, staging), DRAFT_STEP);
                 if is_drafted {
                     self.in_line = self.next.bundles.len() + self.next.overflow;
                 } else {
@@ -120,7 +129,7 @@ impl Round {
                 }
                 is_drafted
             };
-            let last_moment_ms = cx.network.timing().read_ms;
+            let last_moment_ms = cx.network.timing().reads_end_ms(self.lookout.has_just_met(cx));
             if now > self.slot && cx.since_ms(now) >= last_moment_ms {
                 self.begin(cx, ledgers, now, Draft::default());
             } else if now > self.slot && is_ready {
@@ -132,13 +141,33 @@ impl Round {
                 wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));
             }
         }
-        let is_over =
-            |it: &mut Reading| it.awaited.is_empty() || cx.since_ms(self.slot) >= self.timing.read_ms;
-        if let Some(reading) = self.reading.take_if(is_over) {
-            self.open(cx, ledgers, reading, staging);
-            return 0;
+        if let Some(until_ms) = self.reads_awaited_until_ms(cx, staging) {
+            return cx.uptime_at(self.slot, until_ms);
         }
-        if self.reading.is_some() { cx.uptime_at(self.slot, self.timing.read_ms) } else { wake_ms }
+        let Some(reading) = self.reading.take() else { return wake_ms };
+        self.open(cx, ledgers, reading, staging);
+        0
+    }
+
+    /// How far into the slot to go on waiting, if its reads are out and not over.
+    fn reads_awaited_until_ms(&mut self, cx: &Context, staging: &Staging) -> Option<u64> {
+        let (Reading { awaited, copies, staged_through, .. }, lookout) =
+            (self.reading.as_mut()?, &self.lookout);
+        if lookout.has_just_met(cx) {
+            staged_through.get_or_insert(0);
+        }
+        if awaited.is_empty() {
+            let through = staged_through.as_mut()?;
+            let was_read =
+                |it: &Drafted| it.parts.iter().all(|&(place, _)| copies[usize::from(place)].is_some());
+            let is_awaited = |it: &Drafted| was_read(it) && staging.is_on_its_way(&it.id);
+            *through += self.bundles[*through..].iter().position(is_awaited)?;
+        }
+        let since_ms = cx.since_ms(self.slot);
+        let is_failover = since_ms >= self.timing.read_ms
+            && (staged_through.is_some()
+                || awaited.values().any(|it| lookout.is_failing_over(cx, it.ledger)));
+        Some(self.timing.reads_end_ms(is_failover)).filter(|&until_ms| since_ms < until_ms)
     }
 
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
@@ -151,7 +180,7 @@ impl Round {
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
 
         let copies = sheets.iter().map(|_| None).collect();
-        let is_wanted = |sheet: &Sheet| sheet.parts > 0 && ledgers.leader(cx.host, sheet.ledger).is_some();
+        let is_wanted = |sheet: &Sheet| sheet.parts > 0 && self.lookout.expects(cx, ledgers, sheet.ledger);
         let awaited: BTreeMap<_, _> =
             sheets.into_iter().enumerate().filter(|(_, it)| is_wanted(it)).collect();
         for (&place, sheet) in &awaited {
@@ -162,7 +191,7 @@ impl Round {
         for ledger in cx.network.ledgers.iter().filter(|ledger| !asked.contains(&ledger.name)) {
             self.pass(cx, ledgers, ledger.name);
         }
-        self.reading = Some(Reading { awaited, copies, asked });
+        self.reading = Some(Reading { awaited, copies, asked, staged_through: None });
     }
 
     fn pass(&mut self, cx: &mut Context, ledgers: &mut Ledgers, ledger: Name) {
@@ -181,7 +210,7 @@ impl Round {
     }
 
     fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
-        let Reading { awaited, mut copies, asked } = reading;
+        let Reading { awaited, mut copies, asked, .. } = reading;
         awaited.values().for_each(|late| self.caps.missed(late.ledger, late.parts));
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
         let may_link =

@@ -68,6 +68,11 @@ impl Staging {
         })
     }
 
+    /// Whether any of its ledgers has yet to answer for the bundle.
+    pub(super) fn is_on_its_way(&self, id: &BundleId) -> bool {
+        self.tracked.get(id).is_some_and(|it| (it.on_the_way.trailing_zeros() as usize) < it.ledgers.len())
+    }
+
     pub(super) fn has_room(&self, cx: &Context, ledger: Name) -> bool {
         let Some(outbox) = self.outboxes.get(&ledger) else { return true };
         match (outbox.up_since_ms, outbox.bundles.front()) {

@@ -15,7 +15,9 @@ const SINGLE_WITHIN_MS: u64 = 2000;
 /// How much of that is kept back from a single that waits on a hold, for an election.
 const SINGLE_SLACK_MS: u64 = 700;
 /// A builder group that was silent for this long before the slot began is not waited for.
-const BUILDER_SILENCE_MS: u64 = 500;
+const BUILDER_SILENCE_MS: u64 = 600;
+/// A leader that is elected after the grace gives the builders this long to find it and offer again.
+const NEW_LEADER_GRACE_MS: u64 = 60;
 /// The most parts in one candidate.
 const MAX_CANDIDATE_PARTS: usize = 1 << 18;
 
@@ -36,6 +38,8 @@ struct Builder {
 
 pub(super) struct Slot {
     builders: BTreeMap<Name, Builder>,
+    /// The ledger's time when this leader took over.
+    leading_since_ms: u64,
     /// Whether a cut is on its way through the log.
     cutting: bool,
     /// The last slot whose seal was sent to the log.
@@ -49,7 +53,7 @@ impl Slot {
         // The builders may not have found this leader yet, so count them as alive.
         let alive = || Builder { heard_ms: cx.time_ms(), ..Builder::default() };
         let builders = cx.network.builders.iter().map(|builder| (builder.name, alive())).collect();
-        Self { builders, cutting: false, sealing: 0, voting: Vec::new() }
+        Self { builders, leading_since_ms: cx.time_ms(), cutting: false, sealing: 0, voting: Vec::new() }
     }
 
     pub(super) fn heard(&mut self, cx: &Context, group: Name) {
@@ -163,12 +167,15 @@ impl Slot {
 
     /// How long to wait in `slot`, if there is any live builder group left to wait for.
     fn grace_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
-        let start_ms = slot * cx.network.slot_ms;
-        let is_awaited =
-            |it: &&Builder| it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS >= start_ms;
+        let (start_ms, delay_ms) = (slot * cx.network.slot_ms, cx.network.delay_ms);
+        let is_awaited = |it: &&Builder| {
+            it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms >= start_ms
+        };
         let extra_ms = |it: &Builder| if it.extra.0 == slot { it.extra.1 } else { 0 };
         let extra_ms = self.builders.values().filter(is_awaited).map(extra_ms).max()?;
-        Some(cx.network.timing_with(extra_ms).grace_ms)
+        let (timing, longest) = (cx.network.timing_with(extra_ms), cx.network.timing_with(u64::MAX));
+        let found_ms = (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub(start_ms);
+        Some(found_ms.clamp(timing.grace_ms, timing.close_ms.min(longest.grace_ms)))
     }
 
     fn seal(&mut self, cx: &mut Context, slot: u64) {
