@@ -90,6 +90,10 @@ pub trait Process {
     /// Takes a message. The host has made sure that it comes from `from`, in this network.
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes);
 
+    /// Learns that `peer` has closed its [`Channel::Replication`], as it does when its process ends. It is
+    /// only a hint: the peer may dial again, and a machine that loses power or its network closes nothing.
+    fn hung_up(&mut self, _host: &mut dyn Host, _peer: NodeId) {}
+
     /// Takes the result of a job.
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal>;
 

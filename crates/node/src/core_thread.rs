@@ -105,6 +105,9 @@ impl<P: Hosted> Core<P> {
             while let Some(Envelope { peer, channel, message }) = self.host.next_message() {
                 self.process.receive(&mut self.host, peer, channel, message);
             }
+            while let Some(peer) = self.host.next_hang_up() {
+                self.process.hung_up(&mut self.host, peer);
+            }
             remote.0.take().into_iter().for_each(|call| call(self));
         }
     }

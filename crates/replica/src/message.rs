@@ -26,6 +26,8 @@ pub(crate) enum Message {
     Raft {
         from: Incarnation,
         to: Incarnation,
+        /// The sender's uptime.
+        sent_ms: u64,
         message: RaftMessage,
     },
     /// Asks for the entry at this position and some before it.
@@ -100,6 +102,8 @@ pub(crate) struct Report {
     pub(crate) fsync_ms: u64,
     /// About how long a commit would take if it led.
     pub(crate) lag_ms: u64,
+    /// The longest that work has lately kept it from its heartbeats while it led.
+    pub(crate) busy_ms: u64,
     /// Its leader, if their link is bad while those to a majority are good.
     pub(crate) doubted_leader: Option<u16>,
 }

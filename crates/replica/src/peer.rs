@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     pub(crate) clock_offset_ms: Option<i64>,
     pub(crate) pinged_at_ms: u64,
     heard_at_ms: u64,
+    /// Its uptime when it sent the newest Raft message that has arrived.
+    newest_sent_ms: u64,
     pings: u64,
     /// Only an answer to a later ping can show that there is a newer incarnation.
     pings_at_adoption: u64,
@@ -67,7 +69,7 @@ impl Peer {
         if is_restart {
             self.incarnation = pong.from;
             self.pings_at_adoption = self.pings;
-            (self.unanswered, self.round_trips_ms) = (0, Samples::default());
+            (self.newest_sent_ms, self.unanswered, self.round_trips_ms) = (0, 0, Samples::default());
         } else if number <= self.newest_answer {
             return News::Stale;
         } else if now_ms > self.heard_at_ms + OUTAGE_MS {
@@ -95,6 +97,12 @@ impl Peer {
         } else {
             self.clock_offset_ms.unwrap_or(own_offset_ms).clamp(if_read_at(now_ms), if_read_at(sent_ms))
         });
+    }
+
+    /// Notes a Raft message, and says whether none that was sent later has arrived before it.
+    pub(crate) fn is_newest(&mut self, sent_ms: u64) -> bool {
+        self.newest_sent_ms = self.newest_sent_ms.max(sent_ms);
+        self.newest_sent_ms == sent_ms
     }
 
     /// From now on, only the answer to a ping not yet sent is fresh.

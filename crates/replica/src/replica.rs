@@ -7,7 +7,7 @@ use sb_protocol::{NodeId, wire};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Barrier, Event, Machine, Operation, OperationError, ReplicaConfig, ReplicaStatus, Ticket,
+    Barrier, Event, Machine, Operation, OperationError, ReplicaConfig, ReplicaStatus, Standing, Ticket,
     consensus::Consensus,
     job::{self, Finished, Outcome, Started},
     keeper::{self, Checkpoint, Keeper},
@@ -89,6 +89,14 @@ impl<M: Machine> Replica<M> {
             Err(error) => {
                 tracing::warn!(node = %self.config.id, %from, %error, "a peer's message is unusable")
             }
+        }
+    }
+
+    /// Learns that the connection from `peer` has closed.
+    pub fn hung_up(&mut self, host: &dyn Host, peer: NodeId) {
+        if self.has_started && peer.group == self.config.id.group {
+            self.is_stirred = true;
+            self.consensus.lose_peer(peer.number, host.uptime_ms());
         }
     }
 
@@ -219,9 +227,20 @@ impl<M: Machine> Replica<M> {
         self.tenure.is_some()
     }
 
+    /// Whether it has won its term and has its machine, so that [`Event::Leading`] has come or is about
+    /// a commit away.
+    pub fn is_elected(&self) -> bool {
+        self.consensus.opening().is_some() && self.machine().is_some()
+    }
+
     /// The leader, as far as this replica knows.
     pub fn leader(&self) -> Option<u16> {
         self.consensus.leader()
+    }
+
+    /// Whether it may take part in its group, and if not, why.
+    pub fn standing(&self) -> Standing {
+        self.consensus.standing()
     }
 
     /// The Raft term.
@@ -232,6 +251,14 @@ impl<M: Machine> Replica<M> {
     /// The other voters that are in good standing and have answered within half a second.
     pub fn healthy_peers(&self) -> Vec<u16> {
         self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()
+    }
+
+    /// Those, and this replica, in order.
+    pub fn healthy_members(&self) -> Vec<u16> {
+        let mut healthy = self.healthy_peers();
+        healthy.push(self.config.id.number);
+        healthy.sort_unstable();
+        healthy
     }
 
     /// The group's time (rule 8), in Unix ms. It may step back a little, as when a sample arrives.

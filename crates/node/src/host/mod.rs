@@ -51,6 +51,11 @@ impl RealHost {
         arrived.find(|envelope| self.faults.as_ref().is_none_or(|faults| faults.hears(envelope.peer)))
     }
 
+    pub(crate) fn next_hang_up(&mut self) -> Option<NodeId> {
+        let mut hung_up = std::iter::from_fn(|| self.transport.next_hang_up());
+        hung_up.find(|&peer| self.faults.as_ref().is_none_or(|faults| faults.hears(peer)))
+    }
+
     pub(crate) fn finished_jobs(&self) -> Vec<Done> {
         self.done.take()
     }

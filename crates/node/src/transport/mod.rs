@@ -92,6 +92,8 @@ pub(crate) struct Transport {
     readable: Vec<usize>,
     read_buffer: Box<[u8]>,
     arrived: VecDeque<Envelope>,
+    /// The peers that have closed their replication channels, after all that has arrived from them.
+    hung_up: Vec<NodeId>,
     traffic: Traffic,
 }
 
@@ -117,6 +119,7 @@ impl Transport {
             readable: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             arrived: VecDeque::new(),
+            hung_up: Vec::new(),
             traffic: Traffic::default(),
         })
     }
@@ -157,6 +160,11 @@ impl Transport {
     /// The next message that [`Self::wait`] has read.
     pub(crate) fn receive(&mut self) -> Option<Envelope> {
         self.arrived.pop_front()
+    }
+
+    /// The next peer that [`Self::wait`] has seen close its replication channel.
+    pub(crate) fn next_hang_up(&mut self) -> Option<NodeId> {
+        self.hung_up.pop()
     }
 
     /// Sleeps until a socket or a mailbox has something, for `timeout` at most, then reads and writes.
@@ -247,6 +255,7 @@ impl Transport {
                 |message| self.arrived.push_back(Envelope { peer: *peer, channel: *channel, message });
             inbound.read(&mut self.read_buffer, &mut deliver).unwrap_or_else(|error| {
                 tracing::debug!(%peer, ?channel, "a connection from a peer ended: {error}");
+                self.hung_up.extend((*channel == Channel::Replication).then_some(*peer));
                 *slot = None;
                 false
             })

@@ -1,7 +1,10 @@
 //! When to campaign.
 //!
-//! Voters time out one after another, in the order of their numbers, so that votes seldom split.
-//! Every wait grows with the measured round trip, so that a distant group still elects.
+//! All voters time out together, and the first round of pre-votes sorts out who goes on: the one with
+//! the longest log, and of those the lowest number. So nobody waits for the turn of a voter that is
+//! dead or behind. If that round fails, later ones are staggered by number, so that votes seldom split.
+
+use std::cmp::Reverse;
 
 use raft::{
     StateRole,
@@ -12,20 +15,23 @@ use sb_host::Host;
 use super::{Consensus, raft_id};
 use crate::{Standing, log::Position};
 
-/// The first voter campaigns when the leader has been silent for this long.
-const TIMEOUT_MS: u64 = 300;
-/// Each further voter waits this much longer.
+/// Voters campaign when the leader has been silent for this long. Two such failovers and a slot fit in
+/// a single's two seconds.
+const TIMEOUT_MS: u64 = 200;
+/// They wait longer by twice the longest that a leader has lately been busy, up to this much.
+const MAX_ALLOWANCE_MS: u64 = 200;
+/// A voter grants a pre-vote this long before its own timeout, since the first to time out may have
+/// missed the leader's last heartbeat.
+const WAVERING_MS: u64 = 60;
+/// When voters take turns, each waits this much longer than the one before.
 const STAGGER_MS: u64 = 30;
-/// A voter that heard the leader this recently grants no pre-vote. It is shorter than the timeout
-/// by two heartbeats, since the first to time out may have missed the leader's last ones.
-const LOYALTY_MS: u64 = 190;
 /// Requests for votes are repeated this often, in case they or their answers were lost.
 const REPEAT_MS: u64 = 25;
 /// A campaign that has not won after this long starts again.
 const PATIENCE_MS: u64 = 120;
 /// Patience doubles with each campaign in a row, up to this many times.
 const MAX_DOUBLINGS: u32 = 3;
-/// A voter with a slow disk lets the others go first, by up to this much.
+/// A voter with a slow disk or a bad link lets the others go first, by up to this much.
 const MAX_HANDICAP_MS: u64 = 120;
 /// Founders give the first of them this long to win, so that leaders begin where they were placed.
 const FOUNDING_MS: u64 = 1_000;
@@ -36,9 +42,21 @@ const MISSED_HEARTBEAT_MS: u64 = 85;
 /// ...and its link is then watched closely for this long.
 const WARY_FOR_MS: u64 = 500;
 
+/// How far a replica has got since it last heard a leader, or voted for another.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Round {
+    /// It has neither asked for a pre-vote nor given one.
+    Waiting,
+    /// It is asking for pre-votes for the first time.
+    First,
+    #[default]
+    Later,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Election {
     campaign_at_ms: u64,
+    round: Round,
     /// Whether the replica could campaign at the last turn.
     is_eligible: bool,
     /// The last leader heard, and when.
@@ -83,22 +101,52 @@ impl Consensus {
         if last.is_some_and(|(_, heard_ms)| now_ms >= heard_ms + MISSED_HEARTBEAT_MS) {
             (self.election.wary_until_ms, self.ping_at_ms) = (now_ms + WARY_FOR_MS, now_ms);
         }
-        self.election.campaigns = 0;
-        self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms);
+        (self.election.round, self.election.campaigns) = (Round::Waiting, 0);
+        self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms) + self.handicap_ms(now_ms);
+    }
+
+    /// The connection from the peer `number` has closed. If it led, its process has most likely ended.
+    /// If not, the others still hear it and will refuse their pre-votes.
+    pub(crate) fn lose_peer(&mut self, number: u16, now_ms: u64) {
+        if self.leader() == Some(number) {
+            self.desert_leader(now_ms, "it has hung up");
+        }
     }
 
     /// Takes the leader for dead without waiting for its silence.
-    pub(super) fn desert_leader(&mut self, now_ms: u64) {
+    pub(super) fn desert_leader(&mut self, now_ms: u64, why: &str) {
         if std::mem::replace(&mut self.raft.leader_id, raft::INVALID_ID) != raft::INVALID_ID {
-            tracing::warn!(node = %self.config.id, "a majority has a bad link to the leader, and deserts it");
-            self.election.campaign_at_ms = now_ms + self.turn_ms(now_ms);
+            tracing::warn!(node = %self.config.id, "deserting the leader: {why}");
+            self.election.campaign_at_ms = now_ms + self.handicap_ms(now_ms);
         }
     }
 
     /// Whether there is a leader that this replica would not help to depose.
     pub(super) fn is_loyal(&self, now_ms: u64) -> bool {
-        let is_fresh = self.election.leader.is_some_and(|(_, heard_ms)| now_ms < heard_ms + LOYALTY_MS);
+        let loyalty_ms = self.timeout_ms(now_ms) - WAVERING_MS;
+        let is_fresh = self.election.leader.is_some_and(|(_, heard_ms)| now_ms < heard_ms + loyalty_ms);
         self.lead.is_some() || (self.leader().is_some() && is_fresh)
+    }
+
+    /// Takes a request for a pre-vote in the next term, and says whether `raft` is to answer it. In the
+    /// first round, one of the two voters stands back for the other.
+    pub(super) fn meet_rival(&mut self, number: u16, last: Position, now_ms: u64) -> bool {
+        let (round, mine) = (self.election.round, self.log().last());
+        let goes_first = match round {
+            Round::Waiting => mine > last,
+            Round::First => (mine, Reverse(self.me())) > (last, Reverse(number)),
+            Round::Later => return true,
+        };
+        if !goes_first {
+            self.step_aside(0);
+            let vote_ms = STAGGER_MS + 2 * (self.round_trip_ms() + self.writer.fsync_ms(now_ms));
+            (self.election.round, self.election.campaign_at_ms) =
+                (Round::Later, now_ms + vote_ms + self.turn_ms(now_ms));
+        } else if round == Round::Waiting {
+            self.election.campaign_at_ms =
+                self.election.campaign_at_ms.min(now_ms + self.handicap_ms(now_ms));
+        }
+        !goes_first
     }
 
     pub(super) fn may_campaign(&self, now_ms: u64) -> bool {
@@ -129,7 +177,7 @@ impl Consensus {
         let now_ms = host.uptime_ms();
         if self.lead.is_some() && self.raft.state != StateRole::Leader {
             self.lead = None;
-            self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms);
+            self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms) + self.turn_ms(now_ms);
         }
         if self.lead.is_none() && self.raft.state == StateRole::Leader {
             (self.election.request, self.election.leader, self.election.campaigns) = (None, None, 0);
@@ -138,7 +186,11 @@ impl Consensus {
         if self.raft.vote != raft::INVALID_ID && self.election.voted_term != self.raft.term {
             self.election.voted_term = self.raft.term;
             self.election.repeat_at_ms = now_ms + self.repeat_ms(now_ms);
-            self.election.campaign_at_ms = now_ms + self.patience_ms(now_ms);
+            // Those who voted for a candidate that is then silent time out together, as for a leader.
+            let is_candidate = self.raft.vote == self.raft.id;
+            let turn_ms = if is_candidate { self.turn_ms(now_ms) } else { self.handicap_ms(now_ms) };
+            self.election.round = if is_candidate { Round::Later } else { Round::Waiting };
+            self.election.campaign_at_ms = now_ms + self.patience_ms(now_ms) + turn_ms;
         }
     }
 
@@ -168,12 +220,14 @@ impl Consensus {
 
     fn campaign(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
-        self.election.campaign_at_ms = now_ms + self.patience_ms(now_ms);
+        self.election.campaign_at_ms = now_ms + self.patience_ms(now_ms) + self.turn_ms(now_ms);
         self.election.repeat_at_ms = now_ms + self.repeat_ms(now_ms);
         // A lone voter wins on the spot, and `raft` insists that a winner's log is durable.
         if self.members.voters.len() == 1 && self.unwritten_bytes() > 0 {
             return;
         }
+        self.election.round = if self.election.round == Round::Waiting { Round::First } else { Round::Later };
+        tracing::debug!(node = %self.config.id, last = ?self.log().last(), "campaigning");
         self.election.campaigns += u32::from(self.raft.state == StateRole::Candidate);
         self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
         self.absorb();
@@ -211,17 +265,27 @@ impl Consensus {
             .range(..self.me())
             .filter(|&&voter| Some(voter) != leader && !is_out(voter))
             .count();
-        rank as u64 * (STAGGER_MS + self.round_trip_ms()) + self.writer.fsync_ms(now_ms).min(MAX_HANDICAP_MS)
+        rank as u64 * (STAGGER_MS + self.round_trip_ms()) + self.handicap_ms(now_ms)
     }
 
-    fn timeout_ms(&self, now_ms: u64) -> u64 {
-        TIMEOUT_MS + self.round_trip_ms() + self.turn_ms(now_ms)
+    fn handicap_ms(&self, now_ms: u64) -> u64 {
+        let lags_ms = self.healthy_peers(now_ms).filter_map(|voter| self.reported_lag_ms(voter));
+        let behind_ms = lags_ms.min().map_or(0, |least_ms| self.lag_ms(now_ms).saturating_sub(least_ms));
+        behind_ms.min(MAX_HANDICAP_MS)
+    }
+
+    /// The gap between two heartbeats does not grow with distance, but a distant link is less even.
+    pub(super) fn timeout_ms(&self, now_ms: u64) -> u64 {
+        let reports = self.peers.values().filter_map(|peer| peer.recent_report(now_ms));
+        let busy_ms = reports.map(|report| report.busy_ms).fold(self.busy.get(now_ms), u64::max);
+        TIMEOUT_MS.max(TIMEOUT_MS / 2 + self.round_trip_ms())
+            + busy_ms.saturating_mul(2).min(MAX_ALLOWANCE_MS)
     }
 
     /// A vote takes a round trip and an fsync at each end, and so does the winner's first word.
     fn patience_ms(&self, now_ms: u64) -> u64 {
         let vote_ms = PATIENCE_MS + 2 * (self.round_trip_ms() + self.writer.fsync_ms(now_ms));
-        (vote_ms << self.election.campaigns.min(MAX_DOUBLINGS)) + self.turn_ms(now_ms)
+        vote_ms << self.election.campaigns.min(MAX_DOUBLINGS)
     }
 
     /// Slower once the leader has long been gone, since then loss is not what is wrong.

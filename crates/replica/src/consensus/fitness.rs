@@ -46,6 +46,10 @@ impl Consensus {
         quorum_ms.unwrap_or(UNREACHABLE_MS).saturating_add(self.writer.fsync_ms(now_ms))
     }
 
+    pub(super) fn reported_lag_ms(&self, number: u16) -> Option<u64> {
+        Some(self.peers.get(&number)?.report.as_ref()?.lag_ms)
+    }
+
     /// Voters that have been heard lately and are in good standing.
     pub(crate) fn healthy_peers(&self, now_ms: u64) -> impl Iterator<Item = u16> + '_ {
         self.other_voters()
@@ -61,7 +65,7 @@ impl Consensus {
 
     /// The lag and the number of the peer that could best take over now.
     pub(super) fn fittest_peer(&self, now_ms: u64) -> Option<(u64, u16)> {
-        let with_lag = |voter| Some((self.peers.get(&voter)?.report.as_ref()?.lag_ms, voter));
+        let with_lag = |voter| Some((self.reported_lag_ms(voter)?, voter));
         self.healthy_peers(now_ms).filter(|&voter| self.is_close_behind(voter)).filter_map(with_lag).min()
     }
 

@@ -93,6 +93,7 @@ impl Consensus {
             has_floor: self.floor.is_some(),
             fsync_ms: self.writer.fsync_ms(now_ms),
             lag_ms: self.lag_ms(now_ms),
+            busy_ms: self.busy.get(now_ms),
             doubted_leader: self.doubted_leader(now_ms),
         }
     }

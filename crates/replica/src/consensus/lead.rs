@@ -18,8 +18,8 @@ use crate::{
 const HEARTBEAT_MS: u64 = 50;
 /// While an entry or a barrier is overdue, heartbeats come this often: their answers reveal a loss.
 const HURRIED_HEARTBEAT_MS: u64 = 15;
-/// A leader that has heard no majority for this long steps down.
-const QUORUM_TIMEOUT_MS: u64 = 450;
+/// A leader steps down when it has heard no majority for this much longer than voters would wait for it.
+const QUORUM_SLACK_MS: u64 = 80;
 /// A hand-over that has not succeeded after this long is called off.
 const HAND_OVER_TIMEOUT_MS: u64 = 400;
 /// The most rounds of barriers under way. Later barriers gather for the next.
@@ -95,7 +95,7 @@ impl Consensus {
             heartbeat_at_ms: now_ms,
             progress: ((0, 0), now_ms),
             barrier_rounds: 0,
-            check_quorum_at_ms: now_ms + self.quorum_timeout_ms() + self.writer.fsync_ms(now_ms),
+            check_quorum_at_ms: now_ms + self.quorum_timeout_ms(now_ms) + self.writer.fsync_ms(now_ms),
             hand_over_until_ms: None,
         });
     }
@@ -190,6 +190,8 @@ impl Consensus {
         let until_ms = host.uptime_ms() + HAND_OVER_TIMEOUT_MS + 3 * self.round_trip_ms();
         self.lead.as_mut().expect("only a leader hands over").hand_over_until_ms = Some(until_ms);
         self.step_locally(MessageType::MsgTransferLeader, raft_id(successor), Vec::new());
+        self.offer_entries();
+        self.call_successor();
     }
 
     pub(super) fn lead_wake_at_ms(&self) -> Option<u64> {
@@ -259,15 +261,16 @@ impl Consensus {
             self.lead.as_mut().expect("it still leads").opening = opening;
         }
         self.raft.bcast_heartbeat();
-        if let Some(successor) = self.raft.lead_transferee
-            && self
-                .raft
-                .prs()
-                .get(successor)
-                .is_some_and(|progress| progress.matched == self.log().last().index)
-        {
-            self.raft.send_timeout_now(successor);
-        }
+        self.call_successor();
+    }
+
+    /// `raft` would wait to hear that the successor has the whole log, which costs a slow leader one
+    /// more of its slow round trips. This call follows the last entry, and counts only once that is there.
+    fn call_successor(&mut self) {
+        let Some(to) = self.raft.lead_transferee else { return };
+        let (term, Position { term: log_term, index }) = (self.raft.term, self.log().last());
+        let msg_type = MessageType::MsgTimeoutNow;
+        self.raft.msgs.push(eraftpb::Message { msg_type, to, term, log_term, index, ..Default::default() });
     }
 
     fn check_quorum(&mut self, host: &mut dyn Host) {
@@ -275,7 +278,8 @@ impl Consensus {
         let Some(lead) = self.lead.as_ref().filter(|lead| now_ms >= lead.check_quorum_at_ms) else { return };
         let heard_ms = |voter| lead.followers.get(&voter).and_then(|follower| follower.heard_at_ms);
         let silence_ms = self.for_quorum(|voter| heard_ms(voter).map(|heard_ms| now_ms - heard_ms));
-        let left_ms = silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms().saturating_sub(silence_ms));
+        let left_ms =
+            silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms(now_ms).saturating_sub(silence_ms));
         if left_ms > 0 {
             self.lead.as_mut().expect("it leads").check_quorum_at_ms = now_ms + left_ms;
             return;
@@ -289,8 +293,8 @@ impl Consensus {
         self.notice_role(host);
     }
 
-    fn quorum_timeout_ms(&self) -> u64 {
-        QUORUM_TIMEOUT_MS + 2 * self.round_trip_ms()
+    fn quorum_timeout_ms(&self, now_ms: u64) -> u64 {
+        self.timeout_ms(now_ms) + QUORUM_SLACK_MS + self.round_trip_ms()
     }
 
     fn step_locally(&mut self, msg_type: MessageType, from: u64, entries: Vec<eraftpb::Entry>) {

@@ -28,6 +28,7 @@ use crate::{
     log::{Anchor, Entry, Log, Payload, Position},
     message::{Incarnation, Message, RaftMessage},
     peer::Peer,
+    samples::Peak,
     wal::{Recovered, Summary, Writer, Written},
 };
 
@@ -37,6 +38,8 @@ const MAX_APPENDS_IN_FLIGHT: usize = 64;
 const MAX_BACKLOG_BYTES: u64 = 512 << 20;
 /// A turn that comes this late follows a pause, during which messages may have queued up.
 const LATE_MS: u64 = 50;
+/// A leader that was later than this was frozen, and not busy.
+const MAX_BUSY_MS: u64 = 400;
 
 /// How the machine stands, as far as consensus cares.
 #[derive(Debug, Clone, Copy)]
@@ -74,6 +77,10 @@ pub(crate) struct Consensus {
     turn_at_ms: u64,
     /// When the last turn asked for the next one.
     wake_at_ms: u64,
+    /// Whether it led at the end of that turn.
+    was_leading: bool,
+    /// How late its turns have come while it led.
+    busy: Peak,
 }
 
 /// `raft` reserves the id 0.
@@ -83,6 +90,11 @@ fn raft_id(number: u16) -> u64 {
 
 fn number_of(raft_id: u64) -> Option<u16> {
     u16::try_from(raft_id.checked_sub(1)?).ok()
+}
+
+/// Where the sender's log ends, in a request for a vote or a call to take over.
+fn position_in(message: &eraftpb::Message) -> Position {
+    Position { term: message.log_term, index: message.index }
 }
 
 fn no_logger() -> slog::Logger {
@@ -118,6 +130,8 @@ impl Consensus {
             ping_at_ms: 0,
             turn_at_ms: host.uptime_ms(),
             wake_at_ms: u64::MAX,
+            was_leading: false,
+            busy: Peak::default(),
             config,
         }
     }
@@ -176,9 +190,10 @@ impl Consensus {
             _ if self.members.retired.contains(&from) => {}
             Message::Pong(pong) if !pong.is_sound() => {}
             Message::Pong(pong) => self.hear_pong(host, from, &pong),
-            Message::Raft { from: sender, to, message } => {
+            Message::Raft { from: sender, to, sent_ms, message } => {
                 if self.recognizes(host, from, sender) && to == self.incarnation {
-                    self.step(host, from, message);
+                    let is_news = self.peers.get_mut(&from).is_some_and(|peer| peer.is_newest(sent_ms));
+                    self.step(host, from, message, is_news);
                 }
             }
             Message::WantEntries(wanted) => self.serve_entries(host, from, wanted),
@@ -187,21 +202,32 @@ impl Consensus {
         }
     }
 
-    fn step(&mut self, host: &mut dyn Host, from: u16, message: RaftMessage) {
+    /// A message that others have overtaken `is_news` of nothing: its sender may be long dead.
+    fn step(&mut self, host: &mut dyn Host, from: u16, message: RaftMessage, is_news: bool) {
         let Some(message) = message.into_raft(raft_id(from), self.raft.id) else { return };
         let now_ms = host.uptime_ms();
         if !self.admits(&message, now_ms) {
             return;
         }
         let (kind, term, is_rejection) = (message.msg_type, message.term, message.reject);
+        let is_from_leader = matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+        if is_from_leader && !is_news && self.leader() != Some(from) {
+            return;
+        }
         if term == self.raft.term && self.is_shunned(from, now_ms) {
-            return self.desert_leader(now_ms);
+            return self.desert_leader(now_ms, "a majority has a bad link to it");
+        }
+        if kind == MessageType::MsgRequestPreVote
+            && term == self.raft.term + 1
+            && !self.meet_rival(from, position_in(&message), now_ms)
+        {
+            return;
         }
         self.raft.step(message).expect("`raft` refuses only proposals");
         self.absorb();
         if term == self.raft.term {
             match kind {
-                MessageType::MsgAppend | MessageType::MsgHeartbeat => self.hear_leader(from, now_ms),
+                _ if is_from_leader && is_news => self.hear_leader(from, now_ms),
                 MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                     self.hear_follower(from, is_rejection, now_ms);
                 }
@@ -214,12 +240,11 @@ impl Consensus {
     /// Whether `raft` may see the message.
     fn admits(&self, message: &eraftpb::Message, now_ms: u64) -> bool {
         let Some(floor) = self.floor.as_ref().filter(|_| !self.is_retired) else { return false };
-        let candidate = Position { term: message.log_term, index: message.index };
-        let last_index = self.log().last().index;
+        let (position, last_index) = (position_in(message), self.log().last().index);
         match message.msg_type {
-            MessageType::MsgRequestPreVote => floor.admits(candidate) && !self.is_loyal(now_ms),
-            MessageType::MsgRequestVote => floor.admits(candidate),
-            MessageType::MsgTimeoutNow => self.may_campaign(now_ms),
+            MessageType::MsgRequestPreVote => floor.admits(position) && !self.is_loyal(now_ms),
+            MessageType::MsgRequestVote => floor.admits(position),
+            MessageType::MsgTimeoutNow => self.may_campaign(now_ms) && self.log().last() >= position,
             MessageType::MsgAppend => {
                 let done = self.local.applied.min(self.raft.raft_log.persisted);
                 self.log().bytes_after(done) < MAX_BACKLOG_BYTES
@@ -255,8 +280,12 @@ impl Consensus {
         (self.local, self.turn_at_ms) = (local, now_ms);
         self.has_caught_up = local.absence.is_none()
             && (self.has_caught_up || (self.has_floor_on_disk() && local.applied >= self.commit()));
-        if now_ms.saturating_sub(self.wake_at_ms) > LATE_MS {
+        let late_ms = now_ms.saturating_sub(self.wake_at_ms);
+        if late_ms > LATE_MS {
             self.forgive_silence(now_ms);
+        }
+        if self.was_leading && late_ms <= MAX_BUSY_MS {
+            self.busy.push(late_ms, now_ms);
         }
         if now_ms >= self.ping_at_ms {
             self.clock.adjust(host, self.group_offset_ms(now_ms));
@@ -271,6 +300,7 @@ impl Consensus {
         self.flush(host);
         let role_at_ms = self.lead_wake_at_ms().unwrap_or_else(|| self.election.wake_at_ms());
         self.wake_at_ms = self.ping_at_ms.min(role_at_ms).max(now_ms);
+        self.was_leading = self.lead.is_some();
     }
 
     pub(crate) fn wake_at_ms(&self) -> u64 {

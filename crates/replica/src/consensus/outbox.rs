@@ -99,7 +99,12 @@ impl Consensus {
             return;
         }
         let message = RaftMessage::from_raft(message);
-        Message::Raft { from: self.incarnation, to: incarnation, message }.send(host, self.config.id, to);
+        let sent_ms = host.uptime_ms();
+        Message::Raft { from: self.incarnation, to: incarnation, sent_ms, message }.send(
+            host,
+            self.config.id,
+            to,
+        );
     }
 
     fn incarnation_of(&self, number: u16) -> Option<Incarnation> {

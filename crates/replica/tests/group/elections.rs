@@ -66,6 +66,63 @@ fn a_leaders_death_freeze_or_isolation_costs_under_half_a_second() {
 }
 
 #[test]
+fn a_leader_that_hangs_up_is_replaced_in_a_few_round_trips() {
+    let waits_ms = for_seeds(0..40, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        world.kill(leader);
+        world.run(2);
+        world.numbers().for_each(|number| world.hang_up(leader, number));
+        longest_wait_ms(&mut world, 1_000)
+    });
+    assert!(worst_ms("leader hung up", waits_ms) < 70);
+}
+
+#[test]
+fn one_broken_connection_deposes_nobody() {
+    for_seeds(0..10, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        let term = world.status(leader).term;
+        for number in world.numbers() {
+            world.hang_up(leader, number);
+            assert!(longest_wait_ms(&mut world, 300) < 30);
+        }
+        assert_eq!(world.status(leader).term, term);
+    });
+}
+
+#[test]
+fn a_leader_that_has_been_busy_is_waited_for_longer() {
+    for_seeds(0..10, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        for stall_ms in [130, 220, 300, 300] {
+            world.pause(leader, stall_ms);
+            world.run(1_000);
+            assert_eq!(world.leader(), Some(leader));
+        }
+        world.run(20_000);
+        world.pause(leader, 300);
+        world.run(1_000);
+        assert_ne!(world.leader(), Some(leader));
+    });
+}
+
+#[test]
+fn two_leaders_of_five_dying_in_a_row_cost_two_timeouts() {
+    let waits_ms = for_seeds(0..20, |seed| {
+        let (mut world, first) = busy_group(2 * seed + 1);
+        world.nodes.iter_mut().for_each(|node| node.delay_ms = 20);
+        world.run(2_000);
+        let (start_ms, elected) = (world.now_ms(), world.reached(Point::Elected));
+        world.kill(first);
+        world.run_until(1_000, |world| world.reached(Point::Elected) > elected).unwrap();
+        let second = world.numbers().find(|&it| it != first && world.status(it).leader == Some(it));
+        world.kill(second.unwrap());
+        world.now_ms() - start_ms + world.time_to_commit_ms(2_000).unwrap()
+    });
+    assert!(worst_ms("two leaders gone, 20 ms apart", waits_ms) < 800);
+}
+
+#[test]
 fn a_leader_that_cannot_hear_gives_way() {
     let waits_ms = for_seeds(0..20, |seed| {
         let (mut world, leader) = busy_group(seed);

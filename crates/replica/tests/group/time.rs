@@ -1,5 +1,7 @@
 //! Rule 8: the group's time.
 
+use sb_replica::Operation;
+
 use crate::{node::EPOCH_MS, world::World};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -45,7 +47,9 @@ fn a_replica_that_starts_on_a_wrong_clock_is_outvoted_and_then_put_right() {
         world.start(1);
         world.run(1_000);
         world.kill(0);
-        world.run(1_000);
+        world.run(970);
+        world.operate(world.leader().unwrap(), Operation::HandOver(Some(1))).unwrap();
+        world.run(30);
         assert_eq!(world.leader(), Some(1));
         assert!(error_ms(&mut world, 1).abs() <= 2);
 

@@ -173,6 +173,14 @@ impl World {
         self.node(number).paused_until_ms = 0;
     }
 
+    /// Tells `to`, if it runs, that the connection from `from` has closed.
+    pub(crate) fn hang_up(&mut self, from: u16, to: u16) {
+        if let Some(process) = &mut self.nodes[usize::from(to)].process {
+            self.host.started_ms = process.started_ms;
+            process.replica.hung_up(&self.host, NodeId { number: from, ..process.replica.status().id });
+        }
+    }
+
     pub(crate) fn cut_power(&mut self, number: u16) {
         self.kill(number);
         self.nodes[usize::from(number)].disk.power_loss(&mut || self.host.random.next_u64());
