@@ -7,8 +7,8 @@ use sb_client::{
     api::{MAX_WAIT_MS, Reply, WaitForHeight, WaitForOutcome},
 };
 use sb_host::Host;
-use sb_protocol::{BundleId, Name, Status};
-use sb_service::{Request, Response};
+use sb_protocol::{BundleId, Name, NodeId, Status};
+use sb_service::{Message, Request, Response};
 
 use crate::{
     CallId, FeedId, Gateway,
@@ -107,16 +107,20 @@ impl Gateway {
 
     /// Puts to each leader the watched ids that it may not know. These calls are never given up.
     pub(crate) fn renew_watches(&mut self, host: &mut dyn Host) {
-        let now_ms = host.uptime_ms();
+        let (now_ms, network) = (host.uptime_ms(), &self.config.network);
         let sweep = self.feeds.take_sweep(now_ms);
         for (&name, group) in &mut self.groups {
             if sweep {
                 let is_there = |watcher| !matches!(watcher, Watcher::Feed(id) if !self.feeds.is_open(id));
                 group.watches.keep_watchers(is_there);
             }
-            for question in group.watches.next_round(now_ms) {
+            for question in group.watches.next_round(now_ms, 4 * network.delay_ms) {
                 let request = Request::Status { ids: question.ids.clone(), watch: true };
                 self.caller.call(host, name, request, Purpose::Watch(question));
+            }
+            if let Some(poll) = group.watches.next_poll(now_ms).map(|ids| Message::Poll { ids }) {
+                let members = network.members(name).unwrap_or_default();
+                members.iter().for_each(|&number| poll.send(host, NodeId { group: name, number }));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The bundles of one group whose outcomes a gateway waits for.
 
 use sb_protocol::{BundleId, Status};
-use sb_service::Request;
+use sb_service::{Message, Request};
 use smallvec::SmallVec;
 
 use crate::{CallId, FeedId, Map, Origin, Seed};
@@ -10,6 +10,8 @@ use crate::{CallId, FeedId, Map, Origin, Seed};
 const MAX_WATCHERS: usize = 1 << 20;
 /// The pause after a leader could not answer.
 const ASK_AGAIN_AFTER_MS: u64 = 50;
+/// Between two polls of a group's replicas, and before the first, beyond what a round must take.
+const POLL_GAP_MS: u64 = 60;
 
 /// Who waits for an outcome.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +45,7 @@ pub(crate) struct Watches {
     round: u64,
     questions_open: usize,
     next_round_ms: u64,
+    next_poll_ms: u64,
 }
 
 impl Watches {
@@ -55,6 +58,7 @@ impl Watches {
             round: 0,
             questions_open: 0,
             next_round_ms: 0,
+            next_poll_ms: 0,
         }
     }
 
@@ -123,8 +127,8 @@ impl Watches {
         self.all_in_doubt = true;
     }
 
-    /// Begins a round, if one is needed and the last is over.
-    pub(crate) fn next_round(&mut self, now_ms: u64) -> Vec<Question> {
+    /// Begins a round, if one is needed and the last is over. It should take about `round_ms`.
+    pub(crate) fn next_round(&mut self, now_ms: u64, round_ms: u64) -> Vec<Question> {
         if self.questions_open > 0 || now_ms < self.next_round_ms {
             return Vec::new();
         }
@@ -132,9 +136,19 @@ impl Watches {
         if std::mem::take(&mut self.all_in_doubt) {
             ids = self.by_id.keys().copied().collect();
         }
+        self.next_poll_ms = now_ms + round_ms + POLL_GAP_MS;
         self.round += u64::from(!ids.is_empty());
         self.questions_open = ids.len().div_ceil(Request::MAX_IDS);
         ids.chunks(Request::MAX_IDS).map(|ids| Question { ids: ids.to_vec(), round: self.round }).collect()
+    }
+
+    /// Some of the watched ids, if the round is overdue and it is time to put them to every replica.
+    pub(crate) fn next_poll(&mut self, now_ms: u64) -> Option<Vec<BundleId>> {
+        if self.questions_open == 0 || self.by_id.is_empty() || now_ms < self.next_poll_ms {
+            return None;
+        }
+        self.next_poll_ms = now_ms + POLL_GAP_MS;
+        Some(self.by_id.keys().take(Message::MAX_POLLED_IDS).copied().collect())
     }
 
     /// Takes the answer to `question`, and returns the statuses that the watchers are to hear.

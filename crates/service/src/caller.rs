@@ -186,6 +186,7 @@ impl<T> Caller<T> {
                     group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen.saturating_add(1));
                 self.events.push_back(CallEvent::Outcomes(outcomes));
             }
+            Message::Polled { outcomes } => return self.events.push_back(CallEvent::Outcomes(outcomes)),
             Message::Pong { term, stamp, forgotten, pulse } => {
                 let was_sought =
                     group.leader.as_ref().is_none_or(|it| now_ms > it.heard_ms + search_after_ms);

@@ -19,6 +19,11 @@ const MAX_SHARED_JOBS: usize = 32;
 /// A job that a follower has not returned in this time is taken back.
 const TAKE_BACK_MS: u64 = 400;
 
+/// Up to this many waiting bundles are no backlog to share out...
+const FEW_BUNDLES: usize = 4 * JOB_BUNDLES;
+/// ...but if they wait for this long, every follower is given a copy, and the first answer counts.
+const HEDGE_AFTER_MS: u64 = 60;
+
 /// What checking came to, for each bundle of a batch in order.
 pub type Verdicts = Vec<Result<Arc<CheckedBundle>, Refusal>>;
 
@@ -35,11 +40,11 @@ pub(crate) fn check_here(
     host: &mut dyn Host,
     network: &Arc<Network>,
     (job, asked_by): (u64, Option<NodeId>),
-    bundles: Vec<SignedBundle>,
+    bundles: Arc<[SignedBundle]>,
 ) {
     let network = network.clone();
     let work = move || {
-        let verdicts = SignedBundle::check_all(bundles, &network);
+        let verdicts = SignedBundle::check_all(bundles.to_vec(), &network);
         let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
         Box::new(CheckedHere { job, verdicts, asked_by }) as _
     };
@@ -52,6 +57,11 @@ struct Batch<T> {
     results: Vec<Option<Verdicts>>,
 }
 
+struct Local {
+    since_ms: u64,
+    bundles: Arc<[SignedBundle]>,
+}
+
 struct Shared {
     follower: NodeId,
     since_ms: u64,
@@ -62,11 +72,13 @@ struct Shared {
 pub(crate) struct Checker<T> {
     next_job: u64,
     batches: BTreeMap<u64, Batch<T>>,
-    /// Since when each job on this machine has been waiting.
-    local: BTreeMap<u64, u64>,
+    /// The jobs on this machine.
+    local: BTreeMap<u64, Local>,
     /// How many bundles those jobs have.
     local_bundles: usize,
     shared: BTreeMap<u64, Shared>,
+    /// Jobs from this one on have not been hedged.
+    unhedged: u64,
 }
 
 impl<T> Checker<T> {
@@ -79,12 +91,13 @@ impl<T> Checker<T> {
             local: BTreeMap::new(),
             local_bundles: 0,
             shared: BTreeMap::new(),
+            unhedged: next_job,
         }
     }
 
     /// For how long the oldest job on this machine has been waiting.
     fn delay_ms(&self, host: &dyn Host) -> u64 {
-        self.local.first_key_value().map_or(0, |(_, since_ms)| host.uptime_ms() - since_ms)
+        self.local.first_key_value().map_or(0, |(_, job)| host.uptime_ms() - job.since_ms)
     }
 
     /// For how long a new job would wait. A few old jobs show a pause, and are no sign of overload.
@@ -104,18 +117,16 @@ impl<T> Checker<T> {
         followers: impl FnOnce() -> Vec<NodeId>,
         (tag, bundles): (T, Vec<SignedBundle>),
     ) {
-        let followers = if self.delay_ms(host) >= SHARE_AFTER_MS { followers() } else { Vec::new() };
+        let has_backlog = self.local_bundles > FEW_BUNDLES && self.delay_ms(host) >= SHARE_AFTER_MS;
+        let followers = if has_backlog { followers() } else { Vec::new() };
         let jobs = bundles.len().div_ceil(JOB_BUNDLES).max(1);
         self.batches.insert(self.next_job, Batch { tag, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
-            let bundles = bundles.by_ref().take(JOB_BUNDLES);
-            if let Some(follower) = self.least_busy(&followers) {
-                let bundles: Arc<[_]> = bundles.collect();
-                Message::Check { job, bundles: bundles.clone() }.send(host, follower);
-                self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
-            } else {
-                self.run_here(host, network, job, bundles.collect());
+            let bundles = bundles.by_ref().take(JOB_BUNDLES).collect();
+            match self.least_busy(&followers) {
+                Some(follower) => self.share(host, follower, job, bundles),
+                None => self.run_here(host, network, job, bundles),
             }
         }
         self.next_job += jobs as u64;
@@ -128,36 +139,63 @@ impl<T> Checker<T> {
         (jobs < MAX_SHARED_JOBS.min(self.local.len())).then_some(follower)
     }
 
+    fn share(&mut self, host: &mut dyn Host, follower: NodeId, job: u64, bundles: Arc<[SignedBundle]>) {
+        Message::Check { job, bundles: bundles.clone() }.send(host, follower);
+        self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
+    }
+
     fn run_here(
         &mut self,
         host: &mut dyn Host,
         network: &Arc<Network>,
         job: u64,
-        bundles: Vec<SignedBundle>,
+        bundles: Arc<[SignedBundle]>,
     ) {
-        self.local.insert(job, host.uptime_ms());
+        self.local.insert(job, Local { since_ms: host.uptime_ms(), bundles: bundles.clone() });
         self.local_bundles += bundles.len();
         check_here(host, network, (job, None), bundles);
     }
 
-    /// Takes back the jobs that followers have kept for too long, and says when to look again.
-    pub(crate) fn advance(&mut self, host: &mut dyn Host, network: &Arc<Network>) -> u64 {
+    /// Finds other hands for the jobs that are overdue, and says when to look again.
+    pub(crate) fn advance(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Arc<Network>,
+        followers: impl Fn() -> Vec<NodeId>,
+    ) -> u64 {
+        self.take_back(host, network).min(self.hedge(host, followers))
+    }
+
+    fn take_back(&mut self, host: &mut dyn Host, network: &Arc<Network>) -> u64 {
         while let Some(oldest) = self.shared.first_entry() {
             let due_ms = oldest.get().since_ms + TAKE_BACK_MS + 2 * network.delay_ms;
             if host.uptime_ms() < due_ms {
                 return due_ms;
             }
             let (job, shared) = oldest.remove_entry();
-            self.run_here(host, network, job, shared.bundles.to_vec());
+            self.run_here(host, network, job, shared.bundles);
+        }
+        u64::MAX
+    }
+
+    /// A few jobs that wait for long show a machine that something else keeps busy.
+    fn hedge(&mut self, host: &mut dyn Host, followers: impl Fn() -> Vec<NodeId>) -> u64 {
+        while let Some((&job, Local { since_ms, bundles })) = self.local.range(self.unhedged..).next() {
+            if host.uptime_ms() < since_ms + HEDGE_AFTER_MS {
+                return since_ms + HEDGE_AFTER_MS;
+            }
+            self.unhedged = job + 1;
+            if self.local_bundles <= FEW_BUNDLES {
+                let check = Message::Check { job, bundles: bundles.clone() };
+                followers().into_iter().for_each(|follower| check.send(host, follower));
+            }
         }
         u64::MAX
     }
 
     /// Takes a result from this machine. Returns its batch, if that is now complete.
     pub(crate) fn checked_here(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
-        self.local.remove(&job)?;
-        self.local_bundles -= verdicts.len();
-        self.finish(job, verdicts)
+        self.local.contains_key(&job).then(|| self.finish(job, verdicts))?
     }
 
     /// Takes a follower's result. Returns its batch, if that is now complete.
@@ -166,17 +204,19 @@ impl<T> Checker<T> {
         job: u64,
         ids: Vec<Result<BundleId, Refusal>>,
     ) -> Option<(T, Verdicts)> {
-        if self.shared.get(&job)?.bundles.len() != ids.len() {
-            return None;
-        }
-        let shared = self.shared.remove(&job)?;
-        let verdicts = ids.into_iter().zip(shared.bundles.iter().cloned()).map(|(id, signed)| {
+        let bundles =
+            self.shared.get(&job).map(|it| &it.bundles).or(self.local.get(&job).map(|it| &it.bundles));
+        let bundles = bundles.filter(|bundles| bundles.len() == ids.len())?;
+        let verdicts = ids.into_iter().zip(bundles.iter().cloned()).map(|(id, signed)| {
             Ok(Arc::new(CheckedBundle { id: id?, bundle: signed.bundle, signatures: signed.signatures }))
         });
-        self.finish(job, verdicts.collect())
+        let verdicts = verdicts.collect();
+        self.finish(job, verdicts)
     }
 
     fn finish(&mut self, job: u64, verdicts: Verdicts) -> Option<(T, Verdicts)> {
+        self.shared.remove(&job);
+        self.local_bundles -= self.local.remove(&job).map_or(0, |local| local.bundles.len());
         let (&first, batch) = self.batches.range_mut(..=job).next_back().expect("a job has a batch");
         batch.results[(job - first) as usize] = Some(verdicts);
         if batch.results.iter().any(Option::is_none) {

@@ -6,7 +6,7 @@ use sb_host::{Host, Lane};
 use sb_protocol::{
     Bundle, BundleId, CheckedBundle, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
 };
-use sb_replica::{Replica, Ticket};
+use sb_replica::{Machine, Replica, Ticket};
 use sb_store::{Store, StoreError};
 
 use crate::{
@@ -218,9 +218,17 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
-        let (group, replica) = (self.group, &self.replica);
-        let followers =
-            || replica.healthy_peers().into_iter().map(|number| NodeId { group, number }).collect();
+        let followers = || followers(self.group, self.replica);
         self.office.checker.submit(self.host, self.network, followers, (purpose, bundles));
     }
+
+    /// Returns when to be called again.
+    pub(crate) fn advance_checks(&mut self) -> u64 {
+        self.office.checker.advance(self.host, self.network, || followers(self.group, self.replica))
+    }
+}
+
+/// Those that can be given signatures to check.
+fn followers<M: Machine>(group: Name, replica: &Replica<M>) -> Vec<NodeId> {
+    replica.healthy_peers().into_iter().map(|number| NodeId { group, number }).collect()
 }

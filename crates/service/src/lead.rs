@@ -3,13 +3,14 @@
 use std::{collections::VecDeque, mem};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Cancellation, NodeId, Refusal, SignedBundle, Status, eip712};
+use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
     BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route,
     Trouble, Verdicts,
     intake::{Gathered, Saving, Senders, gather_ms},
+    lobby::callers,
     machine::Applied,
 };
 
@@ -21,6 +22,9 @@ const MAX_UNCONFIRMED: usize = 1 << 14;
 /// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
 const ANNOUNCEMENTS: u32 = 3;
 const ANNOUNCE_MS: u64 = 60;
+/// A new leader takes this long to gather what callers send again, before it goes on with the slot.
+/// Otherwise a bundle that the failover has held up could just miss that slot, and wait for another.
+const SETTLE_MS: u64 = 10;
 /// Housekeeping comes this far into each second, when the slot's own work is done.
 const TIDY_OFFSET_MS: u64 = 650;
 
@@ -49,6 +53,7 @@ pub(crate) struct Lead<L> {
     awaited: VecDeque<(Ticket, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
     announced: (u32, u64),
+    settling_until_ms: Option<u64>,
     tidied_second: u64,
 }
 
@@ -62,6 +67,7 @@ impl<L: Leader> Lead<L> {
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
             announced: (0, 0),
+            settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
         }
     }
@@ -255,18 +261,23 @@ impl<L: Leader> Lead<L> {
     }
 
     pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>) {
-        let mut healthy = cx.replica.healthy_peers();
-        healthy.extend(cx.replica.leader());
-        healthy.sort_unstable();
+        let healthy = cx.replica.healthy_members();
         let pulse = Pulse { time_ms: cx.time_ms(), healthy, ..L::pulse(cx.core()) };
         cx.office.desk.pong(cx.host, to, awaited, cx.replica.term(), pulse);
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
-        let checks_ms = cx.office.checker.advance(cx.host, cx.network);
+        let checks_ms = cx.advance_checks();
         let wakes =
-            [checks_ms, self.announce(cx), self.flush_when_due(cx), self.role.advance(cx), self.tidy(cx)];
+            [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
         wakes.into_iter().min().expect("not empty")
+    }
+
+    fn advance_role(&mut self, cx: &mut Context<L>) -> u64 {
+        if self.settling_until_ms.take_if(|until_ms| cx.host.uptime_ms() >= *until_ms).is_some() {
+            self.flush(cx);
+        }
+        self.settling_until_ms.unwrap_or_else(|| self.role.advance(cx))
     }
 
     fn flush_when_due(&mut self, cx: &mut Context<L>) -> u64 {
@@ -288,13 +299,7 @@ impl<L: Leader> Lead<L> {
         let (count, due_ms) = self.announced;
         if count < ANNOUNCEMENTS && cx.host.uptime_ms() >= due_ms {
             self.announced = (count + 1, cx.host.uptime_ms() + ANNOUNCE_MS);
-            let network = cx.network;
-            let builders = network.builders.iter().filter(|_| network.ledger(cx.group).is_some());
-            let builders =
-                builders.flat_map(|it| it.members.iter().map(|&number| NodeId { group: it.name, number }));
-            let callers: Vec<_> =
-                network.gateways.iter().copied().map(NodeId::gateway).chain(builders).collect();
-            callers.into_iter().for_each(|caller| self.pong(cx, &Route::direct(caller), Vec::new()));
+            callers(cx.network, cx.group).for_each(|caller| self.pong(cx, &caller, Vec::new()));
         }
         if self.announced.0 < ANNOUNCEMENTS { self.announced.1 } else { u64::MAX }
     }

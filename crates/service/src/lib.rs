@@ -29,6 +29,7 @@ mod desk;
 mod health;
 mod intake;
 mod lead;
+mod lobby;
 mod machine;
 mod message;
 mod route;

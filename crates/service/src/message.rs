@@ -25,6 +25,10 @@ pub enum Message {
     Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, pulse: Pulse },
     /// The final statuses of watched bundles.
     Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
+    /// A gateway whose leader is slow to answer asks every replica which of these bundles are final.
+    Poll { ids: Vec<BundleId> },
+    /// Those that a replica knows to be. An outcome never changes, so it need not lead to tell one.
+    Polled { outcomes: Vec<(BundleId, Status)> },
     /// A leader asks one of its followers to check signatures for it.
     Check { job: u64, bundles: Arc<[SignedBundle]> },
     /// The follower's verdicts.
@@ -35,6 +39,9 @@ pub enum Message {
 }
 
 impl Message {
+    /// The most ids in one [`Message::Poll`].
+    pub const MAX_POLLED_IDS: usize = 4096;
+
     /// Sends it.
     pub fn send(&self, host: &mut dyn Host, to: NodeId) {
         host.send(to, Channel::Service, wire::encode(self).into());

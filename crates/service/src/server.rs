@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
-use sb_protocol::{Name, Network, NodeId, wire};
-use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig};
+use sb_protocol::{BundleId, Name, Network, NodeId, wire};
+use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
     Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus, Trouble,
@@ -13,6 +13,7 @@ use crate::{
     desk::{Desk, RecentCalls},
     health,
     lead::Lead,
+    lobby::Lobby,
 };
 
 /// One replica of a group whose leader is an `L`.
@@ -21,6 +22,7 @@ pub struct Server<L: Leader> {
     network: Arc<Network>,
     settings: L::Settings,
     replica: Replica<GroupMachine<L::Core>>,
+    lobby: Option<Lobby>,
     lead: Option<(Lead<L>, Office)>,
     recent_calls: RecentCalls,
 }
@@ -35,7 +37,15 @@ impl<L: Leader> Server<L> {
     ) -> Result<Self, Fatal> {
         let group = config.id.group;
         let replica = Replica::new(config, disk, Arc::new(setup), host)?;
-        Ok(Self { group, network, settings, replica, lead: None, recent_calls: RecentCalls::default() })
+        Ok(Self {
+            group,
+            network,
+            settings,
+            replica,
+            lobby: None,
+            lead: None,
+            recent_calls: RecentCalls::default(),
+        })
     }
 
     /// The group's state as far as this replica has applied the log, once it is loaded.
@@ -67,10 +77,7 @@ impl<L: Leader> Server<L> {
 
     /// The node's state.
     pub fn status(&self) -> ServerStatus {
-        let pulse = self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
-            time_ms: machine.time_ms,
-            ..L::pulse(&machine.core)
-        });
+        let pulse = self.pulse();
         let oldest_ms = pulse.open.iter().map(|link| link.slot * self.network.slot_ms).min();
         let mut gauges = vec![
             Gauge::new("slot", pulse.slot),
@@ -92,6 +99,25 @@ impl<L: Leader> Server<L> {
             pulse,
             gauges,
             troubles,
+        }
+    }
+
+    /// How the group is doing, as far as this replica has applied the log.
+    fn pulse(&self) -> Pulse {
+        self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
+            time_ms: machine.time_ms,
+            ..L::pulse(&machine.core)
+        })
+    }
+
+    /// Keeps a lobby for as long as this replica is elected and does not lead yet.
+    fn tend_lobby(&mut self, host: &mut dyn Host) {
+        let (term, is_wanted) = (self.replica.term(), self.lead.is_none() && self.replica.is_elected());
+        self.lobby.take_if(|lobby| !is_wanted || lobby.term != term);
+        if is_wanted && self.lobby.is_none() {
+            let healthy = self.replica.healthy_members();
+            let pulse = Pulse { time_ms: self.replica.time_ms(host), healthy, ..self.pulse() };
+            self.lobby = Some(Lobby::open(host, &self.network, self.group, term, &pulse));
         }
     }
 
@@ -118,11 +144,13 @@ impl<L: Leader> Server<L> {
             )));
         }
         let clock = (replica.time_ms(host).max(logged.time_ms), host.uptime_ms());
-        let mut office =
-            Office { desk: Desk::new(host), checker: Checker::new(host), reads: 0, clock, slot_shift_ms: 0 };
+        let lobby = self.lobby.take().filter(|lobby| lobby.term == replica.term());
+        let (desk, calls) = lobby.map_or_else(|| (Desk::new(host), Vec::new()), |it| (it.desk, it.calls));
+        let mut office = Office { desk, checker: Checker::new(host), reads: 0, clock, slot_shift_ms: 0 };
         let lead =
             Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
         self.lead = Some((lead, office));
+        calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
         Ok(())
     }
 
@@ -146,6 +174,7 @@ impl<L: Leader> Server<L> {
                 }
             }
         }
+        self.tend_lobby(host);
         Ok(any)
     }
 
@@ -171,11 +200,35 @@ impl<L: Leader> Server<L> {
                 return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
             }
             Message::Check { job, bundles } if from.group == self.group => {
-                return check_here(host, &self.network, (job, Some(from)), bundles.to_vec());
+                return check_here(host, &self.network, (job, Some(from)), bundles);
             }
+            Message::Poll { ids } if from.is_gateway() => return self.answer_poll(host, from, &ids),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
             _ => {}
         }
+        match &mut self.lobby {
+            Some(lobby) => lobby.keep(route, message),
+            None => self.serve_as_leader(host, route, message),
+        }
+    }
+
+    fn answer_poll(&self, host: &mut dyn Host, gateway: NodeId, ids: &[BundleId]) {
+        let Some((machine, _)) = self.replica.machine().filter(|_| self.replica.standing() == Standing::Good)
+        else {
+            return;
+        };
+        let own =
+            ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| self.network.home(id) == Some(self.group));
+        let outcomes: Vec<_> = own
+            .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_final())?)))
+            .collect();
+        if !outcomes.is_empty() {
+            Message::Polled { outcomes }.send(host, gateway);
+        }
+    }
+
+    fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, message: Message) {
+        let from = route.peer;
         self.as_leader(host, |lead, cx| match message {
             Message::Call { serial, request } => {
                 if route.relays() > 0 {
@@ -207,6 +260,10 @@ impl<L: Leader> Process for Server<L> {
                 Err(error) => tracing::warn!(%from, %error, "dropped a message"),
             },
         }
+    }
+
+    fn hung_up(&mut self, host: &mut dyn Host, peer: NodeId) {
+        self.replica.hung_up(host, peer);
     }
 
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {

@@ -31,7 +31,12 @@ pub struct Waits {
 impl Waits {
     /// How many there were.
     pub fn count(&self) -> u64 {
-        self.by_step.values().sum()
+        self.count_from(0)
+    }
+
+    /// How many took `ms`, rounded down to a tenth of a second, or longer.
+    pub fn count_from(&self, ms: u64) -> u64 {
+        self.by_step.range(ms / STEP_MS..).map(|(_, count)| count).sum()
     }
 
     /// The longest.

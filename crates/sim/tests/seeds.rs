@@ -62,6 +62,15 @@ fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
 }
 
 #[test]
+fn failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way() {
+    use FaultKind::{BadLink, CrashAtPoint, Cut, Pause, PowerLoss, SlowChecks, SlowDisk};
+    let faults = vec![CrashAtPoint, PowerLoss, Pause, Cut, BadLink, SlowDisk, SlowChecks];
+    let focus = Focus { faults: Some(faults), changes: Some(Vec::new()), delay_ms: Some(20) };
+    let singles = pass(0..200, &focus).healthy_singles;
+    assert!(singles.count_from(1500) < singles.count() / 2000, "{singles}");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let outcomes: Vec<_> =
         (0..4).map(|seed| (run(seed, &Focus::default()), run(seed, &Focus::default()))).collect();

@@ -3,7 +3,7 @@ use sb_client::{
     api::{GetTraffic, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
 };
 use sb_gateway::FeedId;
-use sb_protocol::{BundleId, Status, WaitingFor};
+use sb_protocol::{BundleId, NodeId, Status, WaitingFor};
 use sb_service::{Request, Response, Trouble};
 
 use crate::stage::*;
@@ -75,6 +75,23 @@ fn outcomes_are_asked_for_again_after_a_lost_notice_or_a_new_leader() {
         stage.respond(&asked, Response::Statuses(vec![APPLIED]));
         assert_eq!(stage.told(), [(feed, id, APPLIED)]);
     }
+}
+
+#[test]
+fn any_replica_may_tell_an_outcome_once_the_leader_is_slow_to() {
+    let (mut stage, feed, id) = watching();
+    stage.pass(900);
+    assert_eq!(stage.polled, []);
+    stage.lose_notice(MONEY);
+    stage.pass(250);
+    asked_to_watch(&mut stage, id);
+    let follower = NodeId { group: MONEY, number: 2 };
+    assert!(stage.polled.contains(&(follower, vec![id])));
+    stage.answer_poll(follower, vec![(id, APPLIED)]);
+    assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+    stage.polled.clear();
+    stage.pass(500);
+    assert_eq!(stage.polled, []);
 }
 
 #[test]

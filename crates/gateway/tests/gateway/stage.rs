@@ -131,6 +131,8 @@ pub(crate) struct Stage {
     calls: u64,
     answers: BTreeMap<CallId, Result<Reply, ApiError>>,
     told: Vec<(FeedId, Report)>,
+    /// Which replicas have been polled, and for what.
+    pub(crate) polled: Vec<(NodeId, Vec<BundleId>)>,
 }
 
 impl Stage {
@@ -146,9 +148,18 @@ impl Stage {
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
         let mut world = World::default();
         let gateway = Gateway::new(config, &mut world);
-        let (answers, told) = Default::default();
-        let mut stage =
-            Self { gateway, origin: client(1, 1), world, wake_ms: 0, leaders, calls: 0, answers, told };
+        let (answers, told, polled) = Default::default();
+        let mut stage = Self {
+            gateway,
+            origin: client(1, 1),
+            world,
+            wake_ms: 0,
+            leaders,
+            calls: 0,
+            answers,
+            told,
+            polled,
+        };
         stage.pass(100);
         stage
     }
@@ -234,6 +245,12 @@ impl Stage {
         self.say(group, &Message::Notice { stamp, outcomes });
     }
 
+    pub(crate) fn answer_poll(&mut self, from: NodeId, outcomes: Vec<(BundleId, Status)>) {
+        let message = wire::encode(&Message::Polled { outcomes });
+        self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+        self.settle();
+    }
+
     pub(crate) fn lose_notice(&mut self, group: Name) -> Stamp {
         self.leader(group).stamp.notices += 1;
         self.leader(group).stamp
@@ -296,10 +313,9 @@ impl Stage {
 
     fn arrive(&mut self, NodeId { group, number }: NodeId, bytes: &[u8]) {
         let leader = self.leader(group);
-        if !leader.is_up || leader.number != number {
-            return;
-        }
         match wire::decode(bytes).unwrap() {
+            Message::Poll { ids } => self.polled.push((NodeId { group, number }, ids)),
+            _ if !leader.is_up || leader.number != number => {}
             Message::Call { serial, request } => {
                 leader.inbox.push(Asked {
                     group,

@@ -14,6 +14,9 @@ use crate::{Candidate, ChainCommand};
 const SINGLE_WITHIN_MS: u64 = 2000;
 /// How much of that is kept back from a single that waits on a hold, for an election.
 const SINGLE_SLACK_MS: u64 = 700;
+/// What a leader saves this soon, plus two round trips, may have been sent again after a failover.
+/// Such a single is older than it looks, and has no time left to wait on a hold.
+const RESENT_WITHIN_MS: u64 = 20;
 /// A builder group that was silent for this long before the slot began is not waited for.
 const BUILDER_SILENCE_MS: u64 = 600;
 /// A leader that is elected after the grace gives the builders this long to find it and offer again.
@@ -156,10 +159,12 @@ impl Slot {
         if !self.cutting && !is_stalled && now > self.sealing.max(cx.core().sealed_slot()) {
             self.cutting = true;
             let next_cut_ms = (now + 1) * cx.network.slot_ms;
+            let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
+            let in_time_from_ms = (next_cut_ms + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
             cx.propose(ChainCommand::Cut {
                 slot: now,
                 max_singles: cx.settings.policy.block_size().singles,
-                patient_from_ms: (next_cut_ms + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS),
+                patient_from_ms: in_time_from_ms.max(resent_until_ms),
             });
         }
         cx.uptime_at(now + 1, 0)
