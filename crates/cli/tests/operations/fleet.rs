@@ -21,13 +21,20 @@ pub(crate) struct Fleet {
     /// Drawn, so that fleets do not meet although they use the same ports.
     subnet: [u8; 2],
     directory: TempDir,
+    /// For every command, and so for every node.
+    pub(crate) environment: &'static [(&'static str, &'static str)],
 }
 
 impl Fleet {
     /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
     pub(crate) async fn init(hosts: u8) -> Self {
         let subnet = [rand::random_range(1..255), rand::random()];
-        let fleet = Self { running: BTreeMap::new(), subnet, directory: tempfile::tempdir().unwrap() };
+        let fleet = Self {
+            running: BTreeMap::new(),
+            subnet,
+            directory: tempfile::tempdir().unwrap(),
+            environment: &[],
+        };
         let mut description =
             format!("network.max_lifetime_s = {}\nhosts.expose = ['rpc', 'monitor']\n", LIFETIME_S + 2);
         description.extend(
@@ -178,7 +185,7 @@ impl Fleet {
     fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.args(arguments.split_whitespace()).env("SUPERBUILDER_OPERATOR", "operator");
-        command.current_dir(self.directory.path()).kill_on_drop(true);
+        command.envs(self.environment.iter().copied()).current_dir(self.directory.path()).kill_on_drop(true);
         command
     }
 }

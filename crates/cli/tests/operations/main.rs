@@ -6,6 +6,7 @@ mod fleet;
 mod interruptions;
 mod load;
 mod local;
+mod logs;
 mod nodes;
 
 use std::time::{Duration, Instant};
