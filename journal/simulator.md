@@ -113,3 +113,10 @@ Both rules judged the same 1,500 runs (seeds from 0), in which 143,780 singles w
 | by the new rule alone | 10,506 | 0 |
 | by the old rule alone | 0 | |
 | by neither | 6,545 | 1,616 |
+
+In 6,000 more, from 9,000,000, the new rule alone held 44,815 singles, none of them late, and the old rule alone again none. Both found two late, in
+seed 9001476.
+
+The operator's guard before an override sees only damage that has been found, so in principle it could destroy the last good copy of damage that has
+not. But a disk is harmed only while its node is down, and the scrub begins at the load and reads these small states in a job or two, sooner than
+a replica rejoins and is elected. 6,000 overrides among corrupted disks, half of them with slow disks too, raised no false alarm. A real scrub takes far longer.
