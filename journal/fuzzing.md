@@ -33,6 +33,8 @@ log, the manifest and replication were run again after the fixes that they led t
 | a node's config | `NodeConfig::load` | 10,000,000 | 60% | 272 |
 | the network file | `NetworkFile::load` | 10,000,000 | 33% | 476 |
 | a scenario | `Scenario::parse` | 10,000,000 | 41% | 476 |
+| the admin port's requests | live ledgers, a builder group and a gateway, each taking its own revisions | 600,000 | 28% | 131 |
+| the parameters of subscriptions | a live gateway, in the calls that serve them | 600,000 | 59% | 21 |
 | framing between nodes | `Frames`, in `sb-node`'s own tests | 10,000,000 | not counted | 10 |
 
 It found seven panics and an unbounded allocation, which are in `bugs-found.md`. None was in a decoder
@@ -49,5 +51,5 @@ found a panic. A group that is disturbed from birth probably never gets far enou
 - A command or a checkpoint's head that has a good checksum but that a ledger or builder never wrote.
   The replica's files are fuzzed under a machine that takes any command. Replicas are trusted not to lie.
 - TLS, HTTP and WebSocket framing, and certificates, which are the libraries' own.
-- The admin port's requests, which need the operator's credential, and the parameters of subscriptions.
+- An override, which breaks invariants by design, and what a lab node does with its switches and traps.
 - Wrong answers: these tests look only for panics. The simulator and the record check look for those.

@@ -121,7 +121,7 @@ impl NetworkFile {
     }
 
     /// The network that `node` is to run on.
-    pub(crate) fn network_for(&self, node: NodeId) -> Network {
+    pub fn network_for(&self, node: NodeId) -> Network {
         let mut network = self.network.clone();
         if network.builder(node.group).is_none() {
             network.builders.truncate(self.confirmed_builders().len());

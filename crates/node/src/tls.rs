@@ -2,7 +2,7 @@
 //!
 //! A certificate names its holder and its network in a DNS name that is never looked up, such as
 //! `2.payments-0.tidewell.superbuilder`. The version and purpose of a connection are its ALPN
-//! protocol, such as `superbuilder/1/service`, so checking them costs no round trip.
+//! protocol, such as `superbuilder/2/service`, so checking them costs no round trip.
 
 use std::path::Path;
 use std::sync::Arc;

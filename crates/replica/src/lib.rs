@@ -55,4 +55,4 @@ use membership::Membership;
 pub use membership::{Operation, OperationError};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
 pub use status::{MemberStatus, ReplicaStatus, Standing};
-pub use wal::found;
+pub use wal::{FORMAT_VERSION, found};

@@ -4,7 +4,7 @@ use std::{os::unix::fs::FileExt, path::Path};
 
 use sb_lab::scenario::{Overrides, Scenario};
 use sb_node::{Endpoint, NetworkFile, NodeConfig};
-use sb_protocol::{Genesis, wire};
+use sb_protocol::{Genesis, Network, wire};
 
 use crate::{fuzzer, roles};
 
@@ -55,16 +55,21 @@ fn node_config() {
     fuzz_file(NODE, NodeConfig::load);
 }
 
-#[test]
-fn network_file() {
-    let mut file = NetworkFile::new(roles::network(1), &Genesis::default());
+/// That of `network`, with an address for each node.
+pub(crate) fn file_of(network: Network) -> NetworkFile {
+    let mut file = NetworkFile::new(network, &Genesis::default());
     for (port, id) in (1..).step_by(4).zip(file.members()) {
         let (address, rpc_port) = ("127.0.0.1".into(), id.is_gateway().then_some(port + 3));
         let endpoint =
             Endpoint { address, peer_port: port, admin_port: port + 1, monitor_port: port + 2, rpc_port };
         file.nodes.insert(id, endpoint);
     }
-    fuzz_file(&toml::to_string(&file).unwrap(), |path| {
+    file
+}
+
+#[test]
+fn network_file() {
+    fuzz_file(&toml::to_string(&file_of(roles::network(1))).unwrap(), |path| {
         NetworkFile::load(path).map(|file| file.network.timing())
     });
 }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_host::{Disk, MemoryDisk};
 use sb_replica::Machine;
 use sb_store::{Manifest, Store, StoreConfig, StoreError};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     fuzzer::{self, Fuzzer},
@@ -17,7 +18,7 @@ const RECORD_HEADER_BYTES: usize = 16;
 const FRAME_BYTES: usize = 128;
 const SEGMENT_FRAMES: u64 = 8;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Files(BTreeMap<String, Vec<u8>>);
 
 impl Files {
@@ -39,12 +40,15 @@ impl Files {
     ) -> Arc<MemoryDisk> {
         let names: Vec<_> =
             self.0.keys().filter(|name| prefixes.iter().any(|it| name.starts_with(it))).collect();
-        let (disk, chosen) = (MemoryDisk::new(), *fuzzer.pick(&names));
+        let (mut files, chosen) = (self.clone(), *fuzzer.pick(&names));
         let change = if fuzzer.one_in(8) { damage } else { change };
-        for (name, bytes) in &self.0 {
-            let changed = (name == chosen).then(|| change(fuzzer, name, bytes));
-            disk.write(name, 0, changed.as_ref().unwrap_or(bytes)).unwrap();
-        }
+        files.0.insert(chosen.clone(), change(fuzzer, chosen, &self.0[chosen]));
+        files.disk()
+    }
+
+    pub(crate) fn disk(&self) -> Arc<MemoryDisk> {
+        let disk = MemoryDisk::new();
+        self.0.iter().for_each(|(name, bytes)| disk.write(name, 0, bytes).unwrap());
         disk.into()
     }
 }

@@ -7,11 +7,14 @@
 //!
 //! For a long run: `FUZZ_INPUTS=10000000 cargo test --release -p sb-fuzz -- --nocapture`.
 
+mod admin;
 mod config;
 mod disk;
+mod format;
 mod fuzzer;
 mod mutate;
 mod replication;
 mod roles;
 mod service;
+mod subscriptions;
 mod world;

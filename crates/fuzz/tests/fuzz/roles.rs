@@ -19,12 +19,12 @@ use serde_json::{Value, json};
 use crate::world::{Letter, START_S, World};
 
 const NAME: Name = Name::new("fuzz");
-const PAYMENTS: Name = Name::new("payments-0");
+pub(crate) const PAYMENTS: Name = Name::new("payments-0");
 const TICKETING: Name = Name::new("ticketing-0");
 const MARKETPLACE: Name = Name::new("marketplace-0");
-const BUILDER: Name = Name::new("builder-0");
+pub(crate) const BUILDER: Name = Name::new("builder-0");
 const GIG: Name = Name::new("gig");
-const GATEWAY: NodeId = NodeId::gateway(0);
+pub(crate) const GATEWAY: NodeId = NodeId::gateway(0);
 
 /// The one user, who is also the issuer and the merchant.
 pub(crate) fn wallet() -> Wallet {
@@ -72,7 +72,7 @@ pub(crate) fn genesis() -> Genesis {
 }
 
 /// Between them they use every action.
-fn bundles(round: u8) -> Vec<Bundle> {
+pub(crate) fn bundles(round: u8) -> Vec<Bundle> {
     let Genesis { issuer: user, merchants, .. } = genesis();
     let (seller, own, stock) = (merchants[0], Name::new("own"), Genesis::merchant_asset(0));
     let step = |ledger, action, asset| Step { asset, amount: 1, ..Step::new(ledger, action, user) };
@@ -176,14 +176,19 @@ pub(crate) struct Deployment {
     methods: Vec<&'static str>,
 }
 
-fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
+pub(crate) fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
     ReplicaConfig::tiny(id, network.members(id.group).unwrap().into(), NAME)
 }
 
 /// Starts a replica of a ledger or of the builder group.
-pub(crate) fn start(world: &mut World, network: &Arc<Network>, id: NodeId, disk: Arc<MemoryDisk>) {
-    let (replica, key, rulebook) = (replica_config(network, id), key(id.group), Rulebook::standard());
-    let network = network.clone();
+pub(crate) fn start(
+    world: &mut World,
+    network: &Arc<Network>,
+    replica: ReplicaConfig,
+    disk: Arc<MemoryDisk>,
+) {
+    let (id, network) = (replica.id, network.clone());
+    let (key, rulebook) = (key(id.group), Rulebook::standard());
     if id.group == BUILDER {
         world.start(id, |host| {
             sb_builder::start(BuilderConfig { replica, network, key, rulebook }, disk, host).ok()
@@ -198,13 +203,26 @@ pub(crate) fn start(world: &mut World, network: &Arc<Network>, id: NodeId, disk:
 impl Deployment {
     /// One that has had a second to elect its leaders.
     pub(crate) fn new(seed: u64, replicas: u16) -> Self {
-        let (mut world, mut disks, network) =
-            (World::new(seed), BTreeMap::new(), Arc::new(network(replicas)));
-        for id in network.groups().flat_map(|group| (0..replicas).map(move |number| NodeId { group, number }))
-        {
-            let disk: &Arc<MemoryDisk> = disks.entry(id).or_default();
+        let network = network(replicas);
+        let ids =
+            network.groups().flat_map(|group| (0..replicas).map(move |number| NodeId { group, number }));
+        let disks: BTreeMap<_, Arc<MemoryDisk>> = ids.map(|id| (id, Arc::default())).collect();
+        for (&id, disk) in &disks {
             sb_replica::found(&**disk, &replica_config(&network, id)).unwrap();
-            start(&mut world, &network, id, disk.clone());
+        }
+        Self::on(disks, World::new(seed), network, |config| config)
+    }
+
+    /// The same on `disks` as they are, with each replica's config changed by `adjust`.
+    pub(crate) fn on(
+        disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
+        mut world: World,
+        network: Network,
+        adjust: fn(ReplicaConfig) -> ReplicaConfig,
+    ) -> Self {
+        let network = Arc::new(network);
+        for (&id, disk) in &disks {
+            start(&mut world, &network, adjust(replica_config(&network, id)), disk.clone());
         }
         let config = GatewayConfig { number: 0, network, rulebook: Rulebook::standard() };
         world.start(GATEWAY, |host| Some(Gateway::new(config, host)));
@@ -212,10 +230,15 @@ impl Deployment {
         Self { world, disks, codecs: Codecs::all(), methods: Vec::new() }
     }
 
+    /// That on which the next call will come.
+    pub(crate) fn next_connection(&self) -> u64 {
+        self.methods.len() as u64
+    }
+
     /// Makes a call, if its parameters can be parsed. Each comes from a client of its own.
     pub(crate) fn call(&mut self, method: &'static str, parameters: &[u8]) -> bool {
         let Some(request) = (self.codecs.0[method].parse_call)(parameters) else { return false };
-        let number = self.methods.len() as u64;
+        let number = self.next_connection();
         self.methods.push(method);
         let (gateway, host) = self.world.node::<Gateway>(GATEWAY).unwrap();
         gateway.call(

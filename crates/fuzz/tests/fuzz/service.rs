@@ -128,7 +128,8 @@ fn damaged_directories() {
     let samples: Vec<_> = deployment.disks.iter().map(|(id, disk)| (*id, Files::of(&**disk))).collect();
     fuzzer::inputs(|fuzzer| {
         let (id, files) = fuzzer.pick(&samples);
-        roles::start(&mut World::new(0), &network, *id, files.with_one_changed(fuzzer, &[""], disk::damage));
+        let disk = files.with_one_changed(fuzzer, &[""], disk::damage);
+        roles::start(&mut World::new(0), &network, roles::replica_config(&network, *id), disk);
         true
     });
 }

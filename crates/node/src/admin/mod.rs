@@ -19,21 +19,27 @@ use crate::{NetworkFile, Strike, Switches};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
+/// What the operator can ask of a node.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Request {
+pub enum Request {
+    /// Answered with a [`NodeStatus`].
     Status,
     /// Reads the network file and the policy again.
     Reload,
     /// Replaces the network file, then reloads.
     Publish(NetworkFile),
+    /// Begins an operation on its group.
     Operate(Operation),
     /// Ends the process, for its supervisor to start it again.
     Exit,
+    /// Replaces a lab node's fault switches.
     Switch(Switches),
     /// Answered twice: when the trap is set, and when it springs. Hanging up removes it.
     Trap {
+        /// The name of the [`Point`] at which it springs.
         point: String,
+        /// What the node does then.
         strike: Strike,
     },
 }

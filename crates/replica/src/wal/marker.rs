@@ -12,8 +12,8 @@ use crate::{
     log::{Anchor, Position},
 };
 
-/// The version of the marker and of the log's segments.
-const FORMAT_VERSION: u16 = 1;
+/// The version of a data directory: of the marker, the log, and all that the machines keep in it and in the store.
+pub const FORMAT_VERSION: u16 = 2;
 
 const MARKER_FILE: &str = "marker";
 const DRAFT_FILE: &str = "marker.draft";

@@ -13,7 +13,7 @@ mod recovery;
 mod writer;
 
 pub(crate) use marker::claim_disk;
-pub use marker::found;
+pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
 use serde::{Deserialize, Serialize};
 pub(crate) use writer::{BatchNumber, Writer, Written};

@@ -1,0 +1,88 @@
+//! Data directories that were written when the format's version was last raised must still be read.
+
+use std::{collections::BTreeMap, fs};
+
+use sb_protocol::{Hash, Hasher, NodeId, wire};
+use sb_replica::{FORMAT_VERSION, ReplicaConfig};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{
+    disk::Files,
+    roles::{self, Deployment},
+    world::World,
+};
+
+/// Each uses every action. The first half end up in a checkpoint, and the rest in the log.
+const ROUNDS: u8 = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Specimen {
+    written_ms: u64,
+    disks: BTreeMap<NodeId, Files>,
+    /// What the network that wrote them went on to say of its past.
+    history: Vec<Hash>,
+}
+
+impl Specimen {
+    fn of(deployment: &Deployment) -> Self {
+        let disks = deployment.disks.iter().map(|(&id, disk)| (id, Files::of(&**disk))).collect();
+        Self { written_ms: deployment.world.stage.now_ms, disks, history: Vec::new() }
+    }
+
+    fn write() -> Self {
+        let mut deployment = Deployment::new(0, 1);
+        for round in 0..ROUNDS {
+            if round == ROUNDS / 2 {
+                deployment = Self::of(&deployment).start();
+            }
+            deployment.round(&roles::calls(round), |_, _| {});
+        }
+        deployment.round(&[], |_, _| {});
+        let written = Self::of(&deployment);
+        Self { history: history(&mut deployment), ..written }
+    }
+
+    /// Starts a network on the disks, which from then on keeps its whole log.
+    fn start(&self) -> Deployment {
+        let mut world = World::new(0);
+        world.stage.now_ms = self.written_ms;
+        let disks = self.disks.iter().map(|(&id, files)| (id, files.disk())).collect();
+        Deployment::on(disks, world, roles::network(1), |config| ReplicaConfig {
+            checkpoint_after_bytes: u64::MAX,
+            checkpoint_after_ms: u64::MAX,
+            ..config
+        })
+    }
+}
+
+/// Digests of every bundle's status and every ledger's first blocks.
+fn history(deployment: &mut Deployment) -> Vec<Hash> {
+    let network = roles::network(1);
+    let ids: Vec<_> = (0..ROUNDS).flat_map(roles::bundles).map(|bundle| bundle.id(&network)).collect();
+    let mut calls = vec![("sb_getStatuses", json!({ "ids": ids }))];
+    for ledger in &network.ledgers {
+        let block = |height| ("sb_getEncodedBlock", json!({ "ledger": ledger.name, "height": height }));
+        calls.extend((1..=ROUNDS + 3).map(block));
+    }
+    let results = deployment.round(&calls, |_, _| {}).into_iter();
+    let results = results.filter(|(method, _)| calls.iter().any(|(asked, _)| asked == method));
+    let digest = |result: Value| Hasher::new("history").bytes(result.to_string().as_bytes()).finish();
+    let mut history: Vec<_> = results.map(|(_, result)| digest(result)).collect();
+    assert_eq!(history.len(), calls.len(), "every call is answered");
+    history.sort();
+    history
+}
+
+#[test]
+fn what_this_version_of_the_format_once_wrote_is_still_read() {
+    let path = format!("{}/tests/format-{FORMAT_VERSION}.bin", env!("CARGO_MANIFEST_DIR"));
+    let Ok(bytes) = fs::read(&path) else {
+        fs::write(&path, wire::encode(&Specimen::write())).unwrap();
+        panic!("{path} was missing, and has been written: commit it in place of the last version's");
+    };
+    let specimen: Specimen = wire::decode(&bytes).unwrap();
+    // Shown only on a failure, which is most likely a panic in a decoder.
+    println!("if anything on disk has a new encoding or meaning, raise `FORMAT_VERSION` and `WIRE_VERSION`");
+    assert_eq!(history(&mut specimen.start()), specimen.history);
+}
