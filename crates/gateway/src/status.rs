@@ -1,6 +1,6 @@
 //! What a gateway shows of itself and of the network.
 
-use sb_client::api::{GroupHealth, Health, Pulse, Traffic};
+use sb_client::api::{GroupHealth, Health, Traffic};
 use sb_host::Host;
 use sb_protocol::{Name, Refusal, Status};
 use serde::{Deserialize, Serialize};
@@ -84,14 +84,7 @@ impl Gateway {
             name,
             leader: self.caller.leader(host, name).map(|leader| leader.number),
             silent_ms: host.uptime_ms() - self.groups[&name].heard_ms,
-            pulse: self.caller.pulse(name).cloned().map(|it| Pulse {
-                slot: it.slot,
-                height: it.height,
-                pending: it.pending,
-                open: it.open,
-                time_ms: it.time_ms,
-                healthy: it.healthy,
-            }),
+            pulse: self.caller.pulse(name).cloned(),
         };
         let groups = self.config.network.groups().map(group).collect();
         Health { gateway: self.config.number, time_ms: host.wall_ms(), groups }

@@ -5,12 +5,12 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
-use sb_builder::{Builder, BuilderConfig};
+use sb_builder::{BuilderConfig, BuilderLeader};
 use sb_execution::Rulebook;
 use sb_host::Host;
-use sb_ledger::{Ledger, LedgerConfig, Policy};
+use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
 use sb_protocol::{GroupKey, Network, PublicKey};
-use sb_service::{Gauge, ServerStatus};
+use sb_service::{Gauge, Leader, Server, ServerStatus};
 
 use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
@@ -78,7 +78,20 @@ impl Node {
     }
 }
 
-impl Hosted for Ledger {
+/// The leader of a ledger or of a builder group.
+trait Governed: Leader + 'static {
+    fn set_policy(_: &mut Self::Settings, _: Box<dyn Policy>) {}
+}
+
+impl Governed for BuilderLeader {}
+
+impl Governed for LedgerLeader {
+    fn set_policy(settings: &mut LedgerSettings, policy: Box<dyn Policy>) {
+        settings.policy = policy;
+    }
+}
+
+impl<L: Governed> Hosted for Server<L> {
     fn status(&self, _: &dyn Host) -> RoleStatus {
         self.status().into()
     }
@@ -92,21 +105,7 @@ impl Hosted for Ledger {
     }
 
     fn set_policy(&mut self, policy: Box<dyn Policy>) {
-        self.settings_mut().policy = policy;
-    }
-}
-
-impl Hosted for Builder {
-    fn status(&self, _: &dyn Host) -> RoleStatus {
-        self.status().into()
-    }
-
-    fn set_network(&mut self, network: Arc<Network>) {
-        self.set_network(network);
-    }
-
-    fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
-        self.operate(host, operation).map_err(|error| error.to_string())
+        L::set_policy(self.settings_mut(), policy);
     }
 }
 

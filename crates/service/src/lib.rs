@@ -42,8 +42,9 @@ pub use context::{Context, Leader};
 pub use desk::Call;
 pub use health::{Gauge, ServerStatus};
 pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
-pub use message::{BlockAt, CancelOutcome, Message, Pulse, Request, Response, Stamp, Trouble};
+pub use message::{BlockAt, CancelOutcome, Message, Request, Response, Stamp, Trouble};
 pub use route::Route;
+pub use sb_protocol::Pulse;
 pub use server::Server;
 pub use statuses::{StatusReader, Statuses};
 

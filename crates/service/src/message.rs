@@ -6,8 +6,8 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name,
-    Network, NodeId, PartProof, PartStatus, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Name, Network,
+    NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,23 +55,6 @@ pub struct Stamp {
     pub session: u64,
     /// How many notices this caller has been sent in the session.
     pub notices: u64,
-}
-
-/// How a group is doing, by its leader's committed state.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
-    /// The slot of a ledger's last sealed block, or of a builder group's last link.
-    pub slot: u64,
-    /// The height of a ledger's last sealed block.
-    pub height: u64,
-    /// Bundles that are saved and not yet final.
-    pub pending: u64,
-    /// The links with open parts, oldest first.
-    pub open: Vec<LinkId>,
-    /// The group's time.
-    pub time_ms: u64,
-    /// The replicas in good standing that the leader hears from, itself included.
-    pub healthy: Vec<u16>,
 }
 
 /// Names a block.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sb_protocol::{Address, AsOf, Block, Failure, LinkId, Name, Network, Refusal, SignedBundle, wire};
+use sb_protocol::{Address, AsOf, Block, Failure, Name, Network, Pulse, Refusal, SignedBundle, wire};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
@@ -141,24 +141,6 @@ pub struct GroupHealth {
     pub silent_ms: u64,
     /// What its leader last said, however long ago.
     pub pulse: Option<Pulse>,
-}
-
-/// How a group is doing, by its leader's committed state.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "camelCase")]
-pub struct Pulse {
-    /// The slot of a ledger's last sealed block, or of a builder group's last link.
-    pub slot: u64,
-    /// The height of a ledger's last sealed block.
-    pub height: u64,
-    /// Bundles that are saved and not yet final.
-    pub pending: u64,
-    /// The links with open parts, oldest first.
-    pub open: Vec<LinkId>,
-    /// The group's time.
-    pub time_ms: u64,
-    /// The replicas in good standing that the leader hears from, itself included.
-    pub healthy: Vec<u16>,
 }
 
 /// One gateway's counts of bundles. They only rise, so the difference of two tells of the time between.
