@@ -202,7 +202,7 @@
 - **Symptom:** `builder-crash.toml` missed three bounds in one run of three, with fsyncs of over a second on ledgers that no fault touched. `slow-ledger.toml` missed one by 35 ms.
 - **Cause:** each miss came about ten seconds after another network was started on the same disk. A store synced only at a checkpoint, so its 36 replicas each wrote a whole genesis and then synced it, 4 GB in all. Adding a ledger does the same to its hosts, on a smaller scale.
 - **Found by:** running scenarios side by side. A probe that syncs 4 KB every 5 ms saw a longest fsync of 130 and 201 ms in two starts of `tidewell.toml`, on a quieter machine. It did not reproduce the stalls of a second.
-- **Fix:** a stream is synced after every 2 MiB. The probe then saw 21 and 41 ms, in runs that alternated with those. A fetched checkpoint is still synced all at once.
+- **Fix:** a stream is synced after every 2 MiB. The probe then saw 21 and 41 ms, in runs that alternated with those. A fetched checkpoint is synced after every 4 MiB, for the same reason; that was not measured.
 
 ## Finishing an interrupted `add-builder-group` lost bundles
 

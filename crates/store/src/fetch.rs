@@ -12,7 +12,7 @@
 //!
 //! To mend a range while the store is open: steps 2 and 3, then [`sync`].
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
 use sb_host::Disk;
@@ -89,9 +89,10 @@ pub fn accept(disk: &dyn Disk, range: FrameRange, frames: &[u8]) -> io::Result<O
     Ok((end < range.end).then_some(FrameRange { first: end, ..range }))
 }
 
-/// Makes a range that was accepted durable.
-pub fn sync(disk: &dyn Disk, range: FrameRange) -> io::Result<()> {
-    sync_if_there(disk, &range.file())?;
+/// Makes ranges that were accepted durable.
+pub fn sync(disk: &dyn Disk, ranges: impl IntoIterator<Item = FrameRange>) -> io::Result<()> {
+    let files: BTreeSet<_> = ranges.into_iter().map(|range| range.file()).collect();
+    files.iter().try_for_each(|file| sync_if_there(disk, file))?;
     disk.sync_directory()
 }
 

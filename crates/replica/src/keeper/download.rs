@@ -110,9 +110,9 @@ impl Download {
         }
     }
 
-    /// Writes all that has arrived, unless a write is under way. `must_sync` if no installation
-    /// will follow to make it durable.
-    pub(super) fn write(&mut self, host: &mut dyn Host, disk: &Arc<dyn Disk>, must_sync: bool) {
+    /// Writes all that has arrived, unless a write is under way. Each window is synced, because a whole
+    /// checkpoint synced at once would hold up every log on the same disk.
+    pub(super) fn write(&mut self, host: &mut dyn Host, disk: &Arc<dyn Disk>) {
         if self.arrived.is_empty() || !self.writing.is_empty() {
             return;
         }
@@ -120,12 +120,10 @@ impl Download {
         self.writing = arrived.keys().copied().collect();
         spawn(host, Lane::Store, move || {
             let mut unserved = Vec::new();
-            for (range, frames) in arrived {
-                unserved.extend(fetch::accept(&*disk, range, &frames)?);
-                if must_sync {
-                    fetch::sync(&*disk, range)?;
-                }
+            for (&range, frames) in &arrived {
+                unserved.extend(fetch::accept(&*disk, range, frames)?);
             }
+            fetch::sync(&*disk, arrived.into_keys())?;
             Ok(StoreNews::Accepted(unserved))
         });
     }

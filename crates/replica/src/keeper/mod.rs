@@ -268,7 +268,7 @@ impl<M: Machine> Keeper<M> {
             }
         }
         let sources = Self::sources(consensus, host.uptime_ms());
-        self.download.write(host, &self.disk, matches!(self.state, State::Running(_)));
+        self.download.write(host, &self.disk);
         self.download.ask(host, self.config.id, &sources);
         self.advance_fetch(host, consensus, &sources);
     }
