@@ -210,3 +210,10 @@
 - **Cause:** the command fixed the new group's first expiry before any node had heard of it. Killed, it left the old group saving bundles past that expiry. `finish` then published it unchanged, which gave them a new home.
 - **Found by:** killing the command on real processes, and running `finish` after the notice (`crates/cli/tests/operations/interruptions.rs`).
 - **Fix:** the group is [announced, and then confirmed](changing-a-running-network.md#a-new-builder-group). `status` also reports a group that is still being added, which it had not.
+
+## A degraded leader and a failover took a single past 2 s
+
+- **Symptom:** in 4 of 10,000 seeds, with replicas 20 ms apart, a single on a healthy ledger was told its outcome after 2.0 to over 2.2 s.
+- **Cause:** no one thing. Elections took turns, a hand-over crossed the slow link twice, a new leader cut just before singles were sent again, and only the leader told outcomes.
+- **Found by:** the simulator, seeds 8000407, 8000429, 8004460 and 8004930. Seed 5002341 was not traced.
+- **Fix:** [`failover.md`](failover.md). `failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way` bounds the tail.

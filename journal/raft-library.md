@@ -40,6 +40,8 @@ VM that had other work, two runs each:
 
 ## Elections and slow leaders
 
+This was the first design. [`failover.md`](failover.md) has what replaced its timers, and why.
+
 Heartbeats come every 50 ms. Voters time out at 300 ms, 330 ms and so on in the order of their numbers, plus the measured round trip. A leader whose lag
 (own fsync, plus round trip, loss and fsync of the nearest majority) stays above twice a peer's and 60 ms more hands over. A leader applies what a majority
 has on disk even before its own fsync returns, so its slow disk does little harm meanwhile.

@@ -24,7 +24,8 @@
 //! 4. **A damaged replica still claims all that it held**, and fetches what is lost from any peer:
 //!    entries by position, the store by range. If no copy is left, the group waits for an operator.
 //! 5. **Only [`found`] founds a group.** Empty disks never do.
-//! 6. **A leader's death or freeze costs under 500 ms**, and a leader that is merely slow hands over.
+//! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
+//!    once. A leader that is merely slow hands over.
 //!
 //! # What it persists
 //!

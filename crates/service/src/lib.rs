@@ -4,7 +4,7 @@
 //!
 //! Gateways call ledgers and builder groups, and builder groups call ledgers. Every [`Request`] is
 //! safe to repeat. A [`Caller`] finds each group's leader, and repeats a call until it is answered,
-//! across lost messages and changes of leader. A leader that it cannot reach directly, it reaches
+//! across lost messages and changes of leader. An outcome never changes, so any replica may tell one. A leader that it cannot reach directly, it reaches
 //! through followers: see [`Route`].
 //!
 //! # Groups
