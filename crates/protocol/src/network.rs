@@ -67,6 +67,8 @@ pub struct Timing {
     pub failover_read_ms: u64,
     /// A ledger stops waiting for candidates.
     pub grace_ms: u64,
+    /// The same, for a builder group that has read the base and is still being heard.
+    pub overtime_ms: u64,
     /// A builder stops waiting for votes.
     pub close_ms: u64,
 }
@@ -140,11 +142,14 @@ impl Network {
             (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
         };
         let (read_ms, grace_ms) = (allow(200 + extra_ms / 2, 4, 45), allow(400 + extra_ms, 7, 85));
+        let overtime_ms = allow(470 + extra_ms, 7, 85);
+        // After the reads the link must be logged and reach the ledgers. This halves the usual margin.
+        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms) / 2;
         Timing {
             read_ms,
-            // Half of the time to spare, once the link has been logged and has reached the ledgers.
-            failover_read_ms: read_ms + (grace_ms - read_ms).saturating_sub(3 * self.delay_ms) / 2,
+            failover_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
             grace_ms,
+            overtime_ms,
             close_ms: allow(600 + extra_ms, 10, 150),
         }
     }

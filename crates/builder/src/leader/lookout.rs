@@ -78,14 +78,14 @@ impl Lookout {
 
     /// Whether the ledger is up, or is likely to be in time for a read.
     pub(super) fn expects(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
-        ledgers.leader(cx.host, ledger).is_some()
-            || self.silent_ms(cx, ledger) < ELECTION_MS + 6 * cx.network.delay_ms
+        ledgers.leader(cx.host, ledger).is_some() || self.silent_ms(cx, ledger) < election_ms(cx)
     }
 
-    /// Whether the ledger is silent or just back, and so late for want of a leader rather than of time.
+    /// Whether the ledger may be electing or is just back, and so late for want of a leader rather than of time.
     pub(super) fn is_failing_over(&self, cx: &Context, ledger: Name) -> bool {
         let is_back = |it: &Sighting| cx.host.uptime_ms() < it.returned_ms + FRESH_MS;
-        self.silent_ms(cx, ledger) > MISSED_PONG_MS || self.sightings.get(&ledger).is_none_or(is_back)
+        (MISSED_PONG_MS..election_ms(cx)).contains(&self.silent_ms(cx, ledger))
+            || self.sightings.get(&ledger).is_some_and(is_back)
     }
 
     /// Whether this leader, or some ledger's, is new.
@@ -103,4 +103,8 @@ impl Lookout {
         let tolerance_ms = (cx.network.slot_ms * TOLERANCE_PERCENT / 100) as i64;
         (median_ms - median_ms.clamp(-tolerance_ms, tolerance_ms)).clamp(-MAX_SHIFT_MS, MAX_SHIFT_MS)
     }
+}
+
+fn election_ms(cx: &Context) -> u64 {
+    ELECTION_MS + 6 * cx.network.delay_ms
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::Key;
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, LinkId, Name, Veto, sabotage::Bug};
+use sb_protocol::{Base, BundleId, LinkId, Name, Network, Veto, sabotage::Bug};
 use sb_service::{Call, Response};
 
 use super::Context;
@@ -19,6 +19,8 @@ const SINGLE_SLACK_MS: u64 = 700;
 const RESENT_WITHIN_MS: u64 = 20;
 /// A builder group that was silent for this long before the slot began is not waited for.
 const BUILDER_SILENCE_MS: u64 = 600;
+/// One that was heard this shortly before the grace ran out is still at work.
+const AT_WORK_MS: u64 = 150;
 /// A leader that is elected after the grace gives the builders this long to find it and offer again.
 const NEW_LEADER_GRACE_MS: u64 = 60;
 /// The most parts in one candidate.
@@ -31,12 +33,24 @@ struct Builder {
     heard_ms: u64,
     /// It will offer nothing more for slots up to this one.
     done_through: u64,
-    /// The last slot for which it asked for more grace, and how much.
+    /// The last slot whose base it asked to read, and how much more grace it wanted.
     extra: (u64, u64),
     /// Its read of a base that is yet to be cut.
     early_read: Option<(Call, u64, Vec<Key>)>,
     /// Its candidate for the block that is cut.
     offer: Option<(u64, Vec<BundleId>)>,
+}
+
+impl Builder {
+    /// A group that has read and is still heard is waiting for some ledger's election, or is just elected.
+    fn grace_ms(&self, network: &Network, slot: u64) -> u64 {
+        let Some((_, extra_ms)) = Some(self.extra).filter(|&(read, _)| read == slot) else {
+            return network.timing().grace_ms;
+        };
+        let timing = network.timing_with(extra_ms);
+        let is_at_work = self.heard_ms + AT_WORK_MS >= slot * network.slot_ms + timing.grace_ms;
+        if is_at_work { timing.overtime_ms } else { timing.grace_ms }
+    }
 }
 
 pub(super) struct Slot {
@@ -176,11 +190,11 @@ impl Slot {
         let is_awaited = |it: &&Builder| {
             it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms >= start_ms
         };
-        let extra_ms = |it: &Builder| if it.extra.0 == slot { it.extra.1 } else { 0 };
-        let extra_ms = self.builders.values().filter(is_awaited).map(extra_ms).max()?;
-        let (timing, longest) = (cx.network.timing_with(extra_ms), cx.network.timing_with(u64::MAX));
+        let grace_ms =
+            self.builders.values().filter(is_awaited).map(|it| it.grace_ms(cx.network, slot)).max()?;
         let found_ms = (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub(start_ms);
-        Some(found_ms.clamp(timing.grace_ms, timing.close_ms.min(longest.grace_ms)))
+        let last_ms = cx.network.timing().close_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
+        Some(grace_ms.max(found_ms.min(last_ms)))
     }
 
     fn seal(&mut self, cx: &mut Context, slot: u64) {
