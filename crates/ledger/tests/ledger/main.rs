@@ -11,3 +11,4 @@ mod policy;
 mod pruning;
 mod revisions;
 mod slot;
+mod staging;

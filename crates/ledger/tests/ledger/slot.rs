@@ -34,15 +34,42 @@ fn a_word_that_was_overtaken_does_not_make_a_ledger_wait() {
 }
 
 #[test]
-fn an_offer_after_the_grace_is_missed() {
+fn only_a_builder_that_has_read_and_is_still_heard_gets_overtime() {
+    for (builder_pings, sealed_ms) in [(true, 470), (false, 400)] {
+        let mut net = Net::start();
+        let slot = net.next_slot();
+        net.base(CASH);
+        net.builder_pings = builder_pings;
+        assert_eq!([CASH, TICKETS].map(|ledger| sealed_after_ms(&mut net, ledger, slot)), [sealed_ms, 400]);
+    }
+}
+
+#[test]
+fn a_leader_that_is_elected_after_the_grace_still_takes_the_offer() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
     net.stage_everywhere(&sale);
-    let base = net.base(CASH);
-    net.wait_ms(400);
-    assert_eq!(net.offer(CASH, base, &[sale.id]), None);
     net.next_slot();
-    assert_eq!(net.owns(&ALICE), (100, 0));
+    let base = net.base(CASH);
+    net.wait_ms(390);
+    net.restart(CASH);
+    net.wait_ms(40);
+    assert!(net.offer(CASH, base, &[sale.id]).is_some_and(|vote| vote.vetoes.is_empty()));
+}
+
+#[test]
+fn an_offer_after_the_grace_is_missed() {
+    for (builder_pings, grace_ms) in [(false, 400), (true, 470)] {
+        let mut net = Net::start();
+        let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+        net.stage_everywhere(&sale);
+        let base = net.base(CASH);
+        net.builder_pings = builder_pings;
+        net.wait_ms(grace_ms);
+        assert_eq!(net.offer(CASH, base, &[sale.id]), None);
+        net.next_slot();
+        assert_eq!(net.owns(&ALICE), (100, 0));
+    }
 }
 
 #[test]

@@ -1,0 +1,29 @@
+//! Slots begin when most ledgers say so.
+
+use sb_protocol::Name;
+
+use crate::stage::{LEDGERS, Stage};
+
+/// Moves the time of some ledgers against the builder's, as fast as a group's time can move. All the
+/// while, a bundle on the last two lands in their next slot.
+fn drift(ledgers: &[Name], step_ms: i64) {
+    let ([_, b, c], mut stage) = (LEDGERS, Stage::start());
+    for _ in 0..50 {
+        ledgers.iter().for_each(|&ledger| stage.ledger(ledger).ahead_ms += step_ms);
+        let id = stage.save([b, c]).unwrap();
+        let waited_ms = stage.waits_ms(id);
+        assert!(waited_ms < 1200, "{waited_ms} ms, with the ledgers {} ms ahead", stage.ledger(b).ahead_ms);
+    }
+}
+
+#[test]
+fn a_builder_whose_time_is_off_follows_its_ledgers() {
+    drift(&LEDGERS, 50);
+    drift(&LEDGERS, -50);
+}
+
+#[test]
+fn one_ledger_whose_time_is_off_is_not_followed() {
+    drift(&LEDGERS[..1], 50);
+    drift(&LEDGERS[..1], -50);
+}

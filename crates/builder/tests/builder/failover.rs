@@ -1,0 +1,44 @@
+//! One election, on either side, costs a bundle no slot.
+
+use crate::stage::{LEDGERS, Stage};
+
+#[test]
+fn a_ledger_that_is_electing_when_the_slot_begins_is_still_linked_in_it() {
+    let [a, b, _] = LEDGERS;
+    for (dies_at_ms, election_ms) in [(600, 450), (800, 400), (995, 300)] {
+        let mut stage = Stage::start();
+        stage.wait_until(dies_at_ms);
+        stage.ledger(a).is_up = false;
+        let unstaged = stage.save([a, b]).unwrap();
+        stage.wait_until((dies_at_ms + election_ms) % 1000);
+        stage.ledger(a).elect();
+        assert!(stage.waits_ms(unstaged) < 100, "it died {dies_at_ms} ms into the slot");
+    }
+}
+
+#[test]
+fn a_ledger_that_stays_away_delays_other_bundles_in_one_slot_alone() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    stage.save([a, b]).unwrap();
+    stage.wait_until(900);
+    stage.ledger(a).is_up = false;
+    for latest_ms in [400, 30, 30] {
+        let id = stage.save([b, c]).unwrap();
+        stage.wait_until(0);
+        assert!(stage.waits_ms(id) < latest_ms);
+        stage.wait_until(500);
+    }
+}
+
+#[test]
+fn a_builder_leader_that_is_elected_after_the_slot_began_still_links_in_it() {
+    let [a, b, _] = LEDGERS;
+    for elected_at_ms in [0, 100, 280] {
+        let mut stage = Stage::start();
+        let id = stage.save([a, b]).unwrap();
+        stage.wait_until(900);
+        stage.freeze_ms(100 + elected_at_ms);
+        stage.replace_builder();
+        assert!(stage.waits_ms(id) < 100, "it was elected {elected_at_ms} ms into the slot");
+    }
+}

@@ -1,0 +1,118 @@
+//! A ledger that keeps the slot's deadlines and votes for all that is staged, with no state of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_execution::{Range, View};
+use sb_protocol::{Base, BundleId, GroupKey, LinkId, Name, Network, NodeId, Veto, Vote};
+use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
+
+use crate::stage::BUILDER;
+
+/// How long it takes to check and log what is staged.
+const STAGING_MS: u64 = 30;
+
+pub(crate) struct Ledger {
+    /// Its leader.
+    pub(crate) id: NodeId,
+    /// Whether it has one. If not, messages are lost.
+    pub(crate) is_up: bool,
+    /// Whether it answers everything but reads.
+    pub(crate) is_too_slow: bool,
+    /// Whether another group's open link holds all its money.
+    pub(crate) is_held: bool,
+    /// How far its time is ahead of the builder's.
+    pub(crate) ahead_ms: i64,
+    staged: BTreeSet<BundleId>,
+    /// The calls that it is working on, by serial, each with the time at which it came.
+    calls: BTreeMap<u64, (u64, Request)>,
+}
+
+impl Ledger {
+    pub(crate) fn new(group: Name) -> Self {
+        Self {
+            id: NodeId { group, number: 0 },
+            is_up: true,
+            is_too_slow: false,
+            is_held: false,
+            ahead_ms: 0,
+            staged: BTreeSet::new(),
+            calls: BTreeMap::new(),
+        }
+    }
+
+    /// Comes back under another leader.
+    pub(crate) fn elect(&mut self) {
+        (self.is_up, self.id.number) = (true, self.id.number + 1);
+        self.calls.clear();
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { session: self.id.number.into(), notices: 0 }
+    }
+
+    /// Takes a call, or answers a ping.
+    pub(crate) fn receive(&mut self, wall_ms: u64, message: Message) -> Option<Message> {
+        let time_ms = wall_ms.saturating_add_signed(self.ahead_ms);
+        match message {
+            Message::Call { serial, request } => {
+                self.calls.insert(serial, (time_ms, Request::clone(&request)));
+                None
+            }
+            Message::Ping { mut awaited } => {
+                awaited.retain(|serial| !self.calls.contains_key(serial));
+                let (term, pulse) = (self.id.number.into(), Pulse { time_ms, ..Pulse::default() });
+                Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, pulse })
+            }
+            _ => None,
+        }
+    }
+
+    /// The answers that are due.
+    pub(crate) fn advance(&mut self, network: &Network, wall_ms: u64) -> Vec<Message> {
+        let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
+        for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
+            match self.respond(network, (came_ms, time_ms), &request) {
+                Some(response) => answers.push(Message::Answer { serial, stamp: self.stamp(), response }),
+                None => drop(self.calls.insert(serial, (came_ms, request))),
+            }
+        }
+        answers
+    }
+
+    fn respond(
+        &mut self,
+        network: &Network,
+        (came_ms, time_ms): (u64, u64),
+        request: &Request,
+    ) -> Option<Response> {
+        let is_sealed = |slot: u64| came_ms >= slot * network.slot_ms + network.timing().overtime_ms;
+        Some(match *request {
+            Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
+            Request::Stage { ref bundles, .. } => {
+                self.staged.extend(bundles.iter().map(|it| it.bundle.id(network).unwrap()));
+                Response::Staged(vec![true; bundles.len()])
+            }
+            Request::Read { slot, .. } if self.is_too_slow || time_ms < slot * network.slot_ms => {
+                return None;
+            }
+            Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }
+                if is_sealed(slot) =>
+            {
+                Response::Missed
+            }
+            Request::Read { slot, ref keys, .. } => {
+                let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
+                let views = vec![View::Counter(balance); keys.len()];
+                Response::Base { base: Base { slot, ..Base::default() }, views }
+            }
+            Request::Offer { base, ref parts } => {
+                let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains(id));
+                let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
+                let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
+                Response::Vote(Vote::sign(&GroupKey::from_secret([1; 32]), signer, vetoes, Vec::new()))
+            }
+            Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
+            _ => Response::Done,
+        })
+    }
+}

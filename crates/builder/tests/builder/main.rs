@@ -1,0 +1,7 @@
+//! A real builder group of one replica, with the test playing its ledgers and its gateway.
+
+mod clocks;
+mod failover;
+mod ledger;
+mod stage;
+mod starvation;

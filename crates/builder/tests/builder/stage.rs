@@ -1,0 +1,214 @@
+//! The builder's process, on a disk in memory and a clock that the test moves.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use sb_builder::{Builder, BuilderConfig};
+use sb_execution::Rulebook;
+use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_protocol::{
+    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt, Step,
+    Wallet, action::kind, wire,
+};
+use sb_replica::ReplicaConfig;
+use sb_service::{Core, Message, Request, Response};
+
+use crate::ledger::Ledger;
+
+pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), number: 0 };
+pub(crate) const LEDGERS: [Name; 3] = [Name::new("a"), Name::new("b"), Name::new("c")];
+/// The time at which each test begins: the start of a slot.
+const START_MS: u64 = 1_800_000_000_000;
+const TICK_MS: u64 = 5;
+
+#[derive(Default)]
+struct Machine {
+    uptime_ms: u64,
+    draws: u64,
+    jobs: VecDeque<Job>,
+    sent: VecDeque<(NodeId, Message)>,
+}
+
+impl Host for Machine {
+    fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    fn wall_ms(&self) -> u64 {
+        START_MS + self.uptime_ms
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
+        self.sent.push_back((to, wire::decode(&message).unwrap()));
+    }
+
+    fn spawn(&mut self, _: Lane, job: Job) {
+        self.jobs.push_back(job);
+    }
+
+    fn reach(&mut self, _: Point) {}
+
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+pub(crate) struct Stage {
+    builder: Builder,
+    machine: Machine,
+    disk: Arc<MemoryDisk>,
+    network: Arc<Network>,
+    ledgers: BTreeMap<Name, Ledger>,
+    /// What the gateway has been told of its calls to save.
+    verdicts: Vec<Result<BundleId, Refusal>>,
+    serial: u64,
+}
+
+impl Stage {
+    /// A builder that knows its ledgers, in the middle of a slot.
+    pub(crate) fn start() -> Self {
+        let (network, disk, mut machine) =
+            (Arc::new(network()), Arc::new(MemoryDisk::new()), Machine::default());
+        sb_replica::found(&*disk, &replica(&network)).unwrap();
+        let builder = start_builder(&network, &disk, &mut machine);
+        let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
+        let mut stage = Self { builder, machine, disk, network, ledgers, verdicts: Vec::new(), serial: 0 };
+        stage.wait_ms(3500);
+        stage
+    }
+
+    pub(crate) fn ledger(&mut self, name: Name) -> &mut Ledger {
+        self.ledgers.get_mut(&name).unwrap()
+    }
+
+    /// Lets time pass while the builder does nothing.
+    pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
+        self.machine.uptime_ms += duration_ms;
+    }
+
+    /// Puts a leader in the builder's place that has only the log.
+    pub(crate) fn replace_builder(&mut self) {
+        self.builder = start_builder(&self.network, &self.disk, &mut self.machine);
+        while !self.builder.is_leading() {
+            self.wait_ms(TICK_MS);
+        }
+    }
+
+    pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.machine.uptime_ms += TICK_MS;
+            self.work();
+            self.exchange();
+        }
+    }
+
+    /// Waits until a slot is next `offset_ms` old.
+    pub(crate) fn wait_until(&mut self, offset_ms: u64) {
+        self.wait_ms((1000 + offset_ms - self.machine.uptime_ms % 1000) % 1000);
+    }
+
+    /// For how much longer the bundle stays pending, up to ten seconds.
+    pub(crate) fn waits_ms(&mut self, id: BundleId) -> u64 {
+        let from_ms = self.machine.uptime_ms;
+        while self.builder.core().unwrap().pending(&id).is_some() && self.machine.uptime_ms < from_ms + 10_000
+        {
+            self.wait_ms(TICK_MS);
+        }
+        self.machine.uptime_ms - from_ms
+    }
+
+    /// Sends a bundle with a payment on each of `ledgers`.
+    pub(crate) fn save(&mut self, ledgers: [Name; 2]) -> Result<BundleId, Refusal> {
+        self.save_many(ledgers, 1).remove(0)
+    }
+
+    /// Sends `count` of them.
+    pub(crate) fn save_many(&mut self, ledgers: [Name; 2], count: usize) -> Vec<Result<BundleId, Refusal>> {
+        let (payer, expires_at) = (Wallet::derive(0, "user", 0), (START_MS / 1000) as u32 + 500);
+        let steps = ledgers.map(|ledger| Step::transfer(ledger, payer.address(), Address([7; 20]), 1));
+        for sent in (0..count).step_by(Request::MAX_BUNDLES) {
+            let sign = |_| {
+                self.serial += 1;
+                let salt = Salt(self.serial.to_be_bytes());
+                payer.sign(Bundle { network: self.network.name, steps: steps.to_vec(), expires_at, salt })
+            };
+            let bundles = (sent..count.min(sent + Request::MAX_BUNDLES)).map(sign).collect();
+            let request = Request::Save { bundles, watch: false }.into();
+            self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
+        }
+        while self.verdicts.len() < count {
+            self.wait_ms(TICK_MS);
+        }
+        std::mem::take(&mut self.verdicts)
+    }
+
+    fn deliver(&mut self, from: NodeId, message: &Message) {
+        self.builder.receive(&mut self.machine, from, Channel::Service, wire::encode(message).into());
+        self.work();
+    }
+
+    /// Does all that is due. Jobs take no time.
+    fn work(&mut self) {
+        while self.builder.advance(&mut self.machine).unwrap() == 0 || !self.machine.jobs.is_empty() {
+            if let Some(job) = self.machine.jobs.pop_front() {
+                self.builder.complete(&mut self.machine, job()).unwrap();
+            }
+        }
+    }
+
+    /// One round trip between the builder and everyone else.
+    fn exchange(&mut self) {
+        let (wall_ms, mut replies) = (self.machine.wall_ms(), Vec::new());
+        for (to, message) in self.machine.sent.drain(..) {
+            if let Some(ledger) = self.ledgers.get_mut(&to.group).filter(|it| it.is_up && it.id == to) {
+                replies.extend(ledger.receive(wall_ms, message).map(|pong| (to, pong)));
+            } else if let Message::Answer { response: Response::Saved(verdicts), .. } = message {
+                self.verdicts.extend(verdicts.into_iter().map(|verdict| verdict.map(|(id, _)| id)));
+            }
+        }
+        for ledger in self.ledgers.values_mut().filter(|it| it.is_up) {
+            replies.extend(ledger.advance(&self.network, wall_ms).into_iter().map(|it| (ledger.id, it)));
+        }
+        replies.into_iter().for_each(|(from, reply)| self.deliver(from, &reply));
+    }
+}
+
+fn key() -> GroupKey {
+    GroupKey::from_secret([1; 32])
+}
+
+fn network() -> Network {
+    let ledger =
+        |name| LedgerInfo { name, kind: kind::PAYMENTS, key: key().public(), members: vec![0, 1, 2] };
+    Network {
+        name: Name::new("test"),
+        revision: 1,
+        slot_ms: 1000,
+        delay_ms: 0,
+        max_lifetime_s: 600,
+        retention_s: None,
+        ledgers: LEDGERS.map(ledger).into(),
+        builders: vec![BuilderInfo {
+            name: BUILDER.group,
+            key: key().public(),
+            members: vec![0],
+            from_expiry_s: 0,
+        }],
+        gateways: vec![0],
+    }
+}
+
+fn replica(network: &Network) -> ReplicaConfig {
+    ReplicaConfig::new(BUILDER, vec![0], network.name)
+}
+
+fn start_builder(network: &Arc<Network>, disk: &Arc<MemoryDisk>, machine: &mut Machine) -> Builder {
+    let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
+    sb_builder::start(BuilderConfig { replica, network, key: key(), rulebook }, disk.clone(), machine)
+        .unwrap()
+}

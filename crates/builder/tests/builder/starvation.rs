@@ -1,0 +1,51 @@
+//! Bundles that cannot land never keep out those that can, however many they are.
+
+use crate::stage::{LEDGERS, Stage};
+
+#[test]
+fn a_slow_ledgers_bundles_do_not_fill_anothers_cap_for_good() {
+    let ([hub, slow, other], mut stage) = (LEDGERS, Stage::start());
+    // One miss of a small link brings the hub's cap down to the least.
+    (stage.ledger(hub).is_too_slow, stage.ledger(slow).is_too_slow) = (true, true);
+    stage.save([hub, slow]).unwrap();
+    stage.wait_ms(1000);
+    stage.ledger(hub).is_too_slow = false;
+
+    assert!(stage.save_many([hub, slow], 1024).iter().all(Result::is_ok));
+    let id = stage.save([hub, other]).unwrap();
+    assert!(stage.waits_ms(id) < 3000);
+}
+
+#[test]
+fn held_bundles_do_not_fill_the_draft_for_good() {
+    let ([a, b, held], mut stage) = (LEDGERS, Stage::start());
+    // Links that are decided late bring the draft's size down to the least.
+    for _ in 0..8 {
+        stage.save([a, b]).unwrap();
+        stage.wait_until(0);
+        stage.freeze_ms(900);
+        stage.wait_until(500);
+    }
+    stage.ledger(held).is_held = true;
+    assert!(stage.save_many([a, held], 8192).iter().all(Result::is_ok));
+    let id = stage.save([a, b]).unwrap();
+    let waited_ms = stage.waits_ms(id);
+    assert!((1000..4000).contains(&waited_ms), "it is kept out at first, and then lands: {waited_ms} ms");
+}
+
+#[test]
+fn a_ledger_takes_bundles_again_once_its_backlog_waits_for_another() {
+    let ([down, held, other], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(held).is_held = true;
+    assert!(stage.save_many([down, held], 48_000).iter().all(Result::is_ok));
+    stage.wait_ms(2000);
+    assert!(stage.save([held, other]).is_err(), "so many are left over that it takes no more");
+
+    // They are left over once more, and from then on every draft is empty.
+    stage.wait_until(600);
+    stage.ledger(down).is_up = false;
+    stage.wait_ms(3000);
+    stage.ledger(held).is_held = false;
+    let id = stage.save([held, other]).unwrap();
+    assert!(stage.waits_ms(id) < 1000);
+}

@@ -1,0 +1,25 @@
+//! A builder group's share of the room for staged bundles.
+
+use std::sync::Arc;
+
+use sb_protocol::{BuilderInfo, Name, Network};
+use sb_service::Request;
+
+use crate::{cast::*, net::Net};
+
+#[test]
+fn a_full_share_takes_no_new_bundle_but_renews_those_that_it_has() {
+    let mut net = Net::start();
+    // Groups that are home to no bundle yet, so that each share is small.
+    let mut network = Network { revision: 2, ..network() };
+    let later =
+        BuilderInfo { name: Name::new("later"), from_expiry_s: u32::MAX, ..network.builders[0].clone() };
+    network.builders.resize(30_000, later);
+    let share = Request::staged_share(&network);
+    net.node(CASH).ledger.set_network(Arc::new(network));
+
+    let sales: Vec<_> = (0..=share).map(|_| net.sign(&ALICE, checkout(&ALICE, 1))).collect();
+    let kept: Vec<_> = sales.iter().map(|sale| net.stage(CASH, sale.to_signed())).collect();
+    assert_eq!(kept, [vec![true; share], vec![false]].concat());
+    assert!(net.stage(CASH, sales[0].to_signed()));
+}
