@@ -2,20 +2,25 @@
 //!
 //! The rest of the traffic contends, so its waits say little. These are *probes*: bundles that no
 //! state can stop. One is timed for as long as all that it needs stays healthy.
+//!
+//! Each new fault may cost a bundle a slot, so no bound holds from its sending. But no fault may hold it
+//! up by lasting: once no fault on its groups begins or ends, it must land within [`LANDS_WITHIN_MS`].
 
 use std::collections::BTreeMap;
 
 use sb_ledger::BlockSize;
-use sb_protocol::{BundleId, Name};
+use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::{
-    Waits,
+    Check, Waits,
     clients::{Clients, Transaction},
     monitor::Monitor,
     waits::Wait,
-    world::World,
+    world::{Conditions, World},
 };
 
+/// The wait for a slot, one that is lost, and most of a third. Checked for slots of one second.
+const LANDS_WITHIN_MS: u64 = 3000;
 /// A probe whose groups fall ill counts with its wait so far, if that is this much over a slot.
 const TELLING_MS: u64 = 1000;
 /// A ledger whose time is off by more than this share of a slot is a slow ledger (rule 8).
@@ -27,15 +32,15 @@ pub(crate) struct BundleWaits {
     pub(crate) waits: BTreeMap<u64, Waits>,
     /// When each ledger last vetoed parts at will, or was off the time.
     excused_ms: BTreeMap<Name, u64>,
+    /// What ailed each replica at the last look, and whether it ran.
+    conditions: BTreeMap<NodeId, (Conditions, bool)>,
+    /// When that last changed for any replica of each group.
+    changed_ms: BTreeMap<Name, u64>,
 }
 
 impl BundleWaits {
     pub(crate) fn look(&mut self, world: &mut World, clients: &mut Clients, monitor: &Monitor) {
-        for ledger in &world.network.ledgers {
-            if is_excused(world, ledger.name) {
-                self.excused_ms.insert(ledger.name, world.now_ms);
-            }
-        }
+        self.note_faults(world);
         for id in std::mem::take(&mut clients.timed_probes) {
             let probe = &clients.transactions[&id];
             let (sent_ms, slot_ms) = (probe.sent_ms, world.network.slot_ms);
@@ -46,20 +51,51 @@ impl BundleWaits {
                 id,
             };
             let is_timed = self.is_timed(world, monitor, id, probe);
-            if is_timed && probe.answered_ms.is_none() {
+            if is_timed
+                && slot_ms == 1000
+                && sent_ms + wait.ms > self.quiet_since_ms(world, id, probe) + LANDS_WITHIN_MS
+            {
+                world.breach(
+                    Check::BundleWait,
+                    format!("{id} is late: sent at {sent_ms} ms to healthy groups"),
+                );
+            } else if is_timed && probe.answered_ms.is_none() {
                 clients.timed_probes.push(id);
-            } else if is_timed || wait.ms > slot_ms + TELLING_MS {
+                continue;
+            }
+            if is_timed || wait.ms > slot_ms + TELLING_MS {
                 self.waits.entry(slot_ms).or_default().note(wait);
             }
         }
     }
 
-    fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
-        let ledgers = probe.signed.bundle.ledgers();
-        let was_excused = |ledger| self.excused_ms.get(ledger).is_some_and(|&at_ms| at_ms >= probe.sent_ms);
-        let mut groups = ledgers.iter().copied().chain(world.network.home(&id));
-        !ledgers.iter().any(was_excused) && groups.all(|group| monitor.is_healthy_for(world, group, probe))
+    fn note_faults(&mut self, world: &World) {
+        for ledger in world.network.ledgers.iter().filter(|ledger| is_excused(world, ledger.name)) {
+            self.excused_ms.insert(ledger.name, world.now_ms);
+        }
+        for node in world.ids().into_iter().map(|id| world.node(id)) {
+            let now = (node.conditions.clone(), node.role().is_some());
+            if self.conditions.insert(node.id, now.clone()) != Some(now) {
+                self.changed_ms.insert(node.id.group, world.now_ms);
+            }
+        }
     }
+
+    fn quiet_since_ms(&self, world: &World, id: BundleId, probe: &Transaction) -> u64 {
+        let changes_ms = groups(world, id, probe).filter_map(|group| self.changed_ms.get(&group).copied());
+        changes_ms.fold(probe.sent_ms, u64::max)
+    }
+
+    fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
+        let was_excused = |group| self.excused_ms.get(&group).is_some_and(|&at_ms| at_ms >= probe.sent_ms);
+        groups(world, id, probe)
+            .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
+    }
+}
+
+/// Its ledgers and its builder group.
+fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Item = Name> {
+    probe.signed.bundle.ledgers().into_iter().chain(world.network.home(&id))
 }
 
 /// Whether the ledger's own policy or clock may be keeping parts out now.

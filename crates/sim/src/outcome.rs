@@ -15,6 +15,8 @@ pub enum Check {
     Record(Promise),
     /// A single on a healthy ledger is final within 2 s.
     Isolation,
+    /// No fault holds up a bundle on healthy groups for as long as it lasts.
+    BundleWait,
     /// Without faults a ledger misses no slot, even while it is changed or restarted in turn.
     EverySlot,
     /// A receipt proves what it is for.
@@ -36,6 +38,7 @@ impl fmt::Display for Check {
         f.pad(match self {
             Self::Record(promise) => return promise.fmt(f),
             Self::Isolation => "isolation",
+            Self::BundleWait => "bundle's wait",
             Self::EverySlot => "every slot",
             Self::Receipts => "receipts",
             Self::Agreement => "agreement",
