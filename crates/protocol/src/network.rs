@@ -63,8 +63,8 @@ pub struct Network {
 pub struct Timing {
     /// A builder stops waiting for ledgers' state.
     pub read_ms: u64,
-    /// The same, when a leader on either side is being replaced.
-    pub failover_read_ms: u64,
+    /// The same, while it has hope for those that are late, or is newly elected itself.
+    pub last_read_ms: u64,
     /// A ledger stops waiting for candidates.
     pub grace_ms: u64,
     /// The same, for a builder group that has read the base and is still being heard.
@@ -75,8 +75,8 @@ pub struct Timing {
 
 impl Timing {
     /// When a builder stops waiting for ledgers' state.
-    pub fn reads_end_ms(&self, is_failover: bool) -> u64 {
-        if is_failover { self.failover_read_ms } else { self.read_ms }
+    pub fn reads_end_ms(&self, is_patient: bool) -> u64 {
+        if is_patient { self.last_read_ms } else { self.read_ms }
     }
 }
 
@@ -143,11 +143,12 @@ impl Network {
         };
         let (read_ms, grace_ms) = (allow(200 + extra_ms / 2, 4, 45), allow(400 + extra_ms, 7, 85));
         let overtime_ms = allow(470 + extra_ms, 7, 85);
-        // After the reads the link must be logged and reach the ledgers. This halves the usual margin.
-        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms) / 2;
+        // After the reads the link must be logged and reach the ledgers. That takes its delays and
+        // its share of `extra_ms` as ever, but gets only half of the usual time to spare.
+        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + extra_ms / 2) / 2;
         Timing {
             read_ms,
-            failover_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
+            last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
             grace_ms,
             overtime_ms,
             close_ms: allow(600 + extra_ms, 10, 150),

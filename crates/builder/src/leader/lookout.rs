@@ -1,6 +1,9 @@
-//! What the ledgers' pulses tell beyond who leads now: who is changing leaders, and what time they keep.
+//! Which ledgers are worth waiting for.
+//!
+//! A ledger that is left out of a link costs its bundles a slot, and waiting for it costs the others a
+//! fraction of one. So the builder waits through an election, but not twice in a row in vain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_protocol::{Name, NodeId};
 
@@ -8,103 +11,64 @@ use super::{Context, Ledgers};
 
 /// A ledger that has been silent for less than this may have a new leader at any moment.
 const ELECTION_MS: u64 = 600;
-/// One that has been silent for longer than this has missed a pong.
-const MISSED_PONG_MS: u64 = 150;
-/// A leader counts as new, or as just back, for this long.
-const FRESH_MS: u64 = 200;
+/// A leader counts as new for this long.
+const NEW_MS: u64 = 200;
 /// How long a new builder leader waits to hear from most ledgers.
 const FIRST_PONGS_MS: u64 = 100;
-/// Two groups' times drift apart by at most a millisecond in this many.
-const DRIFT_PERIOD_MS: u64 = 10;
-/// A difference of up to this share of a slot may be a pulse's delay, and is left alone.
-const TOLERANCE_PERCENT: u64 = 4;
-/// Links never go back to an earlier slot, so this bounds the wait after following ledgers that were wrong.
-const MAX_SHIFT_MS: i64 = 10_000;
 
-/// A ledger's last pulse. Moments are uptimes.
-struct Sighting {
-    leader: NodeId,
-    heard_ms: u64,
-    /// When its last silence ended.
-    returned_ms: u64,
-    /// How far its time was ahead of this group's.
-    ahead_ms: i64,
-}
-
+/// Moments are uptimes.
 pub(super) struct Lookout {
     since_ms: u64,
-    sightings: BTreeMap<Name, Sighting>,
+    /// Each ledger's last pulse: whose it was, and when it came.
+    heard: BTreeMap<Name, (NodeId, u64)>,
     /// When a ledger's leader was last heard for the first time.
     met_ms: u64,
+    /// The ledgers that were left out, and have not answered a read in time since.
+    lagging: BTreeSet<Name>,
 }
 
 impl Lookout {
     pub(super) fn new(cx: &Context) -> Self {
         let now_ms = cx.host.uptime_ms();
-        Self { since_ms: now_ms, sightings: BTreeMap::new(), met_ms: now_ms }
+        Self { since_ms: now_ms, heard: BTreeMap::new(), met_ms: now_ms, lagging: BTreeSet::new() }
     }
 
-    pub(super) fn note_pulse(&mut self, cx: &mut Context, ledgers: &Ledgers, ledger: Name) {
-        let Some((leader, pulse)) = ledgers.leader(cx.host, ledger).zip(ledgers.pulse(ledger)) else {
-            return;
-        };
+    pub(super) fn hear(&mut self, cx: &Context, leader: NodeId) {
         let now_ms = cx.host.uptime_ms();
-        let ahead_ms = pulse.time_ms.wrapping_add(cx.network.delay_ms).wrapping_sub(cx.time_ms()) as i64;
-        let mut sighting = Sighting { leader, heard_ms: now_ms, returned_ms: now_ms, ahead_ms };
-        match self.sightings.get(&ledger).filter(|last| last.leader == leader) {
-            None => self.met_ms = now_ms,
-            Some(last) => {
-                // A pulse that was held up shows its ledger as behind, so only a drift is believed of that.
-                let drift_ms = now_ms / DRIFT_PERIOD_MS - last.heard_ms / DRIFT_PERIOD_MS;
-                sighting.ahead_ms = ahead_ms.max(last.ahead_ms.saturating_sub_unsigned(drift_ms));
-                if now_ms <= last.heard_ms + MISSED_PONG_MS {
-                    sighting.returned_ms = last.returned_ms;
-                }
-            }
+        if self.heard.insert(leader.group, (leader, now_ms)).is_none_or(|(last, _)| last != leader) {
+            self.met_ms = now_ms;
+            self.lagging.remove(&leader.group);
         }
-        self.sightings.insert(ledger, sighting);
-        cx.shift_slots(self.slot_shift_ms(cx));
+    }
+
+    pub(super) fn left_out(&mut self, ledger: Name) {
+        self.lagging.insert(ledger);
+    }
+
+    pub(super) fn read_in_time(&mut self, ledger: Name) {
+        self.lagging.remove(&ledger);
     }
 
     /// The uptime until which a new leader knows too little of the ledgers to begin a slot.
     pub(super) fn blind_until_ms(&self, cx: &Context) -> u64 {
-        let has_heard_most = 2 * self.sightings.len() > cx.network.ledgers.len();
+        let has_heard_most = 2 * self.heard.len() > cx.network.ledgers.len();
         if has_heard_most { 0 } else { self.since_ms + FIRST_PONGS_MS + 2 * cx.network.delay_ms }
     }
 
-    fn silent_ms(&self, cx: &Context, ledger: Name) -> u64 {
-        cx.host.uptime_ms() - self.sightings.get(&ledger).map_or(self.since_ms, |it| it.heard_ms)
-    }
-
-    /// Whether the ledger is up, or is likely to be in time for a read.
+    /// Whether the ledger is up, or may be electing.
     pub(super) fn expects(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
-        ledgers.leader(cx.host, ledger).is_some() || self.silent_ms(cx, ledger) < election_ms(cx)
+        let heard_ms = self.heard.get(&ledger).map_or(self.since_ms, |&(_, heard_ms)| heard_ms);
+        ledgers.leader(cx.host, ledger).is_some()
+            || cx.host.uptime_ms() < heard_ms + ELECTION_MS + 6 * cx.network.delay_ms
     }
 
-    /// Whether the ledger may be electing or is just back, and so late for want of a leader rather than of time.
-    pub(super) fn is_failing_over(&self, cx: &Context, ledger: Name) -> bool {
-        let is_back = |it: &Sighting| cx.host.uptime_ms() < it.returned_ms + FRESH_MS;
-        (MISSED_PONG_MS..election_ms(cx)).contains(&self.silent_ms(cx, ledger))
-            || self.sightings.get(&ledger).is_some_and(is_back)
+    /// Whether to wait for its answer to a read beyond the usual time.
+    pub(super) fn has_hope_for(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
+        !self.lagging.contains(&ledger) && self.expects(cx, ledgers, ledger)
     }
 
     /// Whether this leader, or some ledger's, is new.
     pub(super) fn has_just_met(&self, cx: &Context) -> bool {
-        cx.host.uptime_ms() < self.met_ms + FRESH_MS + 4 * cx.network.delay_ms
+        cx.host.uptime_ms() < self.met_ms + NEW_MS + 4 * cx.network.delay_ms
     }
-
-    /// How far ahead of this group's time the slots begin: by the median of the ledgers' times and its own.
-    fn slot_shift_ms(&self, cx: &Context) -> i64 {
-        let recent = self.sightings.values().filter(|it| cx.host.uptime_ms() < it.heard_ms + 2 * ELECTION_MS);
-        let mut aheads_ms: Vec<_> = recent.map(|it| it.ahead_ms).chain([0]).collect();
-        aheads_ms.sort_unstable();
-        let (lower_ms, upper_ms) = (aheads_ms[(aheads_ms.len() - 1) / 2], aheads_ms[aheads_ms.len() / 2]);
-        let median_ms = 0.clamp(lower_ms, upper_ms);
-        let tolerance_ms = (cx.network.slot_ms * TOLERANCE_PERCENT / 100) as i64;
-        (median_ms - median_ms.clamp(-tolerance_ms, tolerance_ms)).clamp(-MAX_SHIFT_MS, MAX_SHIFT_MS)
-    }
-}
-
-fn election_ms(cx: &Context) -> u64 {
-    ELECTION_MS + 6 * cx.network.delay_ms
 }

@@ -4,6 +4,7 @@ mod caps;
 mod certificates;
 mod draft;
 mod lookout;
+mod pace;
 mod round;
 mod simulation;
 mod staging;
@@ -16,7 +17,7 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Refusal, Status, Waitin
 use sb_replica::Ticket;
 use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response, Route};
 
-use self::{certificates::Certificates, round::Round, simulation::Doubtful, staging::Staging};
+use self::{certificates::Certificates, pace::Pace, round::Round, simulation::Doubtful, staging::Staging};
 use crate::{Queue, QueueEvent};
 
 type Context<'a> = sb_service::Context<'a, BuilderLeader>;
@@ -43,6 +44,7 @@ enum Asked {
 pub struct BuilderLeader {
     ledgers: Ledgers,
     staging: Staging,
+    pace: Pace,
     round: Round,
     certificates: Certificates,
     revision: u64,
@@ -61,6 +63,7 @@ impl Leader for BuilderLeader {
         Self {
             ledgers,
             staging: Staging::default(),
+            pace: Pace::new(),
             round: Round::new(cx),
             certificates: Certificates::default(),
             revision: cx.network.revision,
@@ -103,10 +106,7 @@ impl Leader for BuilderLeader {
                 CallEvent::Answer { group, tag, request, response, .. } => {
                     self.answered(cx, group, tag, &request, response)
                 }
-                CallEvent::Pulse(ledger) => {
-                    self.round.lookout.note_pulse(cx, &self.ledgers, ledger);
-                    self.certificates.note_pulse(cx, &self.ledgers, ledger);
-                }
+                CallEvent::Pulse(ledger) => self.note_pulse(cx, ledger),
                 CallEvent::Outcomes(_) | CallEvent::WatchesLost(_) => {}
             }
         }
@@ -131,6 +131,7 @@ impl Leader for BuilderLeader {
 
     fn advance(&mut self, cx: &mut Context) -> u64 {
         self.follow_network(cx);
+        cx.shift_slots(self.pace.shift_ms(cx));
         let round_ms = self.round.advance(cx, &mut self.ledgers, &mut self.staging);
         self.staging.sweep(cx);
         self.certificates.advance(cx, &mut self.ledgers);
@@ -172,6 +173,14 @@ impl BuilderLeader {
         }
     }
 
+    fn note_pulse(&mut self, cx: &Context, ledger: Name) {
+        if let Some((leader, pulse)) = self.ledgers.leader(cx.host, ledger).zip(self.ledgers.pulse(ledger)) {
+            self.round.lookout.hear(cx, leader);
+            self.pace.hear(cx, ledger, pulse.time_ms);
+        }
+        self.certificates.note_pulse(cx, &self.ledgers, ledger);
+    }
+
     fn answered(
         &mut self,
         cx: &mut Context,
@@ -182,7 +191,7 @@ impl BuilderLeader {
     ) {
         match (asked, request) {
             (Asked::Stage(ids), _) => self.staging.answered(ledger, &ids, response),
-            (Asked::Read(place), _) => self.round.was_read(place, response),
+            (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
             (Asked::Offer, Request::Offer { base, parts }) => {
                 self.round.voted(cx, &mut self.ledgers, (ledger, base.slot, parts), response);
             }

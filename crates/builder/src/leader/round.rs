@@ -141,7 +141,7 @@ impl Round {
                 wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));
             }
         }
-        if let Some(until_ms) = self.reads_awaited_until_ms(cx, staging) {
+        if let Some(until_ms) = self.reads_awaited_until_ms(cx, ledgers, staging) {
             return cx.uptime_at(self.slot, until_ms);
         }
         let Some(reading) = self.reading.take() else { return wake_ms };
@@ -150,7 +150,7 @@ impl Round {
     }
 
     /// How far into the slot to go on waiting, if its reads are out and not over.
-    fn reads_awaited_until_ms(&mut self, cx: &Context, staging: &Staging) -> Option<u64> {
+    fn reads_awaited_until_ms(&mut self, cx: &Context, ledgers: &Ledgers, staging: &Staging) -> Option<u64> {
         let (Reading { awaited, copies, staged_through, .. }, lookout) =
             (self.reading.as_mut()?, &self.lookout);
         if lookout.has_just_met(cx) {
@@ -164,10 +164,10 @@ impl Round {
             *through += self.bundles[*through..].iter().position(is_awaited)?;
         }
         let since_ms = cx.since_ms(self.slot);
-        let is_failover = since_ms >= self.timing.read_ms
-            && (staged_through.is_some()
-                || awaited.values().any(|it| lookout.is_failing_over(cx, it.ledger)));
-        Some(self.timing.reads_end_ms(is_failover)).filter(|&until_ms| since_ms < until_ms)
+        let has_hope =
+            || awaited.is_empty() || awaited.values().any(|it| lookout.has_hope_for(cx, ledgers, it.ledger));
+        Some(self.timing.reads_end_ms(since_ms >= self.timing.read_ms && has_hope()))
+            .filter(|&until_ms| since_ms < until_ms)
     }
 
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
@@ -198,9 +198,12 @@ impl Round {
         self.calls.push(ledgers.call(cx.host, ledger, Request::Pass { slot: self.slot }, Asked::Pass));
     }
 
-    pub(super) fn was_read(&mut self, place: usize, response: Response) {
+    pub(super) fn was_read(&mut self, cx: &Context, (ledger, place): (Name, usize), response: Response) {
+        if matches!(response, Response::Base { .. }) && cx.since_ms(self.slot) < self.timing.last_read_ms {
+            self.lookout.read_in_time(ledger);
+        }
         let Some(reading) = &mut self.reading else { return };
-        let Some(Sheet { ledger, rules, footprint, .. }) = reading.awaited.remove(&place) else { return };
+        let Some(Sheet { rules, footprint, .. }) = reading.awaited.remove(&place) else { return };
         if let Response::Base { base, views } = response
             && base.slot == self.slot
         {
@@ -211,7 +214,10 @@ impl Round {
 
     fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
         let Reading { awaited, mut copies, asked, .. } = reading;
-        awaited.values().for_each(|late| self.caps.missed(late.ledger, late.parts));
+        for late in awaited.values() {
+            self.caps.missed(late.ledger, late.parts);
+            self.lookout.left_out(late.ledger);
+        }
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
         let may_link =
             |id: &BundleId| !id.is_expired_at(slot * cx.network.slot_ms) && staging.is_staged(id, now_ms);

@@ -1,4 +1,4 @@
-//! One election, on either side, costs a bundle no slot.
+//! One election, on either side, or a ledger that is a little slow, costs a bundle no slot.
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -27,6 +27,28 @@ fn a_ledger_that_stays_away_delays_other_bundles_in_one_slot_alone() {
         stage.wait_until(0);
         assert!(stage.waits_ms(id) < latest_ms);
         stage.wait_until(500);
+    }
+}
+
+#[test]
+fn a_slow_ledger_is_waited_for_as_long_as_that_gets_it_linked() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    // When it can be read, and by when the others' bundles and its own land, slot after slot.
+    let slots = [
+        (300, 330, true),
+        (300, 330, true),
+        (450, 400, false),
+        (450, 230, false),
+        (300, 230, false),
+        (300, 330, true),
+    ];
+    for (cut_ms, latest_ms, is_linked) in slots {
+        stage.ledger(a).cut_ms = cut_ms;
+        let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());
+        stage.wait_until(0);
+        assert!(stage.waits_ms(other) < latest_ms);
+        stage.wait_until(500);
+        assert_eq!(!stage.is_pending(own), is_linked);
     }
 }
 

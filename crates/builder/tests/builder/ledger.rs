@@ -16,11 +16,11 @@ pub(crate) struct Ledger {
     pub(crate) id: NodeId,
     /// Whether it has one. If not, messages are lost.
     pub(crate) is_up: bool,
-    /// Whether it answers everything but reads.
-    pub(crate) is_too_slow: bool,
+    /// How far into a slot it has cut it, and can answer a read.
+    pub(crate) cut_ms: u64,
     /// Whether another group's open link holds all its money.
     pub(crate) is_held: bool,
-    /// How far its time is ahead of the builder's.
+    /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
     staged: BTreeSet<BundleId>,
     /// The calls that it is working on, by serial, each with the time at which it came.
@@ -32,7 +32,7 @@ impl Ledger {
         Self {
             id: NodeId { group, number: 0 },
             is_up: true,
-            is_too_slow: false,
+            cut_ms: 0,
             is_held: false,
             ahead_ms: 0,
             staged: BTreeSet::new(),
@@ -92,7 +92,7 @@ impl Ledger {
                 self.staged.extend(bundles.iter().map(|it| it.bundle.id(network).unwrap()));
                 Response::Staged(vec![true; bundles.len()])
             }
-            Request::Read { slot, .. } if self.is_too_slow || time_ms < slot * network.slot_ms => {
+            Request::Read { slot, .. } if time_ms < slot * network.slot_ms + self.cut_ms => {
                 return None;
             }
             Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }

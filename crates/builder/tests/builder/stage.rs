@@ -26,6 +26,7 @@ const TICK_MS: u64 = 5;
 #[derive(Default)]
 struct Machine {
     uptime_ms: u64,
+    wall_ahead_ms: u64,
     draws: u64,
     jobs: VecDeque<Job>,
     sent: VecDeque<(NodeId, Message)>,
@@ -37,7 +38,7 @@ impl Host for Machine {
     }
 
     fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms
+        START_MS + self.uptime_ms + self.wall_ahead_ms
     }
 
     fn random(&mut self) -> u64 {
@@ -86,6 +87,11 @@ impl Stage {
         self.ledgers.get_mut(&name).unwrap()
     }
 
+    /// Puts the builder's wall clock forward, and no other.
+    pub(crate) fn jump_ms(&mut self, ahead_ms: u64) {
+        self.machine.wall_ahead_ms += ahead_ms;
+    }
+
     /// Lets time pass while the builder does nothing.
     pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
         self.machine.uptime_ms += duration_ms;
@@ -112,11 +118,14 @@ impl Stage {
         self.wait_ms((1000 + offset_ms - self.machine.uptime_ms % 1000) % 1000);
     }
 
+    pub(crate) fn is_pending(&self, id: BundleId) -> bool {
+        self.builder.core().unwrap().pending(&id).is_some()
+    }
+
     /// For how much longer the bundle stays pending, up to ten seconds.
     pub(crate) fn waits_ms(&mut self, id: BundleId) -> u64 {
         let from_ms = self.machine.uptime_ms;
-        while self.builder.core().unwrap().pending(&id).is_some() && self.machine.uptime_ms < from_ms + 10_000
-        {
+        while self.is_pending(id) && self.machine.uptime_ms < from_ms + 10_000 {
             self.wait_ms(TICK_MS);
         }
         self.machine.uptime_ms - from_ms
@@ -163,7 +172,7 @@ impl Stage {
 
     /// One round trip between the builder and everyone else.
     fn exchange(&mut self) {
-        let (wall_ms, mut replies) = (self.machine.wall_ms(), Vec::new());
+        let (wall_ms, mut replies) = (START_MS + self.machine.uptime_ms, Vec::new());
         for (to, message) in self.machine.sent.drain(..) {
             if let Some(ledger) = self.ledgers.get_mut(&to.group).filter(|it| it.is_up && it.id == to) {
                 replies.extend(ledger.receive(wall_ms, message).map(|pong| (to, pong)));

@@ -6,10 +6,10 @@ use crate::stage::{LEDGERS, Stage};
 fn a_slow_ledgers_bundles_do_not_fill_anothers_cap_for_good() {
     let ([hub, slow, other], mut stage) = (LEDGERS, Stage::start());
     // One miss of a small link brings the hub's cap down to the least.
-    (stage.ledger(hub).is_too_slow, stage.ledger(slow).is_too_slow) = (true, true);
+    (stage.ledger(hub).cut_ms, stage.ledger(slow).cut_ms) = (450, 450);
     stage.save([hub, slow]).unwrap();
     stage.wait_ms(1000);
-    stage.ledger(hub).is_too_slow = false;
+    stage.ledger(hub).cut_ms = 0;
 
     assert!(stage.save_many([hub, slow], 1024).iter().all(Result::is_ok));
     let id = stage.save([hub, other]).unwrap();

@@ -1,0 +1,61 @@
+//! When slots begin: by the median of the ledgers' times and the builder group's own.
+//!
+//! The ledgers set the slot's deadlines, so a builder that went by a wrong time of its own would miss
+//! them all. Nothing but the moment of each step hangs on this: bundles expire by the group's own time.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::Name;
+
+use super::Context;
+
+/// A group's time falls behind real time by less than a millisecond in this many.
+const DRIFT_PERIOD_MS: u64 = 10;
+/// A ledger that has been silent for this long has no say.
+const STALE_MS: u64 = 1200;
+/// A difference of up to this share of a slot may be a pulse's delay, and is left alone.
+const TOLERANCE_PERCENT: u64 = 4;
+/// Links never go back to an earlier slot, so this bounds the wait after following ledgers that were wrong.
+const MAX_SHIFT_MS: i64 = 10_000;
+
+/// Times are kept as offsets from the uptime, since the group's own time may step.
+pub(super) struct Pace {
+    /// Each ledger's, with the uptime at which it was last heard.
+    offsets_ms: BTreeMap<Name, (i64, u64)>,
+    /// Beyond these, the group's own time is outvoted.
+    bounds_ms: (i64, i64),
+}
+
+impl Pace {
+    pub(super) fn new() -> Self {
+        Self { offsets_ms: BTreeMap::new(), bounds_ms: (i64::MIN, i64::MAX) }
+    }
+
+    /// Takes the time in a ledger's pulse.
+    pub(super) fn hear(&mut self, cx: &Context, ledger: Name, time_ms: u64) {
+        let now_ms = cx.host.uptime_ms();
+        self.offsets_ms.retain(|_, (_, heard_ms)| now_ms < *heard_ms + STALE_MS);
+        // A pulse that was held up shows its ledger as behind, so only a drift is believed of that.
+        let least_ms = self.offsets_ms.get(&ledger).map_or(i64::MIN, |&(offset_ms, heard_ms)| {
+            offset_ms.saturating_sub_unsigned(now_ms / DRIFT_PERIOD_MS - heard_ms / DRIFT_PERIOD_MS)
+        });
+        let offset_ms = time_ms.wrapping_add(cx.network.delay_ms).wrapping_sub(now_ms) as i64;
+        self.offsets_ms.insert(ledger, (offset_ms.max(least_ms), now_ms));
+
+        let mut sorted_ms: Vec<_> = self.offsets_ms.values().map(|&(offset_ms, _)| offset_ms).collect();
+        sorted_ms.extend([i64::MIN, i64::MAX]);
+        sorted_ms.sort_unstable();
+        let (outer, tolerance_ms) = (self.offsets_ms.len() / 2, cx.network.slot_ms * TOLERANCE_PERCENT / 100);
+        self.bounds_ms = (
+            sorted_ms[outer].saturating_sub_unsigned(tolerance_ms),
+            sorted_ms[sorted_ms.len() - 1 - outer].saturating_add_unsigned(tolerance_ms),
+        );
+    }
+
+    /// How far ahead of the group's own time the slots are counted.
+    pub(super) fn shift_ms(&self, cx: &Context) -> i64 {
+        let (own_ms, (earliest_ms, latest_ms)) =
+            (cx.time_ms() as i64 - cx.host.uptime_ms() as i64, self.bounds_ms);
+        own_ms.clamp(earliest_ms, latest_ms).saturating_sub(own_ms).clamp(-MAX_SHIFT_MS, MAX_SHIFT_MS)
+    }
+}
