@@ -23,6 +23,10 @@ pub struct Focus {
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
+    /// Draw from only the first so many kinds of fault. A seed then has the plan that it had before
+    /// the others were added.
+    #[arg(long)]
+    pub fault_kinds: Option<usize>,
 }
 
 /// One seed's run, in outline.
@@ -50,7 +54,8 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn draw(seed: u64) -> Self {
+    pub(crate) fn draw(seed: u64, focus: &Focus) -> Self {
+        let kinds = FaultKind::value_variants().iter().take(focus.fault_kinds.unwrap_or(usize::MAX));
         let dice = &mut Dice::new(seed, "plan");
         let network = draw_network(dice);
         let (users, merchants) = (dice.within(4..=12) as usize, 2);
@@ -88,14 +93,15 @@ impl Plan {
             storm_ms: dice.within(10_000..=22_000),
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
-            faults: dice.some_of(FaultKind::value_variants().to_vec(), share_of_faults),
+            faults: dice.some_of(kinds.copied(), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }
+        .narrowed(focus)
     }
 
-    pub(crate) fn narrowed(mut self, focus: &Focus) -> Self {
-        let Focus { faults, changes, delay_ms } = focus.clone();
+    fn narrowed(mut self, focus: &Focus) -> Self {
+        let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
             self.network = Arc::new(Network { slot_ms: 1000, delay_ms, ..Network::clone(&self.network) });
         }

@@ -34,7 +34,7 @@ struct Run {
 
 /// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
 pub fn run(seed: u64, focus: &Focus) -> Outcome {
-    let plan = Arc::new(Plan::draw(seed).narrowed(focus));
+    let plan = Arc::new(Plan::draw(seed, focus));
     tracing::info!("seed {seed}: {plan}");
     let mut run = Run {
         clients: Clients::new(plan.clone()),

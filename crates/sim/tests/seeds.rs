@@ -38,25 +38,33 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 #[test]
 fn the_seeds_that_ever_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")), &Focus::default());
+    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed"));
+    // Each new kind of fault shifts what a seed draws after it, so each is also run as it was found.
+    for fault_kinds in FaultKind::CutLeader as usize..=FaultKind::value_variants().len() {
+        pass(seeds.clone(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
+    }
 }
 
 #[test]
 fn a_disk_from_just_after_an_override_does_not_split_its_group() {
     let changes = vec![Change::Override; 3];
-    pass(0..40, &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes), delay_ms: None });
+    pass(
+        0..40,
+        &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes), ..Focus::default() },
+    );
 }
 
 #[test]
 fn planned_changes_miss_no_slot() {
     let changes = vec![Change::RestartInTurn, Change::AddReplicas, Change::RestartInTurn, Change::AddLedger];
-    pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes), delay_ms: None });
+    pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes), ..Focus::default() });
 }
 
 #[test]
 fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
     let faults = Some(vec![FaultKind::CutLeader]);
-    let tally = pass(0..24, &Focus { faults, changes: Some(Vec::new()), delay_ms: Some(0) });
+    let tally =
+        pass(0..24, &Focus { faults, changes: Some(Vec::new()), delay_ms: Some(0), fault_kinds: None });
     let waits = &tally.healthy_bundles[&1000];
     assert!(waits.count() > 500 && waits.longest_ms() < 2500, "{tally}");
 }
@@ -65,7 +73,8 @@ fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
 fn failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way() {
     use FaultKind::{BadLink, CrashAtPoint, Cut, Pause, PowerLoss, SlowChecks, SlowDisk};
     let faults = vec![CrashAtPoint, PowerLoss, Pause, Cut, BadLink, SlowDisk, SlowChecks];
-    let focus = Focus { faults: Some(faults), changes: Some(Vec::new()), delay_ms: Some(20) };
+    let focus =
+        Focus { faults: Some(faults), changes: Some(Vec::new()), delay_ms: Some(20), fault_kinds: None };
     let singles = pass(0..200, &focus).healthy_singles;
     assert!(singles.count_from(1500) < singles.count() / 2000, "{singles}");
 }
