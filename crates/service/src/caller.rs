@@ -184,9 +184,9 @@ impl<T> Caller<T> {
             Message::Notice { stamp, outcomes } => {
                 group.watches_lost |=
                     group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen.saturating_add(1));
-                self.events.push_back(CallEvent::Outcomes(outcomes));
+                self.hear_outcomes(from.group, outcomes);
             }
-            Message::Polled { outcomes } => return self.events.push_back(CallEvent::Outcomes(outcomes)),
+            Message::Polled { outcomes } => return self.hear_outcomes(from.group, outcomes),
             Message::Pong { term, stamp, forgotten, pulse } => {
                 let was_sought =
                     group.leader.as_ref().is_none_or(|it| now_ms > it.heard_ms + search_after_ms);
@@ -210,6 +210,12 @@ impl<T> Caller<T> {
             _ => return,
         }
         self.resume(host, from.group, again);
+    }
+
+    /// Nobody has to trust a group about a bundle that it is not the home of.
+    fn hear_outcomes(&mut self, group: Name, mut outcomes: Vec<(BundleId, Status)>) {
+        outcomes.retain(|(id, _)| self.network.home(id) == Some(group));
+        self.events.push_back(CallEvent::Outcomes(outcomes));
     }
 
     /// Sends the calls `again`, and those that have been waiting for a leader.

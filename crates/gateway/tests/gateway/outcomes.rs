@@ -95,6 +95,14 @@ fn any_replica_may_tell_an_outcome_once_the_leader_is_slow_to() {
 }
 
 #[test]
+fn only_its_home_is_believed_about_an_outcome() {
+    let (mut stage, _, id) = watching();
+    stage.answer_poll(NodeId { group: BUILDER, number: 1 }, vec![(id, APPLIED)]);
+    stage.notify(BUILDER, vec![(id, APPLIED)]);
+    assert_eq!(stage.told(), []);
+}
+
+#[test]
 fn a_notice_that_overtakes_its_acknowledgement_is_not_lost() {
     let mut stage = Stage::new();
     let (feed, id) = (stage.open_feed(5), id_of(&payment(1)));
