@@ -217,3 +217,20 @@
 - **Cause:** no one thing. Elections took turns, a hand-over crossed the slow link twice, a new leader cut just before singles were sent again, and only the leader told outcomes.
 - **Found by:** the simulator, seeds 8000407, 8000429, 8004460 and 8004930. Seed 5002341 was not traced.
 - **Fix:** [`failover.md`](failover.md). `failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way` bounds the tail.
+
+## Two voters split their votes again and again
+
+- **Symptom:** two replicas of three, connected and in good standing, 20 ms apart, had no leader for up to 22 s after a cut between them healed.
+- **Cause:** voters take turns by number, and pass over the last leader as dead. If it was alive, it and the next voter both had the
+  first turn. With equal logs they campaigned in step, each voting for itself, until chance moved them a whole delay apart.
+  In a group of two a refusal also ends a campaign at once, so that it was not counted as one, and patience never grew.
+- **Found by:** the replica's storm, once it had groups of two and distant replicas: 4 seeds of 3,900.
+- **Fix:** the last leader is passed over only until a vote has come to nothing, however it ended. Over 60 such cuts the wait fell from a mean of 4,958 ms
+  and a worst of 22,263 ms to 678 ms and 1,224 ms.
+
+## A gateway believed any group about any outcome
+
+- **Symptom:** a builder's replica could make a gateway tell its clients that a single had been applied.
+- **Cause:** notices, and answers to polls, were not checked against the home of each id.
+- **Found by:** review, and then a test of the gateway.
+- **Fix:** a caller drops the outcomes of which the sender's group is not the home.

@@ -64,6 +64,8 @@ pub(super) struct Election {
     pub(super) wary_until_ms: u64,
     /// The term in which this replica last voted, for itself or another.
     voted_term: u64,
+    /// Whether it has asked for votes since it last asked for pre-votes, with no leader to show for it.
+    has_stood: bool,
     campaigns: u32,
     /// The present campaign's request, addressed to any one voter.
     request: Option<eraftpb::Message>,
@@ -101,7 +103,7 @@ impl Consensus {
         if last.is_some_and(|(_, heard_ms)| now_ms >= heard_ms + MISSED_HEARTBEAT_MS) {
             (self.election.wary_until_ms, self.ping_at_ms) = (now_ms + WARY_FOR_MS, now_ms);
         }
-        (self.election.round, self.election.campaigns) = (Round::Waiting, 0);
+        (self.election.round, self.election.has_stood, self.election.campaigns) = (Round::Waiting, false, 0);
         self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms) + self.handicap_ms(now_ms);
     }
 
@@ -134,8 +136,8 @@ impl Consensus {
         let (round, mine) = (self.election.round, self.log().last());
         let goes_first = match round {
             Round::Waiting => mine > last,
-            Round::First => (mine, Reverse(self.me())) > (last, Reverse(number)),
-            Round::Later => return true,
+            Round::First if self.election.is_eligible => (mine, Reverse(self.me())) > (last, Reverse(number)),
+            Round::First | Round::Later => return true,
         };
         if !goes_first {
             self.step_aside(0);
@@ -181,6 +183,7 @@ impl Consensus {
         }
         if self.lead.is_none() && self.raft.state == StateRole::Leader {
             (self.election.request, self.election.leader, self.election.campaigns) = (None, None, 0);
+            self.election.has_stood = false;
             self.begin_lead(host);
         }
         if self.raft.vote != raft::INVALID_ID && self.election.voted_term != self.raft.term {
@@ -188,6 +191,7 @@ impl Consensus {
             self.election.repeat_at_ms = now_ms + self.repeat_ms(now_ms);
             // Those who voted for a candidate that is then silent time out together, as for a leader.
             let is_candidate = self.raft.vote == self.raft.id;
+            self.election.has_stood = is_candidate;
             let turn_ms = if is_candidate { self.turn_ms(now_ms) } else { self.handicap_ms(now_ms) };
             self.election.round = if is_candidate { Round::Later } else { Round::Waiting };
             self.election.campaign_at_ms = now_ms + self.patience_ms(now_ms) + turn_ms;
@@ -228,7 +232,7 @@ impl Consensus {
         }
         self.election.round = if self.election.round == Round::Waiting { Round::First } else { Round::Later };
         tracing::debug!(node = %self.config.id, last = ?self.log().last(), "campaigning");
-        self.election.campaigns += u32::from(self.raft.state == StateRole::Candidate);
+        self.election.campaigns += u32::from(std::mem::take(&mut self.election.has_stood));
         self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
         self.absorb();
         self.notice_role(host);
@@ -256,6 +260,9 @@ impl Consensus {
     /// How long after the first voter this one acts.
     fn turn_ms(&self, now_ms: u64) -> u64 {
         let leader = self.election.leader.map(|(leader, _)| leader);
+        // The last leader is most likely dead. But if it is not, it shares its turn with the next voter,
+        // and their votes may split. So it is passed over only until a vote has come to nothing.
+        let passed_over = leader.filter(|_| self.election.campaigns == 0);
         // One that says that it is rejoining will not use its turn. One that is silent here may.
         let report = |voter| self.peers.get(&voter)?.recent_report(now_ms).filter(|_| leader.is_some());
         let is_out = |voter| report(voter).is_some_and(|report| report.standing != Standing::Good);
@@ -263,7 +270,7 @@ impl Consensus {
             .members
             .voters
             .range(..self.me())
-            .filter(|&&voter| Some(voter) != leader && !is_out(voter))
+            .filter(|&&voter| Some(voter) != passed_over && !is_out(voter))
             .count();
         rank as u64 * (STAGGER_MS + self.round_trip_ms()) + self.handicap_ms(now_ms)
     }

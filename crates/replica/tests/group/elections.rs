@@ -123,6 +123,24 @@ fn two_leaders_of_five_dying_in_a_row_cost_two_timeouts() {
 }
 
 #[test]
+fn a_deposed_leader_and_its_only_follower_do_not_split_their_votes_for_ever() {
+    let waits_ms = for_seeds(0..60, |seed| {
+        let mut world = World::running(seed, 3);
+        world.nodes.iter_mut().for_each(|node| node.delay_ms = 20);
+        world.kill(2);
+        // With nothing to log, their logs stay equal.
+        world.load_every_ms = None;
+        world.run(1_000);
+        world.isolate(0);
+        world.run(1_000 + 7 * seed);
+        world.cuts.clear();
+        world.load_every_ms = Some(20);
+        world.time_to_commit_ms(60_000).unwrap_or(60_000)
+    });
+    assert!(worst_ms("a bare majority meets again, 20 ms apart", waits_ms) < 1_500);
+}
+
+#[test]
 fn a_leader_that_cannot_hear_gives_way() {
     let waits_ms = for_seeds(0..20, |seed| {
         let (mut world, leader) = busy_group(seed);

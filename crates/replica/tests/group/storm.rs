@@ -41,17 +41,39 @@ struct Storm {
     max_harmed: usize,
     changes_members: bool,
     backups: BTreeMap<u16, MemoryDisk>,
+    /// What every link takes at best.
+    delay_ms: u64,
+    breaks_connections: bool,
 }
 
 impl Storm {
     fn new(seed: u64) -> Self {
-        let replicas = if seed.is_multiple_of(2) { 3 } else { 5 };
+        Self::of(seed, if seed.is_multiple_of(2) { 3 } else { 5 })
+    }
+
+    /// A group of any size, perhaps far apart, whose connections close with or without a death.
+    fn awkward(seed: u64) -> Self {
+        let mut storm = Self::of(seed, 1 + (seed % 5) as u16);
+        (storm.delay_ms, storm.breaks_connections) = ([0, 20, 100, 400][(seed / 5 % 4) as usize], true);
+        storm.heal();
+        storm
+    }
+
+    fn of(seed: u64, replicas: u16) -> Self {
         let mut world = World::founded(seed, replicas);
         world.load_every_ms = Some([5, 20, 20, 300][world.below(4) as usize]);
         let changes_members = world.below(3) == 0;
-        let max_harmed = if changes_members { 1 } else { usize::from(replicas / 2) };
+        let max_harmed = usize::from((replicas - 1) / 2).min(if changes_members { 1 } else { usize::MAX });
         let backups = world.numbers().map(|number| (number, world.node(number).disk.copy())).collect();
-        Self { world, harmed: Vec::new(), max_harmed, changes_members, backups }
+        Self {
+            world,
+            harmed: Vec::new(),
+            max_harmed,
+            changes_members,
+            backups,
+            delay_ms: 0,
+            breaks_connections: false,
+        }
     }
 
     fn any(&mut self) -> u16 {
@@ -84,6 +106,18 @@ impl Storm {
             13 | 14 => self.operate(other),
             15 | 16 => self.start_all(),
             _ => self.heal(),
+        }
+    }
+
+    /// Closes the connections of the dead, and some of the leader's.
+    fn break_connections(&mut self) {
+        let world = &mut self.world;
+        for (from, to) in
+            world.numbers().flat_map(|from| world.numbers().map(move |to| (from, to))).collect::<Vec<_>>()
+        {
+            if world.replica(from).is_none() || (world.leader() == Some(from) && world.below(4) == 0) {
+                world.hang_up(from, to);
+            }
         }
     }
 
@@ -139,7 +173,7 @@ impl Storm {
 
     fn heal(&mut self) {
         self.world.cuts.clear();
-        self.world.nodes.iter_mut().for_each(|node| (node.slow_disk_ms, node.delay_ms) = (0, 0));
+        self.world.nodes.iter_mut().for_each(|node| (node.slow_disk_ms, node.delay_ms) = (0, self.delay_ms));
         self.start_all();
     }
 
@@ -148,6 +182,9 @@ impl Storm {
             let gap_ms = self.world.below(35).pow(2);
             self.world.run(gap_ms);
             self.strike();
+            if self.breaks_connections {
+                self.break_connections();
+            }
         }
         self.heal();
         self.world.weather = Weather::default();
@@ -173,9 +210,17 @@ fn nothing_is_lost_in_a_storm_and_the_group_recovers() {
 }
 
 #[test]
+fn so_does_a_group_of_any_size_whose_replicas_are_far_apart_and_hang_up() {
+    for_seeds(0..100, |seed| drop(Storm::awkward(seed).blow()));
+}
+
+#[test]
 fn seeds_that_once_failed() {
     for seed in [283, 557, 675, 1757, 2306, 3656, 3710, 10_480, 11_170, 11_806, 14_336] {
         Storm::new(seed).blow();
+    }
+    for seed in [1926, 1986, 2171, 2396] {
+        Storm::awkward(seed).blow();
     }
 }
 
