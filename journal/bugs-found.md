@@ -225,8 +225,8 @@
   first turn. With equal logs they campaigned in step, each voting for itself, until chance moved them a whole delay apart.
   In a group of two a refusal also ends a campaign at once, so that it was not counted as one, and patience never grew.
 - **Found by:** the replica's storm, once it had groups of two and distant replicas: 4 seeds of 3,900.
-- **Fix:** the last leader is passed over only until a vote has come to nothing, however it ended. Over 60 such cuts the wait fell from a mean of 4,958 ms
-  and a worst of 22,263 ms to 678 ms and 1,224 ms.
+- **Fix:** the last leader is passed over only until a voter has asked for votes, and every lost campaign is counted. Over 60 such cuts the wait fell from a mean of 4,958 ms
+  and a worst of 22,263 ms to 384 ms and 684 ms.
 
 ## A gateway believed any group about any outcome
 

@@ -261,8 +261,8 @@ impl Consensus {
     fn turn_ms(&self, now_ms: u64) -> u64 {
         let leader = self.election.leader.map(|(leader, _)| leader);
         // The last leader is most likely dead. But if it is not, it shares its turn with the next voter,
-        // and their votes may split. So it is passed over only until a vote has come to nothing.
-        let passed_over = leader.filter(|_| self.election.campaigns == 0);
+        // and their votes may split. So it is passed over only until this replica has asked for votes.
+        let passed_over = leader.filter(|_| !self.election.has_stood && self.election.campaigns == 0);
         // One that says that it is rejoining will not use its turn. One that is silent here may.
         let report = |voter| self.peers.get(&voter)?.recent_report(now_ms).filter(|_| leader.is_some());
         let is_out = |voter| report(voter).is_some_and(|report| report.standing != Standing::Good);

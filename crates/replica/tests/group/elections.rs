@@ -137,7 +137,7 @@ fn a_deposed_leader_and_its_only_follower_do_not_split_their_votes_for_ever() {
         world.load_every_ms = Some(20);
         world.time_to_commit_ms(60_000).unwrap_or(60_000)
     });
-    assert!(worst_ms("a bare majority meets again, 20 ms apart", waits_ms) < 1_500);
+    assert!(worst_ms("a bare majority meets again, 20 ms apart", waits_ms) < 800);
 }
 
 #[test]
