@@ -234,3 +234,10 @@
 - **Cause:** notices, and answers to polls, were not checked against the home of each id.
 - **Found by:** review, and then a test of the gateway.
 - **Fix:** a caller drops the outcomes of which the sender's group is not the home.
+
+## A new builder leader whose time was behind kept a link open for ten seconds
+
+- **Symptom:** with the builder's time 9 s behind the ledgers', a change of leader and one ledger down, a bundle on healthy ledgers waited 9,945 ms.
+- **Cause:** the new leader fixed the open link's deadline by its own time, before it had heard the ledgers'. The link seemed to lie ahead.
+- **Found by:** review, and then a test of the builder.
+- **Fix:** no link is waited on for longer than `close_ms` from its offer.

@@ -324,6 +324,8 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> 
         }
     }
     // A link found in the log may be long overdue, and its votes are still worth a short wait.
-    let soonest_ms = cx.host.uptime_ms() + timing.close_ms - timing.grace_ms;
-    Voting { slot, awaited, close_at_ms: Some(cx.uptime_at(slot, timing.close_ms).max(soonest_ms)), calls }
+    // Or it may seem far ahead, to a new leader that has yet to hear the ledgers' time.
+    let latest_ms = cx.host.uptime_ms() + timing.close_ms;
+    let close_at_ms = cx.uptime_at(slot, timing.close_ms).clamp(latest_ms - timing.grace_ms, latest_ms);
+    Voting { slot, awaited, close_at_ms: Some(close_at_ms), calls }
 }

@@ -39,3 +39,20 @@ fn a_step_of_the_builders_own_time_costs_no_slot() {
         assert!(stage.waits_ms(id) < 1200);
     }
 }
+
+#[test]
+fn a_new_leader_that_is_behind_its_ledgers_closes_the_open_link_in_time() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 9000);
+    stage.ledger(b).cut_ms = 100;
+    stage.wait_ms(2000);
+    stage.save([a, b]).unwrap();
+    // One ledger is read, and is gone by the time of the offer.
+    stage.wait_until(50);
+    stage.ledger(a).is_up = false;
+    stage.wait_until(150);
+    stage.replace_builder();
+    let id = stage.save([b, c]).unwrap();
+    let waited_ms = stage.waits_ms(id);
+    assert!(waited_ms < 1200, "{waited_ms} ms");
+}
