@@ -49,7 +49,8 @@ pub enum QueueEvent {
     /// The command to open a link was applied.
     Opened,
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
-    Decided { slot: u64, ledgers: Vec<Name> },
+    /// With `any_missed`, some are void and back in their old turns.
+    Decided { slot: u64, ledgers: Vec<Name>, any_missed: bool },
     /// Nothing that the leader waits for.
     Other,
 }
@@ -78,6 +79,8 @@ pub struct Queue {
     pub(crate) setup: QueueSetup,
     head: Head,
     turns: HashMap<BundleId, u64>,
+    /// How many bundles are undecided in a link.
+    linked: usize,
     /// The last link on the shelf, whose certificates are the ones usually wanted.
     last_decided: Option<Link>,
     decided: Shelf,
@@ -91,8 +94,9 @@ impl Core for Queue {
     fn open(setup: &QueueSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
         let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
         let turns = head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
+        let linked = head.line.values().filter(|pending| pending.linked).count();
         let decided = Shelf::open(store, StreamId(FIRST_FREE_STREAM))?;
-        Ok(Self { setup: setup.clone(), head, turns, last_decided: None, decided })
+        Ok(Self { setup: setup.clone(), head, turns, linked, last_decided: None, decided })
     }
 
     fn head(&self) -> Vec<u8> {
@@ -167,6 +171,7 @@ impl Queue {
                 bundles.push(pending.bundle.clone());
             }
         }
+        self.linked += bundles.len();
         if !bundles.is_empty() {
             let id = LinkId { slot, group: self.setup.group };
             self.head.open.insert(slot, Link::new(id, bases, bundles.iter().map(Arc::as_ref)));
@@ -182,7 +187,10 @@ impl Queue {
     ) -> QueueEvent {
         let Some(mut link) = self.head.open.remove(&slot) else { return QueueEvent::Other };
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
+        let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
+            self.linked -= 1;
+            any_missed |= fate == Fate::Missed;
             self.meet_fate(change, slot, id, fate);
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
@@ -193,7 +201,7 @@ impl Queue {
         } else {
             self.head.open.insert(slot, link);
         }
-        QueueEvent::Decided { slot, ledgers }
+        QueueEvent::Decided { slot, ledgers, any_missed }
     }
 
     fn meet_fate(&mut self, change: &mut Change, slot: u64, id: BundleId, fate: Fate) {
@@ -223,6 +231,11 @@ impl Queue {
     /// Whether none is.
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
+    }
+
+    /// How many of them are undecided in a link.
+    pub fn linked_count(&self) -> usize {
+        self.linked
     }
 
     /// The pending bundles that may be linked, in line from `turn` on, each with its turn.

@@ -31,8 +31,9 @@ pub trait Leader: Sized {
     /// Whether there is room for `bundle`, which has not been checked yet.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
 
-    /// For how long a bundle taken now would wait beyond its slot, for want of capacity.
-    fn behind_ms(&self, cx: &Context<Self>) -> u64 {
+    /// How much of the next slot is spoken for, with so many bundles that it is still `saving`. Near 100
+    /// the heaviest senders are refused, and there all are.
+    fn fullness_percent(&self, cx: &Context<Self>, saving: usize) -> u64 {
         0
     }
 

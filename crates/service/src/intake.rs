@@ -17,6 +17,13 @@ const SENDER_BUCKETS: usize = 1 << 16;
 /// The most bundles in one entry.
 const MAX_ENTRY_BUNDLES: usize = 4096;
 
+/// The delay that calls for as much shedding as a slot that is so full: the heaviest senders are
+/// refused from 85% on.
+pub(crate) fn like_delay_ms(fullness_percent: u64) -> u64 {
+    SHED_ALL_MS
+        .saturating_sub(100u64.saturating_sub(fullness_percent) * (SHED_ALL_MS - SHED_HEAVIEST_MS) / 15)
+}
+
 /// Roughly how much each account has sent in this second.
 pub(crate) struct Senders {
     counts: Vec<u8>,
@@ -52,6 +59,8 @@ impl Senders {
 pub(crate) struct Saving {
     pub(crate) call: Call,
     pub(crate) watch: bool,
+    /// How many of its bundles were taken in to be checked.
+    pub(crate) taken: usize,
     pub(crate) verdicts: Vec<Result<BundleId, Refusal>>,
 }
 

@@ -9,7 +9,7 @@ use sb_replica::{Barrier, Ticket};
 use crate::{
     BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route,
     Trouble, Verdicts,
-    intake::{Gathered, Saving, Senders, gather_ms},
+    intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
 };
@@ -49,6 +49,8 @@ pub(crate) struct Lead<L> {
     pub(crate) role: L,
     senders: Senders,
     gathered: Gathered,
+    /// How many bundles have been taken in, and are not yet in the core.
+    saving: usize,
     flushed_ms: u64,
     awaited: VecDeque<(Ticket, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
@@ -63,6 +65,7 @@ impl<L: Leader> Lead<L> {
             role: L::new(cx),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
+            saving: 0,
             flushed_ms: 0,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
@@ -101,8 +104,12 @@ impl<L: Leader> Lead<L> {
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
     fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
-        let (now_ms, delay_ms) =
-            (cx.host.uptime_ms(), cx.office.checker.behind_ms(cx.host).max(self.role.behind_ms(cx)));
+        let now_ms = cx.host.uptime_ms();
+        let delay_ms = cx
+            .office
+            .checker
+            .behind_ms(cx.host)
+            .max(like_delay_ms(self.role.fullness_percent(cx, self.saving)));
         let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED;
         let mut refused = Vec::with_capacity(bundles.len());
         let mut taken = bundles;
@@ -123,6 +130,7 @@ impl<L: Leader> Lead<L> {
         if taken.is_empty() {
             return cx.answer(call, Response::Saved(refused.into_iter().flatten().map(Err).collect()));
         }
+        self.saving += taken.len();
         cx.check_for(Checking::ToSave { call, watch, refused }, taken);
     }
 
@@ -132,6 +140,7 @@ impl<L: Leader> Lead<L> {
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
         let latest_expiry_s = cx.latest_expiry_s();
+        let taken = verdicts.len();
         let mut checked = verdicts.into_iter();
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
@@ -148,7 +157,7 @@ impl<L: Leader> Lead<L> {
             Ok(id)
         };
         let verdicts = refused.into_iter().map(&mut judge).collect();
-        self.gathered.calls.push(Saving { call, watch, verdicts });
+        self.gathered.calls.push(Saving { call, watch, taken, verdicts });
         if self.gathered.is_full() {
             self.flush(cx);
         }
@@ -201,7 +210,8 @@ impl<L: Leader> Lead<L> {
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
     /// left out as expired, and one that is pruned may never have been saved.
-    fn acknowledge(&self, cx: &mut Context<L>, Saving { call, watch, verdicts }: Saving) {
+    fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
+        self.saving -= taken;
         let ids = verdicts.iter().flatten().copied().collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();

@@ -35,8 +35,10 @@ pub(super) struct Drafted {
 pub(super) struct Draft {
     pub(super) bundles: Vec<Drafted>,
     pub(super) sheets: Vec<Sheet>,
-    /// The bundles that were left out because the link was full.
-    pub(super) overflow: usize,
+    /// How many were left out because a ledger was down, or its candidate full.
+    pub(super) passed_over: usize,
+    /// Whether one was left out because the link was full, so that none behind it may get in.
+    is_full: bool,
     places: HashMap<Name, u16>,
     /// The ledgers that were down, and whose bundles were therefore passed over.
     down: BTreeSet<Name>,
@@ -64,10 +66,11 @@ impl Draft {
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
+            self.is_full |= self.bundles.len() >= caps.bundles;
             match places {
-                Some(places) if self.bundles.len() < caps.bundles => self.add(turn, bundle, &places),
-                Some(_) => self.overflow += 1,
-                None => {}
+                Some(_) if self.is_full => {}
+                Some(places) => self.add(turn, bundle, &places),
+                None => self.passed_over += 1,
             }
         }
         line.next().is_none()
@@ -101,6 +104,7 @@ impl Draft {
             places.iter().map(|&place| usize::from(place)).find(|&at| is_full(&self.sheets[at]))
         {
             self.sheets[full].left_over += 1;
+            self.passed_over += 1;
             return;
         }
         let parts = places.iter().map(|&place| {

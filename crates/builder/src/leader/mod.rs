@@ -1,5 +1,7 @@
 //! What a builder group's leader does.
 
+mod admission;
+mod allowance;
 mod caps;
 mod certificates;
 mod draft;
@@ -25,8 +27,6 @@ type Ledgers = Caller<Asked>;
 
 /// The most bundles that may be pending, whatever the reason.
 const MAX_PENDING: usize = 600_000;
-/// New bundles are refused for a ledger that kept this many from landing in the last slot.
-const MAX_LEFT_OVER: usize = 48_000;
 
 /// Why a ledger was called.
 enum Asked {
@@ -71,13 +71,12 @@ impl Leader for BuilderLeader {
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        let has_room =
-            |ledger| self.staging.has_room(cx, ledger) && self.round.left_over(ledger) < MAX_LEFT_OVER;
+        let has_room = |ledger| self.staging.has_room(cx, ledger) && self.round.admission.has_room(ledger);
         cx.core().len() < MAX_PENDING && bundle.ledgers().into_iter().all(has_room)
     }
 
-    fn behind_ms(&self, cx: &Context) -> u64 {
-        self.round.behind_ms(cx.network.slot_ms)
+    fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
+        self.round.admission.fullness_percent(self.round.in_line(cx) + saving)
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
@@ -86,7 +85,6 @@ impl Leader for BuilderLeader {
 
     fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
         self.follow_network(cx);
-        self.round.in_line += bundles.len();
         self.staging.add(cx, bundles);
         self.staging.send(cx, &mut self.ledgers);
     }
@@ -115,7 +113,10 @@ impl Leader for BuilderLeader {
     fn applied(&mut self, cx: &mut Context, event: QueueEvent, _: Option<Ticket>) {
         match event {
             QueueEvent::Opened => self.round.opened(cx, &mut self.ledgers),
-            QueueEvent::Decided { slot, ledgers } => {
+            QueueEvent::Decided { slot, ledgers, any_missed } => {
+                if any_missed {
+                    self.round.missed();
+                }
                 self.certificates.want(slot, ledgers);
                 if cx.core().undecided().is_none() {
                     self.round.decided(cx, slot);

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, mem};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashSet;
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, CallId, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
+    admission::Admission,
+    allowance::Allowance,
     caps::Caps,
     draft::{Draft, Drafted, Sheet},
     lookout::Lookout,
@@ -19,11 +21,8 @@ use crate::QueueCommand;
 
 /// How many bundles are drafted between two looks at what has arrived.
 const DRAFT_STEP: usize = 4096;
-/// The slot's deadlines move out by a millisecond for this many bundles. With fixed ones, a link
-/// too large for them would miss, and leave a larger one for the next slot.
-const BUNDLES_PER_EXTRA_MS: usize = 125;
-/// And for this many singles on the busiest of its ledgers, which must cut them before it can be read.
-const SINGLES_PER_EXTRA_MS: u64 = 250;
+/// The same once their slot is due.
+const DUE_DRAFT_STEP: usize = 4 * DRAFT_STEP;
 
 /// A slot whose reads are out.
 struct Reading {
@@ -61,10 +60,12 @@ pub(super) struct Round {
     /// The bundles that depended on others, by the ledger on which they did.
     held: BTreeMap<Name, Vec<BundleId>>,
     all_held: HashSet<BundleId>,
-    /// How many bundles each ledger has kept from landing in this slot.
-    left_over: HashMap<Name, usize>,
-    /// About how many bundles are in line for the next link.
-    pub(super) in_line: usize,
+    allowance: Allowance,
+    /// Whether a ledger has missed this slot's link.
+    was_missed: bool,
+    /// How many bundles the last whole draft left out because of one ledger. Each has its own bound.
+    passed_over: usize,
+    pub(super) admission: Admission,
     pub(super) lookout: Lookout,
     caps: Caps,
     next: Draft,
@@ -82,8 +83,10 @@ impl Round {
             calls: Vec::new(),
             held: BTreeMap::new(),
             all_held: HashSet::new(),
-            left_over: HashMap::new(),
-            in_line: cx.core().len(),
+            allowance: Allowance::default(),
+            was_missed: false,
+            passed_over: 0,
+            admission: Admission::new(),
             lookout: Lookout::new(cx),
             caps: Caps::default(),
             next: Draft::default(),
@@ -94,18 +97,30 @@ impl Round {
         self.all_held.contains(id)
     }
 
-    pub(super) fn left_over(&self, ledger: Name) -> usize {
-        self.left_over.get(&ledger).copied().unwrap_or(0)
+    /// How many bundles are in line for the next link.
+    pub(super) fn in_line(&self, cx: &Context) -> usize {
+        let is_forming = self.reading.is_some() || self.opening;
+        let in_link = if is_forming { self.bundles.len() } else { cx.core().linked_count() };
+        cx.core().len().saturating_sub(in_link + self.passed_over)
     }
 
-    /// For how long a bundle saved now would wait beyond the next link.
-    pub(super) fn behind_ms(&self, slot_ms: u64) -> u64 {
-        self.in_line.saturating_sub(self.caps.bundles) as u64 * slot_ms / self.caps.bundles as u64
+    /// Some bundles of the open link are void, and keep their turns: ahead of all drafted since.
+    pub(super) fn missed(&mut self) {
+        (self.was_missed, self.next) = (true, Draft::default());
     }
 
     pub(super) fn decided(&mut self, cx: &mut Context, slot: u64) {
         let decided_ms = cx.since_ms(slot);
-        self.caps.decided(self.bundles.len(), decided_ms * 100 / cx.network.slot_ms);
+        let percent = decided_ms * 100 / cx.network.slot_ms;
+        self.caps.decided(self.bundles.len(), percent);
+        // A link that one ledger held up, or that another leader opened, says nothing of what fits.
+        if !mem::take(&mut self.was_missed) && !self.bundles.is_empty() {
+            self.admission.decided(self.bundles.len(), percent, self.in_line(cx));
+        }
+        if self.next.sheets.iter().any(|sheet| sheet.left_over > 0) {
+            // The votes have raised the ledgers' caps.
+            self.next = Draft::default();
+        }
         cx.host.observe("decided_ms", decided_ms);
         cx.host.reach(Point::AfterDecide);
     }
@@ -117,28 +132,9 @@ impl Round {
             return wake_ms.min(self.lookout.blind_until_ms(cx));
         }
         if self.reading.is_none() && !self.opening {
-            // A void bundle keeps its turn, so drafting waits until the last link is decided.
-            let is_ready = cx.core().may_open() && {
-                self.bundles.clear();
-                let is_up = |ledger| self.lookout.expects(cx, ledgers, ledger);
-                let is_drafted = self.next.extend(cx, (&is_up, &self.caps, staging), DRAFT_STEP);
-                if is_drafted {
-                    self.in_line = self.next.bundles.len() + self.next.overflow;
-                } else {
-                    wake_ms = 0;
-                }
-                is_drafted
-            };
-            let last_moment_ms = cx.network.timing().reads_end_ms(self.lookout.has_just_met(cx));
-            if now > self.slot && cx.since_ms(now) >= last_moment_ms {
-                self.begin(cx, ledgers, now, Draft::default());
-            } else if now > self.slot && is_ready {
-                let draft = mem::take(&mut self.next);
-                self.in_line = draft.overflow;
-                self.left_over = draft.sheets.iter().map(|sheet| (sheet.ledger, sheet.left_over)).collect();
-                self.begin(cx, ledgers, now, draft);
-            } else if now > self.slot {
-                wake_ms = wake_ms.min(cx.uptime_at(now, last_moment_ms));
+            let is_drafted = self.draft(cx, ledgers, staging, &mut wake_ms);
+            if now > self.slot {
+                wake_ms = wake_ms.min(self.begin_if_due(cx, ledgers, now, is_drafted));
             }
         }
         if let Some(until_ms) = self.reads_awaited_until_ms(cx, ledgers, staging) {
@@ -170,12 +166,53 @@ impl Round {
             .filter(|&until_ms| since_ms < until_ms)
     }
 
+    /// Drafts some more, and says whether that was the whole line. Drafting keeps out of the way of an
+    /// open link for the first half of its slot. Any longer, and a late link would cost the next its slot.
+    fn draft(&mut self, cx: &Context, ledgers: &Ledgers, staging: &mut Staging, wake_ms: &mut u64) -> bool {
+        match cx.core().undecided() {
+            None => self.bundles.clear(),
+            Some(link) if cx.since_ms(link.id.slot) < cx.network.slot_ms / 2 => {
+                *wake_ms = cx.uptime_at(link.id.slot, cx.network.slot_ms / 2).min(*wake_ms);
+                return false;
+            }
+            Some(_) => {}
+        }
+        let is_up = |ledger| self.lookout.expects(cx, ledgers, ledger);
+        let step = if cx.slot() > self.slot { DUE_DRAFT_STEP } else { DRAFT_STEP };
+        let is_drafted = self.next.extend(cx, (&is_up, &self.caps, staging), step);
+        if is_drafted {
+            self.passed_over = self.next.passed_over;
+        } else {
+            *wake_ms = 0;
+        }
+        is_drafted
+    }
+
+    /// Begins `slot` once its draft is whole, or at the last moment with what there is of it. Returns
+    /// when to look again.
+    fn begin_if_due(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, is_drafted: bool) -> u64 {
+        let (timing, since_ms) = (cx.network.timing(), cx.since_ms(slot));
+        let last_moment_ms = timing.reads_end_ms(self.lookout.has_just_met(cx));
+        // A busy leader's turn comes a little after that moment, and a large draft still has time then.
+        let read_ms = cx.network.timing_with(Allowance::least_ms(self.next.bundles.len())).read_ms;
+        let may_begin = cx.core().may_open() && since_ms < read_ms.min(timing.grace_ms).max(last_moment_ms);
+        if may_begin && (is_drafted || since_ms >= last_moment_ms) {
+            let draft = mem::take(&mut self.next);
+            self.admission.begin_slot();
+            draft.sheets.iter().for_each(|sheet| self.admission.left_over(sheet.ledger, sheet.left_over));
+            self.begin(cx, ledgers, slot, draft);
+        } else if since_ms >= last_moment_ms {
+            self.begin(cx, ledgers, slot, Draft::default());
+        }
+        cx.uptime_at(slot, last_moment_ms)
+    }
+
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
     fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, draft: Draft) {
         let Draft { bundles, sheets, .. } = draft;
         let up = sheets.iter().filter(|sheet| ledgers.leader(cx.host, sheet.ledger).is_some());
         let singles = up.filter_map(|sheet| Some(ledgers.pulse(sheet.ledger)?.pending)).max().unwrap_or(0);
-        let extra_ms = (bundles.len() / BUNDLES_PER_EXTRA_MS) as u64 + singles / SINGLES_PER_EXTRA_MS;
+        let extra_ms = self.allowance.grant_ms(cx.network, bundles.len(), singles);
         (self.slot, self.timing, self.bundles) = (slot, cx.network.timing_with(extra_ms), bundles);
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
 
@@ -217,8 +254,10 @@ impl Round {
         for late in awaited.values() {
             self.caps.missed(late.ledger, late.parts);
             self.lookout.left_out(late.ledger);
+            self.admission.left_over(late.ledger, late.parts);
         }
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
+        self.allowance.note_reads(read_ms);
         let may_link =
             |id: &BundleId| !id.is_expired_at(slot * cx.network.slot_ms) && staging.is_staged(id, now_ms);
         let Simulated { linked, bases, failed, held } = simulate(&self.bundles, &mut copies, may_link);
@@ -244,7 +283,7 @@ impl Round {
             cx.propose(QueueCommand::Fail(failed));
         }
         unused.into_iter().for_each(|ledger| self.pass(cx, ledgers, ledger));
-        held.iter().for_each(|(&ledger, ids)| *self.left_over.entry(ledger).or_default() += ids.len());
+        held.iter().for_each(|(&ledger, ids)| self.admission.left_over(ledger, ids.len()));
         self.all_held = held.values().flatten().copied().collect();
         self.held = held;
     }
@@ -292,7 +331,7 @@ impl Round {
             return;
         };
         self.caps.kept_up(ledger);
-        *self.left_over.entry(ledger).or_default() += vote.vetoes.len();
+        self.admission.left_over(ledger, vote.vetoes.len());
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.remove(&ledger).unwrap_or_default();
         for (id, veto) in

@@ -22,6 +22,8 @@ pub(crate) struct Ledger {
     pub(crate) is_held: bool,
     /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
+    /// How far into a slot it votes, at the earliest.
+    pub(crate) vote_ms: u64,
     staged: BTreeSet<BundleId>,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
@@ -35,6 +37,7 @@ impl Ledger {
             cut_ms: 0,
             is_held: false,
             ahead_ms: 0,
+            vote_ms: 0,
             staged: BTreeSet::new(),
             calls: BTreeMap::new(),
         }
@@ -93,6 +96,9 @@ impl Ledger {
                 Response::Staged(vec![true; bundles.len()])
             }
             Request::Read { slot, .. } if time_ms < slot * network.slot_ms + self.cut_ms => {
+                return None;
+            }
+            Request::Offer { base, .. } if time_ms < base.slot * network.slot_ms + self.vote_ms => {
                 return None;
             }
             Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }

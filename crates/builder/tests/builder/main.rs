@@ -3,5 +3,6 @@
 mod clocks;
 mod failover;
 mod ledger;
+mod load;
 mod stage;
 mod starvation;

@@ -113,6 +113,24 @@ impl Stage {
         }
     }
 
+    /// Lets time pass in which other work leaves the builder one turn in each `turn_ms`.
+    pub(crate) fn wait_busily_ms(&mut self, duration_ms: u64, turn_ms: u64) {
+        for _ in 0..duration_ms / turn_ms {
+            self.machine.uptime_ms += turn_ms;
+            for (from, reply) in self.replies() {
+                self.builder.receive(&mut self.machine, from, Channel::Service, wire::encode(&reply).into());
+            }
+            while let Some(job) = self.machine.jobs.pop_front() {
+                self.builder.complete(&mut self.machine, job()).unwrap();
+            }
+            self.builder.advance(&mut self.machine).unwrap();
+        }
+    }
+
+    pub(crate) fn pending(&self) -> usize {
+        self.builder.core().unwrap().len()
+    }
+
     /// Waits until a slot is next `offset_ms` old.
     pub(crate) fn wait_until(&mut self, offset_ms: u64) {
         self.wait_ms((1000 + offset_ms - self.machine.uptime_ms % 1000) % 1000);
@@ -172,6 +190,10 @@ impl Stage {
 
     /// One round trip between the builder and everyone else.
     fn exchange(&mut self) {
+        self.replies().into_iter().for_each(|(from, reply)| self.deliver(from, &reply));
+    }
+
+    fn replies(&mut self) -> Vec<(NodeId, Message)> {
         let (wall_ms, mut replies) = (START_MS + self.machine.uptime_ms, Vec::new());
         for (to, message) in self.machine.sent.drain(..) {
             if let Some(ledger) = self.ledgers.get_mut(&to.group).filter(|it| it.is_up && it.id == to) {
@@ -183,7 +205,7 @@ impl Stage {
         for ledger in self.ledgers.values_mut().filter(|it| it.is_up) {
             replies.extend(ledger.advance(&self.network, wall_ms).into_iter().map(|it| (ledger.id, it)));
         }
-        replies.into_iter().for_each(|(from, reply)| self.deliver(from, &reply));
+        replies
     }
 }
 

@@ -1,0 +1,74 @@
+//! How many bundles to take, so that those taken land in the next slot, and in good time.
+//!
+//! One slow slot tells of a fault or a stall, and the line that it leaves soon drains. Only what
+//! goes on for slot after slot is overload.
+
+use hashbrown::HashMap;
+use sb_protocol::Name;
+
+/// A link of all the bundles taken in one slot should be decided within this much of the next.
+const DECIDED_BY_PERCENT: u64 = 80;
+const MIN_QUOTA: usize = 4096;
+const MAX_QUOTA: usize = 140_000;
+/// New bundles are refused for a ledger that kept this many from landing in the last slot...
+const MAX_LEFT_OVER: usize = 48_000;
+/// ...or this many in each of the last [`STANDING_SLOTS`].
+const MAX_STANDING_LEFT_OVER: usize = 4096;
+const STANDING_SLOTS: usize = 3;
+
+pub(super) struct Admission {
+    /// How many bundles may be in line for the next link.
+    quota: usize,
+    /// If the last link was late, how many bundles would have been in time.
+    would_have_fit: Option<usize>,
+    /// How many bundles each ledger kept from landing, in this slot and in those before.
+    left_over: HashMap<Name, [usize; STANDING_SLOTS]>,
+}
+
+impl Admission {
+    pub(super) fn new() -> Self {
+        Self { quota: MAX_QUOTA, would_have_fit: None, left_over: HashMap::new() }
+    }
+
+    pub(super) fn fullness_percent(&self, in_line: usize) -> u64 {
+        (in_line * 100 / self.quota) as u64
+    }
+
+    pub(super) fn has_room(&self, ledger: Name) -> bool {
+        self.left_over.get(&ledger).is_none_or(|slots| {
+            slots[0] < MAX_LEFT_OVER && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
+        })
+    }
+
+    pub(super) fn begin_slot(&mut self) {
+        for slots in self.left_over.values_mut() {
+            slots.rotate_right(1);
+            slots[0] = 0;
+        }
+    }
+
+    /// `ledger` has kept so many more `bundles` from landing in this slot.
+    pub(super) fn left_over(&mut self, ledger: Name, bundles: usize) {
+        self.left_over.entry(ledger).or_default()[0] += bundles;
+    }
+
+    /// A link of so many `bundles` had all its votes when `percent` of its slot had passed, and so many
+    /// were `in_line` then.
+    pub(super) fn decided(&mut self, bundles: usize, percent: u64, in_line: usize) {
+        let would_fit = bundles * DECIDED_BY_PERCENT as usize / percent.max(1) as usize;
+        let is_late = percent > DECIDED_BY_PERCENT;
+        let quota = match self.would_have_fit {
+            Some(before) if is_late => self.quota.min(would_fit.max(before)),
+            None if is_late => self.quota.min(2 * would_fit),
+            // While the line is long, only a link that large shows room for more.
+            _ if in_line >= self.quota / 2 => would_fit.clamp(self.quota, self.quota * 3 / 2),
+            _ => self.quota * 3 / 2,
+        };
+        self.quota = quota.clamp(MIN_QUOTA, MAX_QUOTA);
+        self.would_have_fit = is_late.then_some(would_fit);
+    }
+}
+
+#[cfg(test)]
+#[path = "admission_tests.rs"]
+mod tests;

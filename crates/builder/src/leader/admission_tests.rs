@@ -1,0 +1,35 @@
+use super::*;
+
+#[test]
+fn the_quota_settles_where_links_are_in_time_and_is_gone_soon_after_the_overload() {
+    // A fifth of a slot whatever the link, and a hundredth more for each 500 bundles.
+    let percent_for = |bundles: usize| 20 + bundles as u64 / 500;
+    let (mut admission, mut percents) = (Admission::new(), Vec::new());
+    for _ in 0..10 {
+        let taken = admission.quota.min(60_000);
+        percents.push(percent_for(taken));
+        admission.decided(taken, percent_for(taken), taken);
+    }
+    assert!(percents[3..].iter().all(|percent| (70..=90).contains(percent)), "{percents:?}");
+    (0..5).for_each(|_| admission.decided(1_000, percent_for(1_000), 200));
+    assert_eq!(admission.quota, MAX_QUOTA);
+}
+
+#[test]
+fn one_late_link_leaves_room_for_the_same_load() {
+    let mut admission = Admission::new();
+    admission.decided(40_000, 110, 44_000);
+    assert!(admission.fullness_percent(40_000) < 85);
+}
+
+#[test]
+fn a_ledger_that_keeps_bundles_waiting_slot_after_slot_gets_no_more_until_it_stops() {
+    let ([behind, other], mut admission) = (["behind", "other"].map(Name::new), Admission::new());
+    let rooms = [10_000, 10_000, 10_000, 100].map(|left_over| {
+        admission.begin_slot();
+        admission.left_over(behind, left_over);
+        assert!(admission.has_room(other));
+        admission.has_room(behind)
+    });
+    assert_eq!(rooms, [true, true, false, true]);
+}

@@ -1,0 +1,42 @@
+//! How far a slot's deadlines move out for its load. With fixed ones, a link too large for them would
+//! miss, and leave a larger one for the next slot.
+
+use sb_protocol::Network;
+
+/// A millisecond for this many bundles...
+const BUNDLES_PER_MS: usize = 125;
+/// ...and for this many singles on the busiest of their ledgers, which must cut them before it can be read.
+const SINGLES_PER_MS: u64 = 250;
+/// That is too little for a slow machine, or a ledger that many groups read. So after a slot whose
+/// reads used up this much of their time...
+const SLOW_PERCENT: u64 = 66;
+/// ...it is so many times as much, as far as that helps the reads. A light load gets next to nothing
+/// more, so that a ledger which is slow for another reason holds up nobody.
+const SLOW_FACTOR: u64 = 3;
+const MAX_SLOW_MS: u64 = 500;
+
+#[derive(Default)]
+pub(super) struct Allowance {
+    /// How far into this slot its reads count as slow.
+    slow_from_ms: u64,
+    were_slow: bool,
+}
+
+impl Allowance {
+    /// The least extra time that so many `bundles` get.
+    pub(super) fn least_ms(bundles: usize) -> u64 {
+        (bundles / BUNDLES_PER_MS) as u64
+    }
+
+    /// The extra time for a slot that begins now.
+    pub(super) fn grant_ms(&mut self, network: &Network, bundles: usize, singles: u64) -> u64 {
+        let usual_ms = Self::least_ms(bundles) + singles / SINGLES_PER_MS;
+        self.slow_from_ms = network.timing_with(usual_ms).read_ms * SLOW_PERCENT / 100;
+        if self.were_slow { usual_ms.max(MAX_SLOW_MS.min(SLOW_FACTOR * usual_ms)) } else { usual_ms }
+    }
+
+    /// Its reads were over so far into the slot.
+    pub(super) fn note_reads(&mut self, read_ms: u64) {
+        self.were_slow = read_ms >= self.slow_from_ms;
+    }
+}

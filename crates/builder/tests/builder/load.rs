@@ -1,0 +1,64 @@
+//! More load makes a slot take longer, and must not make it fail.
+
+use crate::stage::{LEDGERS, Stage};
+
+/// Has `count` bundles wait for the next slot behind a late link, on a builder with few turns to draft
+/// them in. Returns how many that slot leaves pending.
+fn left_behind_a_late_link(count: usize) -> usize {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.save_many([a, b], 9_000);
+    stage.ledger(a).vote_ms = 640;
+    stage.wait_until(100);
+    stage.save_many([a, b], count);
+    stage.wait_until(200);
+    stage.wait_busily_ms(1000, 200);
+    stage.wait_until(800);
+    stage.pending()
+}
+
+#[test]
+fn a_late_link_does_not_cost_a_busy_builder_the_next_slot() {
+    assert_eq!(left_behind_a_late_link(38_000), 0);
+}
+
+#[test]
+fn a_draft_that_is_not_whole_at_the_last_moment_goes_as_it_is() {
+    assert!((1..20_000).contains(&left_behind_a_late_link(50_000)));
+}
+
+/// How long `count` bundles wait for a ledger that is read later than even 10,000 are usually given.
+fn wait_for_slow_reads_ms(count: usize) -> u64 {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).cut_ms = 440;
+    let last = stage.save_many([a, b], count).pop().unwrap().unwrap();
+    stage.wait_until(0);
+    stage.waits_ms(last)
+}
+
+#[test]
+fn a_busy_ledger_that_is_always_read_a_little_too_late_is_soon_given_the_time() {
+    assert!(wait_for_slow_reads_ms(10_000) < 2600);
+}
+
+#[test]
+fn under_a_light_load_no_slot_waits_longer_for_a_slow_ledger() {
+    assert_eq!(wait_for_slow_reads_ms(1_000), 10_000);
+}
+
+#[test]
+fn once_links_are_late_no_more_is_taken_than_would_have_been_in_time() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let mut taken_of = |count, vote_ms| {
+        stage.ledger(a).cut_ms = 200;
+        stage.ledger(a).vote_ms = vote_ms;
+        let taken = stage.save_many([a, b], count).iter().flatten().count();
+        stage.wait_until(0);
+        stage.wait_until(880);
+        assert_eq!(stage.pending(), 0, "all that is taken lands in the next slot");
+        taken
+    };
+    // A first slot of slow reads moves the deadlines out far enough for late votes.
+    taken_of(500, 0);
+    assert_eq!([taken_of(12_000, 830), taken_of(12_000, 830)], [12_000; 2], "one late link may be a fault");
+    assert!((9_000..12_500).contains(&taken_of(30_000, 830)));
+}
