@@ -254,6 +254,9 @@ impl Process for Gateway {
         while let Some(event) = self.caller.next_event() {
             self.hear(host, event);
         }
+        for (&name, group) in &mut self.groups {
+            group.saving.advance(self.caller.leader(host, name), self.advanced_ms);
+        }
         self.give_up_overdue_calls(host);
         self.end_overdue_waits(host);
         self.senders.advance(self.advanced_ms);

@@ -2,7 +2,9 @@
 
 use sb_protocol::Network;
 
-use crate::{Seed, outcomes::HeightWait, probation::Probation, sends::Batch, watches::Watches};
+use crate::{
+    Seed, backlog::Backlog, outcomes::HeightWait, probation::Probation, sends::Batch, watches::Watches,
+};
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
 const PATIENCE_MS: u64 = 2_000;
@@ -18,7 +20,7 @@ pub(crate) struct Group {
     pub(crate) batch: Batch,
     pub(crate) probation: Probation,
     /// The bundles on probation, in the batch, or handed on and not yet answered.
-    pub(crate) saving: usize,
+    pub(crate) saving: Backlog,
     /// The reads not yet answered.
     pub(crate) asking: usize,
     pub(crate) watches: Watches,
@@ -31,7 +33,7 @@ impl Group {
             heard_ms: now_ms,
             batch: Batch::default(),
             probation: Probation::default(),
-            saving: 0,
+            saving: Backlog::default(),
             asking: 0,
             watches: Watches::new(seed),
             height_waits: Vec::new(),

@@ -16,6 +16,7 @@
 //!   whose bundles are mostly wrongly signed or unfunded share one small rate, and those of
 //!   whom nothing is known yet share one small window at each leader.
 
+mod backlog;
 mod feeds;
 mod gateway;
 mod group;

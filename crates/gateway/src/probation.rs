@@ -8,11 +8,15 @@ use sb_protocol::{Name, SignedBundle};
 
 use crate::{
     Gateway,
+    group::Group,
     sends::{CROWDED, Slip},
 };
 
-/// The most unproven bundles that a leader has at a time: 80 ms of one core's signature checks.
-const MAX_LET_THROUGH: usize = 2_048;
+/// How many unproven bundles a leader may always have at a time: 80 ms of one core's signature checks.
+const LEAST_LET_THROUGH: usize = 2_048;
+/// Beyond those, as many as it has lately answered in this time. A fixed number would hold a sudden
+/// crowd to less than the leader can do.
+const LET_THROUGH_MS: u64 = 200;
 
 /// One group's unproven bundles. They count towards its bound on unacknowledged ones.
 #[derive(Default)]
@@ -25,12 +29,26 @@ pub(crate) struct Probation {
 pub(crate) struct Unproven {
     pub(crate) signed: SignedBundle,
     pub(crate) slip: Slip,
+    /// When to give it up in any case.
     pub(crate) deadline_ms: u64,
+    /// For how long it may wait for a leader that is there.
+    pub(crate) max_wait_ms: u64,
 }
 
-impl Probation {
-    fn next(&mut self, now_ms: u64) -> Option<Unproven> {
-        self.waiting.pop_front_if(|it| self.let_through < MAX_LET_THROUGH || it.deadline_ms <= now_ms)
+impl Group {
+    /// The next to leave probation, and whether it is overdue.
+    fn next_unproven(&mut self, now_ms: u64) -> Option<(Unproven, bool)> {
+        let Probation { waiting, let_through } = &mut self.probation;
+        let has_room = *let_through < self.saving.answered_in(LET_THROUGH_MS).max(LEAST_LET_THROUGH);
+        let Unproven { slip, deadline_ms, max_wait_ms, .. } = waiting.front()?;
+        let left_ms =
+            max_wait_ms.saturating_sub(self.saving.waited_ms(slip.arrived_ms, now_ms) + LET_THROUGH_MS);
+        // Bundles that were paid for have gone ahead meanwhile.
+        let paid = self.saving.len() - waiting.len() - *let_through;
+        let is_overdue = *deadline_ms <= now_ms
+            || left_ms == 0
+            || (paid > LEAST_LET_THROUGH && self.saving.is_too_long(paid, left_ms, now_ms));
+        Some((waiting.pop_front_if(|_| has_room || is_overdue)?, is_overdue))
     }
 }
 
@@ -40,11 +58,15 @@ impl Gateway {
         let now_ms = host.uptime_ms();
         let waiting = self.groups.iter().filter(|(_, group)| !group.probation.waiting.is_empty());
         for home in waiting.map(|(&name, _)| name).collect::<Vec<_>>() {
-            while let Some(Unproven { signed, slip, deadline_ms }) = self.group(home).probation.next(now_ms) {
-                if deadline_ms <= now_ms {
+            while let Some((Unproven { signed, slip, .. }, is_overdue)) =
+                self.group(home).next_unproven(now_ms)
+            {
+                if is_overdue {
                     // A client tries again at once after *unavailable*, which a busy leader can do without.
-                    let error =
-                        self.caller.leader(host, home).map_or(ApiError::Unavailable, |_| CROWDED.into());
+                    let error = self.caller.leader(host, home).map_or(ApiError::Unavailable, |_| {
+                        self.group(home).saving.note_refusal();
+                        CROWDED.into()
+                    });
                     self.turn_back(home, &slip, error);
                 } else if let Err(refusal) = self.senders.confirm(slip.origin) {
                     self.turn_back(home, &slip, refusal.into());
@@ -60,7 +82,7 @@ impl Gateway {
         if let ApiError::Refused(refusal) = &error {
             self.counts.refuse(refusal);
         }
-        self.group(home).saving -= 1;
+        self.group(home).saving.remove(slip.arrived_ms);
         self.fill(slip, Err(error));
     }
 }

@@ -1,12 +1,15 @@
 //! From a client's bundles to their acknowledgements.
 
+use std::ops::RangeInclusive;
+
 use sb_client::{ApiError, Item, Report, Submission, api::Reply};
 use sb_host::{Host, Point};
 use sb_protocol::{Bundle, BundleId, Name, Network, Refusal, SignedBundle, Status};
 use sb_service::{Request, Response};
 
 use crate::{
-    CallId, FeedId, Gateway, Origin, gateway::Purpose, probation::Unproven, senders::Pass, watches::Watcher,
+    CallId, FeedId, Gateway, Origin, gateway::Purpose, group::Group, probation::Unproven, senders::Pass,
+    watches::Watcher,
 };
 
 /// The least time between two batches for a group.
@@ -16,9 +19,18 @@ const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 /// A batch of this many has little to gain by waiting.
 const AMPLE_BATCH_BUNDLES: usize = 64;
 /// The most unacknowledged bundles for one group.
-const MAX_SAVING: usize = 65_536;
-/// From here on, only light senders' bundles are taken.
-const CROWDED_SAVING: usize = MAX_SAVING * 3 / 4;
+const MAX_SAVING: u64 = 65_536;
+/// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
+/// on busy machines, that makes the promised 2 s.
+const CUT_WITHIN_MS: u64 = 1_600;
+/// The bounds on the wait for an acknowledgement that this comes to.
+const SINGLE_WAIT_MS: RangeInclusive<u64> = 600..=1_000;
+/// Bundles have no such promise, and their builder bounds its own line.
+const BUNDLE_WAIT_MS: u64 = 1_400;
+/// Heavy senders get only this much of each of these bounds.
+const HEAVY_PERCENT: u64 = 75;
+/// While all gateways together have fewer for a group, a long wait tells of a fault and not of overload.
+const LEAST_OVERLOAD: usize = 4_096;
 pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 
 /// A client's call whose bundles are not all answered yet.
@@ -52,7 +64,7 @@ pub(crate) struct Slip {
     index: usize,
     pub(crate) origin: Origin,
     feed: Option<FeedId>,
-    arrived_ms: u64,
+    pub(crate) arrived_ms: u64,
     pass: Pass,
 }
 
@@ -105,20 +117,36 @@ impl Gateway {
     ) -> Result<(), Refusal> {
         let signed = submission.parse()?;
         let home = self.check(&signed)?;
+        let max_wait_ms = max_wait_ms(&self.config.network, home, host.wall_ms());
+        let has_room = self.has_room(home, &slip, max_wait_ms);
         let group = self.groups.get_mut(&home).expect("a group of the network");
-        let has_room = group.saving < CROWDED_SAVING
-            || (group.saving < MAX_SAVING && self.senders.is_light(slip.origin));
+        if !has_room {
+            group.saving.note_refusal();
+        }
         let admitted = if has_room { self.senders.admit(slip.origin) } else { Err(CROWDED) };
         slip.pass = admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
-        group.saving += 1;
+        group.saving.add(slip.arrived_ms);
         match slip.pass {
             Pass::Paid => self.add_to_batch(host, home, signed, slip),
             Pass::Unproven => {
                 let deadline_ms = group.deadline_ms(slip.arrived_ms, &self.config.network);
-                group.probation.waiting.push_back(Unproven { signed, slip, deadline_ms });
+                group.probation.waiting.push_back(Unproven { signed, slip, deadline_ms, max_wait_ms });
             }
         }
         Ok(())
+    }
+
+    fn has_room(&self, home: Name, slip: &Slip, max_wait_ms: u64) -> bool {
+        let Group { saving, probation, .. } = &self.groups[&home];
+        let is_light = self.senders.is_light(slip.origin);
+        let percent = if is_light { 100 } else { HEAVY_PERCENT };
+        // A sudden crowd is on probation, and is refused there if it really has to wait too long.
+        let is_foreseen = saving.is_overloaded() && !is_light;
+        let ahead = saving.len() - if is_foreseen { 0 } else { probation.waiting.len() };
+        let is_loaded =
+            saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
+        (saving.len() as u64) < MAX_SAVING * percent / 100
+            && !(is_loaded && saving.is_too_long(ahead, max_wait_ms * percent / 100, slip.arrived_ms))
     }
 
     pub(crate) fn add_to_batch(&mut self, host: &mut dyn Host, home: Name, signed: SignedBundle, slip: Slip) {
@@ -179,11 +207,12 @@ impl Gateway {
 
     /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.
     pub(crate) fn saved(&mut self, home: Name, slips: Vec<Slip>, response: Option<Response>, unsure: bool) {
-        let group = self.group(home);
-        group.saving -= slips.len();
+        let group = self.groups.get_mut(&home).expect("a group of the network");
+        slips.iter().for_each(|slip| group.saving.remove(slip.arrived_ms));
         group.probation.let_through -= slips.iter().filter(|slip| slip.pass == Pass::Unproven).count();
         match response {
             Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
+                group.saving.note_answers(slips.len());
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
                     if !matches!(verdict, Err(Refusal::Overloaded { .. })) {
                         let is_new = matches!(verdict, Ok((id, Status::Pending(_))) if !self.groups[&home].watches.was_sent(&id));
@@ -232,6 +261,14 @@ impl Gateway {
             self.answer(slip.call, sending.into_answer());
         }
     }
+}
+
+/// For how long a bundle that arrives at `time_ms` may wait for `home` to save it.
+fn max_wait_ms(network: &Network, home: Name, time_ms: u64) -> u64 {
+    let (least_ms, most_ms) = SINGLE_WAIT_MS.into_inner();
+    let last_cut_ms = (time_ms + CUT_WITHIN_MS) / network.slot_ms * network.slot_ms;
+    let single_ms = last_cut_ms.saturating_sub(time_ms).clamp(least_ms, most_ms);
+    network.ledger(home).map_or(BUNDLE_WAIT_MS, |_| single_ms) + 8 * network.delay_ms
 }
 
 /// A message costs far more than a bundle in it, and signatures are cheaper to check many at a time.

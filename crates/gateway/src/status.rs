@@ -67,7 +67,7 @@ impl Gateway {
             groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
             counts: self.counts,
-            saving: self.groups.values().map(|group| group.saving).sum(),
+            saving: self.groups.values().map(|group| group.saving.len()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),
             suspect_connections: self.senders.suspect_connections(),

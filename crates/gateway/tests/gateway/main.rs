@@ -2,6 +2,7 @@
 
 mod floods;
 mod outcomes;
+mod overload;
 mod reads;
 mod sends;
 mod stage;

@@ -1,0 +1,131 @@
+//! One group's unanswered bundles, and whether there is time for one more.
+//!
+//! A leader sees only its own queues. Here the whole way is timed: probation, the leader's socket,
+//! its thread, its checks and its log.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+};
+
+use sb_protocol::NodeId;
+
+/// Answers are counted in periods of this length...
+const PERIOD_MS: u64 = 100;
+/// ...for a second, so that the pauses within a slot do not hide what a leader can do...
+const PERIODS: usize = 10;
+/// ...and a pace counts once it has been kept for this many.
+const LEAST_PERIODS: u64 = 3;
+/// A busy leader may answer nothing for this long, while it cuts and seals.
+const LONGEST_PAUSE_MS: u64 = 350;
+/// A queue that takes up a burst would stay full in an overload, and keep the machines too busy for
+/// a slot's own work. So as the share that is refused rises from the one to the other of these...
+const OVERLOAD_PERCENT: Range<u64> = 10..35;
+/// ...the wait that is allowed falls, by up to this much.
+const MAX_SHORTFALL_PERCENT: u64 = 75;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    count: usize,
+    /// How many of them arrived in each millisecond.
+    arrivals: BTreeMap<u64, usize>,
+    period: Period,
+    /// The second before it, newest first.
+    periods: VecDeque<Period>,
+    /// The group's leader, if it is heard, and since when.
+    leader: Option<(NodeId, u64)>,
+    /// The most that the leader has lately answered, for a second.
+    pace_per_s: u64,
+    /// How much less than a burst a bundle may wait now.
+    shortfall_percent: u64,
+}
+
+#[derive(Default)]
+struct Period {
+    start_ms: u64,
+    /// By the leader, one way or the other.
+    answered: u64,
+    /// For want of time, before they got to it.
+    refused: u64,
+}
+
+impl Backlog {
+    pub(crate) fn len(&self) -> usize {
+        self.count
+    }
+
+    pub(crate) fn add(&mut self, arrived_ms: u64) {
+        self.count += 1;
+        *self.arrivals.entry(arrived_ms).or_default() += 1;
+    }
+
+    pub(crate) fn remove(&mut self, arrived_ms: u64) {
+        self.count -= 1;
+        let alike = self.arrivals.get_mut(&arrived_ms).expect("it was added");
+        *alike -= 1;
+        if *alike == 0 {
+            self.arrivals.remove(&arrived_ms);
+        }
+    }
+
+    pub(crate) fn note_answers(&mut self, count: usize) {
+        self.period.answered += count as u64;
+    }
+
+    pub(crate) fn note_refusal(&mut self) {
+        self.period.refused += 1;
+    }
+
+    pub(crate) fn advance(&mut self, leader: Option<NodeId>, now_ms: u64) {
+        if self.leader.map(|(known, _)| known) != leader {
+            self.leader = leader.map(|leader| (leader, now_ms));
+        }
+        if now_ms >= self.period.start_ms + PERIOD_MS {
+            self.periods
+                .push_front(mem::replace(&mut self.period, Period { start_ms: now_ms, ..Period::default() }));
+            self.periods.truncate(PERIODS);
+            self.take_stock(now_ms);
+        }
+    }
+
+    fn take_stock(&mut self, now_ms: u64) {
+        let (mut answered, mut refused) = (0, 0);
+        self.pace_per_s = 0;
+        for period in &self.periods {
+            (answered, refused) = (answered + period.answered, refused + period.refused);
+            let span_ms = (now_ms - period.start_ms).max(LEAST_PERIODS * PERIOD_MS);
+            self.pace_per_s = self.pace_per_s.max(answered * 1000 / span_ms);
+        }
+        let Range { start, end } = OVERLOAD_PERCENT;
+        let refused_percent = (refused * 100 / (answered + refused).max(1)).clamp(start, end);
+        self.shortfall_percent = MAX_SHORTFALL_PERCENT * (refused_percent - start) / (end - start);
+    }
+
+    /// Whether more than a few have been refused in the last second.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.shortfall_percent > 0
+    }
+
+    /// How many the leader has lately answered in such a time.
+    pub(crate) fn answered_in(&self, time_ms: u64) -> usize {
+        (self.pace_per_s * time_ms / 1000) as usize
+    }
+
+    /// How long something that came at `arrived_ms` has waited for the leader. Waiting for an election
+    /// is not overload, and does not count.
+    pub(crate) fn waited_ms(&self, arrived_ms: u64, now_ms: u64) -> u64 {
+        self.leader.map_or(0, |(_, led_since_ms)| now_ms.saturating_sub(arrived_ms.max(led_since_ms)))
+    }
+
+    /// Whether a bundle with so many `ahead` of it would wait longer than it may: `max_wait_ms` in a burst.
+    ///
+    /// The pace says little of a leader that keeps up, so the oldest must also have waited for most
+    /// of that time, or for more than a pause.
+    pub(crate) fn is_too_long(&self, ahead: usize, max_wait_ms: u64, now_ms: u64) -> bool {
+        let max_wait_ms = max_wait_ms * (100 - self.shortfall_percent) / 100;
+        let is_old =
+            |(&oldest_ms, _)| self.waited_ms(oldest_ms, now_ms) >= LONGEST_PAUSE_MS.min(max_wait_ms * 2 / 3);
+        ahead > self.answered_in(max_wait_ms) && self.arrivals.first_key_value().is_some_and(is_old)
+    }
+}
