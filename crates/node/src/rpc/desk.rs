@@ -1,6 +1,6 @@
 //! The two ends of the hand-over between tokio's workers and the gateway's thread.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use sb_client::{
     ApiError, Report,
@@ -11,6 +11,7 @@ use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::NodeId;
 use tokio::sync::{mpsc, oneshot};
 
+use super::door::Door;
 use crate::Remote;
 
 /// An outcome subscription whose reader is this many notifications behind is ended.
@@ -67,12 +68,23 @@ impl Process for Desk {
 
 /// Where tokio's workers hand things in for the [`Desk`].
 #[derive(Clone)]
-pub(super) struct Counter(pub(super) Remote<Desk>);
+pub(super) struct Counter {
+    pub(super) desk: Remote<Desk>,
+    pub(super) door: Arc<Door>,
+}
 
 impl Counter {
     pub(super) async fn call(&self, origin: Origin, request: Request) -> Result<Reply, ApiError> {
         let (caller, answer) = oneshot::channel();
-        self.0.send(move |desk, host| {
+        let bundles = match &request {
+            Request::SendBundle(_) => 1,
+            Request::SendBundles(it) => it.bundles.len(),
+            _ => 0,
+        };
+        let door = self.door.clone();
+        door.enter(bundles, Instant::now());
+        self.desk.send(move |desk, host| {
+            door.leave();
             desk.next_call += 1;
             desk.callers.insert(CallId(desk.next_call), caller);
             desk.gateway.call(host, CallId(desk.next_call), origin, request);
@@ -83,7 +95,7 @@ impl Counter {
 
     pub(super) fn open_feed(&self, id: FeedId) -> Feed {
         let (reader, outcomes) = mpsc::channel(MAX_NOTIFICATIONS_UNSENT);
-        self.0.send(move |desk, _| {
+        self.desk.send(move |desk, _| {
             desk.feeds.insert(id, reader);
             desk.gateway.open_feed(id);
         });
@@ -91,7 +103,7 @@ impl Counter {
     }
 
     pub(super) fn hang_up(&self, origin: Origin) {
-        self.0.send(move |desk, _| desk.gateway.hang_up(origin));
+        self.desk.send(move |desk, _| desk.gateway.hang_up(origin));
     }
 }
 
@@ -105,6 +117,6 @@ pub(super) struct Feed {
 impl Drop for Feed {
     fn drop(&mut self) {
         let id = self.id;
-        self.counter.0.send(move |desk, _| desk.close_feed(id));
+        self.counter.desk.send(move |desk, _| desk.close_feed(id));
     }
 }

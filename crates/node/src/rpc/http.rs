@@ -89,7 +89,7 @@ impl Server {
         Ok(Self {
             limits,
             tls: config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?,
-            counter: Counter(desk),
+            counter: Counter { desk, door: Arc::default() },
             pages,
             methods: methods::all().into(),
             json_rpc: jsonrpsee::server::Server::builder().set_config(json_rpc.build()).to_service_builder(),
@@ -176,7 +176,7 @@ impl Server {
         let page = match (self.pages)(path) {
             Some(page) => page,
             None => {
-                let (status, body) = monitor::page(path, &self.counter.0).await;
+                let (status, body) = monitor::page(path, &self.counter.desk).await;
                 Page { status, content_type: monitor::CONTENT_TYPE, body }
             }
         };

@@ -1,11 +1,11 @@
 //! Serves every method of the API.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use jsonrpsee::{RpcModule, types::ErrorObjectOwned};
 use sb_client::{
-    Method,
-    api::{self, MethodVisitor},
+    ApiError, Method,
+    api::{self, MethodVisitor, SendBundle, SendBundles},
 };
 
 use super::{
@@ -45,6 +45,9 @@ impl MethodVisitor for Module {
         let added = self.0.register_async_method(M::NAME, |params, _, extensions| async move {
             let session = Session::of(&extensions);
             let _charge = session.admit()?;
+            if [SendBundle::NAME, SendBundles::NAME].contains(&M::NAME) {
+                session.counter.door.admit(params.len_bytes(), Instant::now()).map_err(ApiError::from)?;
+            }
             let call: M = parse(&params)?;
             drop(params);
             session.call(call).await.map_err(ErrorObjectOwned::from)

@@ -11,6 +11,7 @@
 
 mod config;
 mod desk;
+mod door;
 mod http;
 mod live_page;
 mod methods;
