@@ -166,3 +166,15 @@ test('a send that is refused for overload is tried again', (t) =>
     assert.equal((await patient.sendAndWait(await signedCheckout())).status, Status.applied)
     assert.deepEqual(answers, [])
   }))
+
+test('a network that stays overloaded is asked ever more rarely', async (t) => {
+  const data = { refused: { overloaded: { retryAfterMs: 10 } } }
+  let attempts = 0
+  const refuse = () => ((attempts += 1), { error: { code: Code.overloaded, message: 'overloaded', data } })
+  const impatient = await connect(await meddler(t, refuse), { patienceMs: 700 })
+  const signed = await signedCheckout()
+  await assert.rejects(impatient.send(signed))
+  // Eight pauses come to 790 ms at least.
+  assert.ok(attempts <= 8, `${attempts} attempts`)
+  await client.wait(client.id(signed.bundle))
+})

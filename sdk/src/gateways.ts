@@ -4,8 +4,10 @@ import { ApiError, Code } from './errors.js'
 
 /** A frozen gateway looks like a slow one, so after this long the next one is asked as well. */
 const ASK_ANOTHER_AFTER_MS = 500
-/** The pause after an attempt that failed. */
-const RETRY_AFTER_MS = 50
+/** The pause after an attempt that failed for another reason than overload. */
+const FIRST_PAUSE_MS = 50
+/** A pause doubles with each of its kind, up to so many times. */
+const MAX_DOUBLINGS = 4
 
 /** How a call ended. With `unsure`, some attempt at it may have taken effect unseen. */
 export type Ending<T> = { result: T } | { error: ApiError; unsure: boolean }
@@ -30,7 +32,7 @@ export class Gateways {
     const idle = [...this.#urls]
     const over = new AbortController()
     let error = new ApiError(Code.unavailable, 'no gateway answered in time')
-    let [underWay, unsure] = [0, false]
+    let [underWay, unsure, failures, refusals] = [0, false, 0, 0]
     let nextAttempt: ReturnType<typeof setTimeout>
 
     return new Promise((resolve) => {
@@ -60,12 +62,21 @@ export class Gateways {
         unsure ||= !answer || answer.error.code === Code.outcomeUnknown
         error = answer?.error ?? error
         idle.push(url)
-        attemptAfter(answer?.error.retryAfterMs ?? RETRY_AFTER_MS)
+        const askedMs = answer?.error.retryAfterMs
+        attemptAfter(askedMs === undefined ? backOff(FIRST_PAUSE_MS, failures++) : backOff(askedMs, refusals++))
       }
       const deadline = setTimeout(() => end({ error }), this.#patienceMs)
       void attempt()
     })
   }
+}
+
+/**
+ * Pauses grow, or a crowd that was refused would keep a network as busy as one that is served.
+ * Each is up to half longer at random, so that the crowd does not come back all at once.
+ */
+function backOff(firstMs: number, earlier: number): number {
+  return firstMs * 2 ** Math.min(earlier, MAX_DOUBLINGS) * (1 + Math.random() / 2)
 }
 
 async function post<T>(url: string, body: string, signal: AbortSignal): Promise<Answer<T>> {

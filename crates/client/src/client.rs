@@ -18,13 +18,12 @@ use tokio::{
 use crate::{
     CallError, Connection,
     api::{ApiError, Method, Report, SendBundle, WaitForOutcome},
+    backoff::Backoff,
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// A frozen gateway looks like a slow one, so after this long the next one is asked as well.
 const DEFAULT_ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
-/// The pause after an attempt that failed.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// One round of waiting for an outcome. It ends before [`DEFAULT_ASK_ANOTHER_AFTER`] unless the gateway froze.
 const WAIT_ROUND_MS: u64 = 400;
 
@@ -115,11 +114,12 @@ impl Client {
         let mut idle: Vec<usize> = (first..count).chain(0..first).collect();
         let mut attempts = FuturesUnordered::new();
         let mut ending = Ending { result: Err(ApiError::Unavailable), unsure: false };
+        let mut backoff = Backoff::default();
         loop {
             tokio::select! {
                 biased;
                 Some((place, answer)) = attempts.next() => {
-                    let Some(pause) = ending.take_in(answer) else {
+                    let Some(pause) = ending.take_in(answer, &mut backoff) else {
                         self.preferred.store(place, Relaxed);
                         break;
                     };
@@ -144,7 +144,7 @@ impl Client {
 
 impl<T> Ending<T> {
     /// Takes in what came of one attempt. Returns the pause before the next, unless this is the end.
-    fn take_in(&mut self, answer: Option<Result<T, CallError>>) -> Option<Duration> {
+    fn take_in(&mut self, answer: Option<Result<T, CallError>>, backoff: &mut Backoff) -> Option<Duration> {
         match answer {
             None => {}
             Some(Err(CallError::NoAnswer(_))) => self.unsure = true,
@@ -154,9 +154,9 @@ impl<T> Ending<T> {
         self.unsure |= matches!(self.result, Err(ApiError::OutcomeUnknown));
         match &self.result {
             Err(ApiError::Refused(Refusal::Overloaded { retry_after_ms })) => {
-                Some(Duration::from_millis(*retry_after_ms))
+                Some(backoff.after_overload(*retry_after_ms))
             }
-            Err(error) if error.is_transient() => Some(RETRY_AFTER),
+            Err(error) if error.is_transient() => Some(backoff.after_failure()),
             _ => None,
         }
     }

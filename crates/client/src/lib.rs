@@ -17,6 +17,7 @@
 //! ```
 
 pub mod api;
+mod backoff;
 mod client;
 mod connection;
 

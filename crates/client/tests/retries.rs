@@ -74,3 +74,12 @@ async fn when_its_patience_ends_it_says_whether_the_bundle_may_have_left() {
     assert_eq!(send(&impatient(gateway(vec![]).await)).await, Err(ApiError::OutcomeUnknown));
     assert_eq!(send(&impatient(dead_gateway().await)).await, Err(ApiError::Unavailable));
 }
+
+#[tokio::test]
+async fn it_comes_back_ever_more_slowly_to_a_network_that_stays_overloaded() {
+    let answers = || std::iter::repeat_n(Err(OVERLOADED), 8).chain([Ok(ID)]).collect();
+    // The pauses that were asked for come to 80 ms, and those that it makes to 790 at least.
+    let impatient = Client::new([gateway(answers()).await]).with_patience(Duration::from_millis(700));
+    assert!(send(&impatient).await.is_err());
+    assert_eq!(send(&Client::new([gateway(answers()).await])).await, Ok(ID));
+}

@@ -1,0 +1,32 @@
+//! How long to pause between the attempts of one call.
+
+use std::time::Duration;
+
+/// The pause after an attempt that failed for another reason than overload.
+const FIRST_PAUSE_MS: u64 = 50;
+/// A pause doubles with each of its kind, up to so many times.
+const MAX_DOUBLINGS: u32 = 4;
+
+/// Pauses grow, or a crowd that was refused would keep a network as busy as one that is served.
+/// Each is up to half longer at random, so that the crowd does not come back all at once.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    failures: u32,
+    refusals: u32,
+}
+
+impl Backoff {
+    pub(crate) fn after_failure(&mut self) -> Duration {
+        pause(FIRST_PAUSE_MS, &mut self.failures)
+    }
+
+    pub(crate) fn after_overload(&mut self, retry_after_ms: u64) -> Duration {
+        pause(retry_after_ms, &mut self.refusals)
+    }
+}
+
+fn pause(first_ms: u64, earlier: &mut u32) -> Duration {
+    let least_ms = first_ms.saturating_mul(1 << MAX_DOUBLINGS.min(*earlier));
+    *earlier += 1;
+    Duration::from_millis(least_ms.saturating_add(rand::random_range(0..=least_ms / 2)))
+}
