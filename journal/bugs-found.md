@@ -241,3 +241,10 @@
 - **Cause:** the new leader fixed the open link's deadline by its own time, before it had heard the ledgers'. The link seemed to lie ahead.
 - **Found by:** review, and then a test of the builder.
 - **Fix:** no link is waited on for longer than `close_ms` from its offer.
+
+## One sender could close a ledger to everyone's bundles for ten minutes
+
+- **Symptom:** after 5,000 bundles that each gave one cell another value, the builder refused every bundle for that ledger as overload.
+- **Cause:** one of them lands in a slot and the rest are held, and held bundles counted as a standing backlog, of which 4,096 are too many.
+- **Found by:** review, and then a test of the builder.
+- **Fix:** they count only towards the bound of 48,000. A sender who has that many taken can still do it: there is no bound for each sender.

@@ -23,11 +23,13 @@ pub(super) struct Admission {
     would_have_fit: Option<usize>,
     /// How many bundles each ledger kept from landing, in this slot and in those before.
     left_over: HashMap<Name, [usize; STANDING_SLOTS]>,
+    /// How many more depended on others in this slot, by the ledger on which they did.
+    held: HashMap<Name, usize>,
 }
 
 impl Admission {
     pub(super) fn new() -> Self {
-        Self { quota: MAX_QUOTA, would_have_fit: None, left_over: HashMap::new() }
+        Self { quota: MAX_QUOTA, would_have_fit: None, left_over: HashMap::new(), held: HashMap::new() }
     }
 
     pub(super) fn fullness_percent(&self, in_line: usize) -> u64 {
@@ -35,12 +37,13 @@ impl Admission {
     }
 
     pub(super) fn has_room(&self, ledger: Name) -> bool {
-        self.left_over.get(&ledger).is_none_or(|slots| {
-            slots[0] < MAX_LEFT_OVER && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
-        })
+        let slots = self.left_over.get(&ledger).copied().unwrap_or_default();
+        slots[0] + self.held.get(&ledger).copied().unwrap_or(0) < MAX_LEFT_OVER
+            && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
     }
 
     pub(super) fn begin_slot(&mut self) {
+        self.held.clear();
         for slots in self.left_over.values_mut() {
             slots.rotate_right(1);
             slots[0] = 0;
@@ -50,6 +53,12 @@ impl Admission {
     /// `ledger` has kept so many more `bundles` from landing in this slot.
     pub(super) fn left_over(&mut self, ledger: Name, bundles: usize) {
         self.left_over.entry(ledger).or_default()[0] += bundles;
+    }
+
+    /// So many `bundles` depended on others on `ledger`. That is no sign that it is behind: one sender
+    /// can keep thousands waiting for each other, at no cost, until they expire.
+    pub(super) fn held(&mut self, ledger: Name, bundles: usize) {
+        self.held.insert(ledger, bundles);
     }
 
     /// A link of so many `bundles` had all its votes when `percent` of its slot had passed, and so many

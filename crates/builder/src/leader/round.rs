@@ -283,7 +283,7 @@ impl Round {
             cx.propose(QueueCommand::Fail(failed));
         }
         unused.into_iter().for_each(|ledger| self.pass(cx, ledgers, ledger));
-        held.iter().for_each(|(&ledger, ids)| self.admission.left_over(ledger, ids.len()));
+        held.iter().for_each(|(&ledger, ids)| self.admission.held(ledger, ids.len()));
         self.all_held = held.values().flatten().copied().collect();
         self.held = held;
     }

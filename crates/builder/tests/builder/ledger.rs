@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sb_execution::{Range, View};
+use sb_execution::{Key, Range, View};
 use sb_protocol::{Base, BundleId, GroupKey, LinkId, Name, Network, NodeId, Veto, Vote};
 use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
 
@@ -108,7 +108,10 @@ impl Ledger {
             }
             Request::Read { slot, ref keys, .. } => {
                 let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
-                let views = vec![View::Counter(balance); keys.len()];
+                let view = |key: &Key| {
+                    if key.is_cell() { View::Cell(Box::default()) } else { View::Counter(balance) }
+                };
+                let views = keys.iter().map(view).collect();
                 Response::Base { base: Base { slot, ..Base::default() }, views }
             }
             Request::Offer { base, ref parts } => {

@@ -156,13 +156,24 @@ impl Stage {
 
     /// Sends `count` of them.
     pub(crate) fn save_many(&mut self, ledgers: [Name; 2], count: usize) -> Vec<Result<BundleId, Refusal>> {
+        self.save_steps(count, |payer, _| {
+            ledgers.map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1))
+        })
+    }
+
+    /// Sends `count` bundles of one sender, whose steps are made from its address and a fresh number.
+    pub(crate) fn save_steps(
+        &mut self,
+        count: usize,
+        steps: impl Fn(Address, u64) -> [Step; 2],
+    ) -> Vec<Result<BundleId, Refusal>> {
         let (payer, expires_at) = (Wallet::derive(0, "user", 0), (START_MS / 1000) as u32 + 500);
-        let steps = ledgers.map(|ledger| Step::transfer(ledger, payer.address(), Address([7; 20]), 1));
         for sent in (0..count).step_by(Request::MAX_BUNDLES) {
             let sign = |_| {
                 self.serial += 1;
                 let salt = Salt(self.serial.to_be_bytes());
-                payer.sign(Bundle { network: self.network.name, steps: steps.to_vec(), expires_at, salt })
+                let steps = steps(payer.address(), self.serial).to_vec();
+                payer.sign(Bundle { network: self.network.name, steps, expires_at, salt })
             };
             let bundles = (sent..count.min(sent + Request::MAX_BUNDLES)).map(sign).collect();
             let request = Request::Save { bundles, watch: false }.into();

@@ -1,5 +1,7 @@
 //! Bundles that cannot land never keep out those that can, however many they are.
 
+use sb_protocol::{Address, Step, action};
+
 use crate::stage::{LEDGERS, Stage};
 
 #[test]
@@ -48,4 +50,24 @@ fn a_ledger_takes_bundles_again_once_its_backlog_waits_for_another() {
     stage.ledger(held).is_held = false;
     let id = stage.save([held, other]).unwrap();
     assert!(stage.waits_ms(id) < 1000);
+}
+
+#[test]
+fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    // They cost nothing and cannot fail. Each gives one cell another value, so one lands in a slot.
+    let rivals = stage.save_steps(5_000, |owner, amount| {
+        let programme = Step::new(a, action::RUN_PROGRAMME, owner);
+        [
+            Step { amount, price: 1, accepts: vec![a], ..programme },
+            Step::transfer(b, owner, Address([7; 20]), 1),
+        ]
+    });
+    assert!(rivals.iter().all(Result::is_ok));
+    for _ in 0..8 {
+        stage.wait_ms(1000);
+        let id = stage.save([a, c]).unwrap();
+        assert!(stage.waits_ms(id) < 1200);
+    }
+    assert!(stage.pending() > 4_900);
 }
