@@ -23,6 +23,9 @@ const BUILDER_SILENCE_MS: u64 = 600;
 const AT_WORK_MS: u64 = 150;
 /// A leader that is elected after the grace gives the builders this long to find it and offer again.
 const NEW_LEADER_GRACE_MS: u64 = 60;
+/// The most reads of one builder group that wait for a cut. They may be attempts at the same call, and
+/// the first answer to any of them ends it.
+const MAX_EARLY_READS: usize = 4;
 /// The most parts in one candidate.
 const MAX_CANDIDATE_PARTS: usize = 1 << 18;
 
@@ -35,8 +38,8 @@ struct Builder {
     done_through: u64,
     /// The last slot whose base it asked to read, and how much more grace it wanted.
     extra: (u64, u64),
-    /// Its read of a base that is yet to be cut.
-    early_read: Option<(Call, u64, Vec<Key>)>,
+    /// Its reads of a base that is yet to be cut, oldest first.
+    early_reads: Vec<(Call, u64, Vec<Key>)>,
     /// Its candidate for the block that is cut.
     offer: Option<(u64, Vec<BundleId>)>,
 }
@@ -101,8 +104,9 @@ impl Slot {
             base if slot > base.map_or(cx.core().sealed_slot(), |base| base.slot)
                 && slot <= cx.slot() + 1 =>
             {
-                if let Some((superseded, ..)) = builder.early_read.replace((call, slot, keys)) {
-                    cx.answer(superseded, Response::Missed);
+                builder.early_reads.push((call, slot, keys));
+                if builder.early_reads.len() > MAX_EARLY_READS {
+                    cx.answer(builder.early_reads.remove(0).0, Response::Missed);
                 }
             }
             _ => cx.answer(call, Response::Missed),
@@ -139,7 +143,7 @@ impl Slot {
         cx.host.observe("cut_ms", cut_ms);
         cx.host.reach(Point::AfterCut);
         let early: Vec<_> =
-            self.builders.values_mut().filter_map(|builder| builder.early_read.take()).collect();
+            self.builders.values_mut().flat_map(|builder| builder.early_reads.drain(..)).collect();
         early.into_iter().for_each(|(call, slot, keys)| self.read(cx, call, slot, keys));
     }
 

@@ -1,7 +1,7 @@
 //! Rules 3 and 5: a ledger waits for nobody beyond its grace, and its vote never changes.
 
 use sb_protocol::{Decision::*, Name, Status};
-use sb_service::{BlockAt, Request};
+use sb_service::{BlockAt, Request, Response};
 
 use crate::{cast::*, net::Net};
 
@@ -31,6 +31,16 @@ fn a_word_that_was_overtaken_does_not_make_a_ledger_wait() {
     net.ask(BUILDER, CASH, Request::Pass { slot: slot - 1 });
     net.next_slot();
     assert_eq!(sealed_after_ms(&mut net, CASH, slot), 0);
+}
+
+#[test]
+fn a_read_that_is_repeated_before_the_cut_is_not_missed() {
+    let mut net = Net::start();
+    net.wait_ms(900);
+    let read = Request::Read { slot: net.slot() + 1, keys: Vec::new(), extra_ms: 0 };
+    for attempt in [(); 2].map(|()| net.send(BUILDER, CASH, read.clone())) {
+        assert!(matches!(net.await_answer(attempt), Response::Base { .. }));
+    }
 }
 
 #[test]
