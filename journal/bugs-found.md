@@ -159,15 +159,22 @@
 
 - **Symptom:** by reasoning, not seen in a run: a healthy ledger gets no bundles for as long as another answers its reads late.
 - **Cause:** one miss can bring a ledger's cap down to 1,024 parts, and only a vote raised it. If the first 1,024 in line also touch the slow ledger, none is linked, so there is no vote.
-- **Found by:** reading. No test reaches it: the simulator's lines are shorter than the smallest cap.
+- **Found by:** reading: the simulator's lines are shorter than the smallest cap. `crates/builder/tests/builder/starvation.rs` now reaches it, and fails without the fix.
 - **Fix:** a ledger that answers its read and is offered nothing has its cap raised too.
 
 ## A ledger's bundles could be refused long after its backlog had gone
 
 - **Symptom:** by reasoning, not seen in a run: new bundles for a ledger are refused as overload while it is idle.
 - **Cause:** the count of what it had left over was kept through any slot with an empty draft, which is every slot if all that is pending waits for a ledger that is down.
-- **Found by:** reading. No test reaches it.
+- **Found by:** reading. `starvation.rs` now reaches it, and fails without the fix.
 - **Fix:** only a slot that is passed over keeps the count.
+
+## Held bundles could fill the draft, and a full share of staged bundles could not be renewed
+
+- **Symptom:** by reasoning, not seen in a run: bundles that could land wait behind ones that cannot, until those expire.
+- **Cause:** only a decided link widened the draft, and a draft of held bundles makes none. A ledger refused all staging from a group whose share was full, renewals too.
+- **Found by:** reading. `starvation.rs` and `crates/ledger/tests/ledger/staging.rs` now reach them, and each fails without its fix.
+- **Fix:** a slot with no link widens the draft too, and what is already staged may always be renewed.
 
 ## The check called a true failure dishonest
 
@@ -248,3 +255,24 @@
 - **Cause:** one of them lands in a slot and the rest are held, and held bundles counted as a standing backlog, of which 4,096 are too many.
 - **Found by:** review, and then a test of the builder.
 - **Fix:** they count only towards the bound of 48,000. A sender who has that many taken can still do it: there is no bound for each sender.
+
+## A read that was sent twice cost a ledger's bundles their slot
+
+- **Symptom:** a bundle took 2.06 s though its ledger had a leader again 4 ms into the slot.
+- **Cause:** a ledger kept one read for its next cut, and answered the one that it displaced with *missed*. Both were attempts at one call, which the first answer ends.
+- **Found by:** tracing the longest waits of probes in the simulator, seed 20383 with `--faults clock-jump,kill --delay-ms 5`.
+- **Fix:** up to four reads of a group wait for the cut.
+
+## A builder whose time was put right stalled for 16 s
+
+- **Symptom:** a builder group opened no link from 17 s until 33 s, with every machine well.
+- **Cause:** new with following the ledgers' time. How far each was ahead was kept against the group's own time, and believed to fall only slowly. The group's time then stepped forward.
+- **Found by:** the simulator's check of bundles' waits, seed 20143 with `--faults clock-jump,kill --delay-ms 5`.
+- **Fix:** the ledgers' times are kept against the uptime.
+
+## Leaders that were slow, but not slow enough to be replaced, stopped all bundles
+
+- **Symptom:** no bundle landed for as long as every leader's messages took 81 ms longer.
+- **Cause:** reads came back 40 ms after the builder had given up on them, though the ledgers would have waited another 200 ms for an offer.
+- **Found by:** the same check, then set to 2 s: seed 20374 with `--faults bad-link --delay-ms 20`.
+- **Fix:** the builder waits longer for a ledger, for as long as that gets it linked.

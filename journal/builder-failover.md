@@ -21,6 +21,8 @@ what lets a builder group prune: a link is kept until every ledger has reported 
 
 ## What a failover costs, on paper
 
+As first built. [`bundles-through-faults.md`](bundles-through-faults.md) measures it, and removes most of it.
+
 An election takes up to 500 ms, and the grace is 400 ms. So a leader that dies mid-offer costs that slot's bundles
 one slot, unless all their ledgers had been offered, in which case they commit late by the election. A new leader
 does not know what was staged, and sends its whole line ahead again; ledgers check those signatures a second time.
