@@ -109,12 +109,14 @@ pub enum Request {
     Pass { slot: u64 },
     /// Builder to a ledger.
     Settle(Certificate),
+    /// Builder to a ledger: which of these bundles it has staged lately, and need not be sent again.
+    Recall(Vec<BundleId>),
 }
 
 impl Request {
     /// The most bundles in one [`Request::Save`] or [`Request::Stage`].
     pub const MAX_BUNDLES: usize = 2048;
-    /// The most ids in one [`Request::Status`].
+    /// The most ids in one [`Request::Status`] or [`Request::Recall`].
     pub const MAX_IDS: usize = 16_384;
     /// The most bundles that a ledger keeps staged, for all builder groups together.
     const MAX_STAGED: usize = 600_000;
@@ -132,6 +134,7 @@ impl Request {
             Self::Status { ids, .. } => caller.is_gateway() && ids.len() <= Self::MAX_IDS,
             Self::Look { .. } => caller.is_gateway() || is_builder,
             Self::Stage { bundles, .. } => is_builder && bundles.len() <= Self::MAX_BUNDLES,
+            Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             Self::Read { .. } | Self::Offer { .. } | Self::Pass { .. } | Self::Settle(_) => is_builder,
             _ => caller.is_gateway(),
         }
@@ -142,7 +145,12 @@ impl Request {
     pub(crate) fn reads(&self) -> bool {
         !matches!(
             self,
-            Self::Save { .. } | Self::Stage { .. } | Self::Offer { .. } | Self::Pass { .. } | Self::Settle(_)
+            Self::Save { .. }
+                | Self::Stage { .. }
+                | Self::Recall(_)
+                | Self::Offer { .. }
+                | Self::Pass { .. }
+                | Self::Settle(_)
         )
     }
 }
@@ -173,7 +181,7 @@ pub enum Response {
     Certificate(Box<Certificate>),
     /// To `CommitProof`, with the bundle's ledgers in order.
     CommitProof(Box<(Vec<Name>, CommitProof)>),
-    /// To `Stage`: whether each bundle is now kept.
+    /// To `Stage` or `Recall`: whether each bundle is now kept.
     Staged(Vec<bool>),
     /// To `Read`.
     Base { base: Base, views: Vec<View> },

@@ -32,6 +32,8 @@ const MAX_PENDING: usize = 600_000;
 enum Asked {
     /// To stage these bundles.
     Stage(Vec<BundleId>),
+    /// Whether it has these already.
+    Recall(Vec<Arc<CheckedBundle>>),
     /// For the keys of the sheet at this place in the draft.
     Read(usize),
     Offer,
@@ -192,6 +194,7 @@ impl BuilderLeader {
     ) {
         match (asked, request) {
             (Asked::Stage(ids), _) => self.staging.answered(ledger, &ids, response),
+            (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
             (Asked::Offer, Request::Offer { base, parts }) => {
                 self.round.voted(cx, &mut self.ledgers, (ledger, base.slot, parts), response);

@@ -3,6 +3,9 @@
 //! A bundle is linked only once all its ledgers have it in their logs. So the cost of its
 //! signatures is spread over the slot, and a ledger that is behind with them delays those bundles
 //! alone, never a seal.
+//!
+//! A new leader first asks which of the bundles that it finds in the log the ledgers have. Checking
+//! them all again would take much of the slot that it has just been elected in.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -42,11 +45,20 @@ struct Tracked {
     renew_at_ms: u64,
 }
 
+/// How a bundle is got to its ledgers.
+#[derive(Clone, Copy)]
+enum Way {
+    Send,
+    AskFirst,
+}
+
 /// What goes to one ledger.
 #[derive(Default)]
 struct Outbox {
     /// Each with the uptime since which it has waited, and its id.
     bundles: VecDeque<(u64, BundleId, Arc<CheckedBundle>)>,
+    /// Those that an earlier leader may have staged.
+    to_recall: Vec<Arc<CheckedBundle>>,
     forget: Vec<BundleId>,
     in_flight: usize,
     /// The pending bundles that touch the ledger.
@@ -93,13 +105,13 @@ impl Staging {
             if !self.tracked.contains_key(&bundle.id)
                 && cx.statuses().in_memory(&bundle.id) == Some(Status::Unknown)
             {
-                self.track(cx.network, bundle, now_ms);
+                self.track(cx.network, bundle, now_ms, Way::Send);
             }
         }
     }
 
     /// Counts a new bundle, and queues it unless too many like it wait for ledgers that are down.
-    fn track(&mut self, network: &Network, bundle: &Arc<CheckedBundle>, now_ms: u64) {
+    fn track(&mut self, network: &Network, bundle: &Arc<CheckedBundle>, now_ms: u64, way: Way) {
         let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
         let mut is_stranded = false;
         for &ledger in &ledgers {
@@ -109,7 +121,7 @@ impl Staging {
         }
         self.tracked.insert(bundle.id, Tracked { ledgers, on_the_way: 0, staged: 0, renew_at_ms: 0 });
         if !is_stranded || self.stranded() <= Request::staged_share(network) / STRANDED_PART {
-            self.enqueue(bundle, now_ms);
+            self.enqueue(bundle, now_ms, way);
         }
     }
 
@@ -122,16 +134,16 @@ impl Staging {
     }
 
     /// Queues `bundle` for each of its ledgers to which it is not on its way already.
-    fn enqueue(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64) {
+    fn enqueue(&mut self, bundle: &Arc<CheckedBundle>, now_ms: u64, way: Way) {
         let tracked = self.tracked.get_mut(&bundle.id).expect("it is tracked");
         for (bit, ledger) in
             tracked.ledgers.iter().enumerate().filter(|(bit, _)| tracked.on_the_way & (1 << bit) == 0)
         {
-            self.outboxes.get_mut(ledger).expect("a tracked bundle is counted").bundles.push_back((
-                now_ms,
-                bundle.id,
-                bundle.clone(),
-            ));
+            let outbox = self.outboxes.get_mut(ledger).expect("a tracked bundle is counted");
+            match way {
+                Way::Send => outbox.bundles.push_back((now_ms, bundle.id, bundle.clone())),
+                Way::AskFirst => outbox.to_recall.push(bundle.clone()),
+            }
             tracked.staged &= !(1 << bit);
         }
         tracked.on_the_way = u16::MAX;
@@ -148,8 +160,10 @@ impl Staging {
         can_land: bool,
     ) {
         match self.tracked.get(&bundle.id) {
-            None => self.track(network, bundle, now_ms),
-            Some(tracked) if can_land && now_ms >= tracked.renew_at_ms => self.enqueue(bundle, now_ms),
+            None => self.track(network, bundle, now_ms, Way::AskFirst),
+            Some(tracked) if can_land && now_ms >= tracked.renew_at_ms => {
+                self.enqueue(bundle, now_ms, Way::Send)
+            }
             Some(_) => {}
         }
     }
@@ -167,6 +181,7 @@ impl Staging {
         }
         for outbox in self.outboxes.values_mut() {
             outbox.bundles.retain(|(_, id, _)| self.tracked.contains_key(id));
+            outbox.to_recall.retain(|bundle| self.tracked.contains_key(&bundle.id));
         }
     }
 
@@ -193,6 +208,12 @@ impl Staging {
         for (&ledger, outbox) in &mut self.outboxes {
             let is_up = ledgers.leader(cx.host, ledger).is_some();
             outbox.up_since_ms = is_up.then(|| outbox.up_since_ms.unwrap_or(now_ms));
+            while is_up && !outbox.to_recall.is_empty() {
+                let bundles: Vec<_> =
+                    outbox.to_recall.drain(..outbox.to_recall.len().min(Request::MAX_IDS)).collect();
+                let request = Request::Recall(bundles.iter().map(|bundle| bundle.id).collect());
+                ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
+            }
             while is_up
                 && outbox.in_flight < MAX_IN_FLIGHT
                 && !(outbox.bundles.is_empty() && outbox.forget.is_empty())
@@ -211,14 +232,40 @@ impl Staging {
         self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= ids.len();
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, id) in ids.iter().enumerate() {
-            let Some(tracked) = self.tracked.get_mut(id) else { continue };
-            let bit = 1 << tracked.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers");
-            tracked.on_the_way &= !bit;
-            if kept.get(index) == Some(&true) {
-                tracked.staged |= bit;
-            } else {
-                tracked.renew_at_ms = 0;
+            if let Some(tracked) = self.tracked.get_mut(id) {
+                tracked.arrived(ledger, kept.get(index) == Some(&true));
             }
+        }
+    }
+
+    /// Sends those of `bundles` that the ledger does not have.
+    pub(super) fn recalled(
+        &mut self,
+        cx: &Context,
+        ledger: Name,
+        bundles: Vec<Arc<CheckedBundle>>,
+        response: Response,
+    ) {
+        let outbox = self.outboxes.get_mut(&ledger).expect("it was asked");
+        let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
+        for (index, bundle) in bundles.into_iter().enumerate() {
+            match self.tracked.get_mut(&bundle.id) {
+                Some(tracked) if kept.get(index) == Some(&true) => tracked.arrived(ledger, true),
+                Some(_) => outbox.bundles.push_back((cx.host.uptime_ms(), bundle.id, bundle)),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Tracked {
+    fn arrived(&mut self, ledger: Name, is_kept: bool) {
+        let bit = 1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers");
+        self.on_the_way &= !bit;
+        if is_kept {
+            self.staged |= bit;
+        } else {
+            self.renew_at_ms = 0;
         }
     }
 }

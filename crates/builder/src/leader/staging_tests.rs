@@ -35,7 +35,8 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
     for ledger in [hub, up] {
         staging.outboxes.entry(ledger).or_default().up_since_ms = Some(0);
     }
-    let sent_to_hub = |staging: &Staging| staging.outboxes[&hub].bundles.len();
+    let sent_to_hub =
+        |staging: &Staging| staging.outboxes[&hub].bundles.len() + staging.outboxes[&hub].to_recall.len();
 
     let share = Request::staged_share(&network);
     let backlog: Vec<_> =

@@ -64,3 +64,16 @@ fn a_builder_leader_that_is_elected_after_the_slot_began_still_links_in_it() {
         assert!(stage.waits_ms(id) < 100, "it was elected {elected_at_ms} ms into the slot");
     }
 }
+
+#[test]
+fn a_new_builder_leader_sends_again_only_what_a_ledger_lacks() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(b).is_up = false;
+    let id = stage.save([a, b]).unwrap();
+    stage.wait_until(900);
+    stage.ledger(b).elect();
+    stage.freeze_ms(200);
+    stage.replace_builder();
+    assert!(stage.waits_ms(id) < 100);
+    assert_eq!([a, b].map(|ledger| stage.ledger(ledger).checked), [1, 1]);
+}

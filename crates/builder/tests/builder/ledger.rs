@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     pub(crate) ahead_ms: i64,
     /// How far into a slot it votes, at the earliest.
     pub(crate) vote_ms: u64,
+    /// How many bundles it has been sent.
+    pub(crate) checked: usize,
     staged: BTreeSet<BundleId>,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
@@ -38,6 +40,7 @@ impl Ledger {
             is_held: false,
             ahead_ms: 0,
             vote_ms: 0,
+            checked: 0,
             staged: BTreeSet::new(),
             calls: BTreeMap::new(),
         }
@@ -92,6 +95,7 @@ impl Ledger {
         Some(match *request {
             Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
             Request::Stage { ref bundles, .. } => {
+                self.checked += bundles.len();
                 self.staged.extend(bundles.iter().map(|it| it.bundle.id(network).unwrap()));
                 Response::Staged(vec![true; bundles.len()])
             }
@@ -119,6 +123,9 @@ impl Ledger {
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
                 let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
                 Response::Vote(Vote::sign(&GroupKey::from_secret([1; 32]), signer, vetoes, Vec::new()))
+            }
+            Request::Recall(ref ids) => {
+                Response::Staged(ids.iter().map(|id| self.staged.contains(id)).collect())
             }
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
             _ => Response::Done,

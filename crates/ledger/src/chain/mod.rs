@@ -36,6 +36,7 @@ const MAX_LINKED_BYTES: usize = 80 << 20;
 const WARM_BATCH: usize = 64;
 /// A staged bundle is dropped after this long. Builders count on less, and then send it again.
 const STAGED_FOR_MS: u64 = 30_000;
+const FRESHLY_STAGED_MS: u64 = 5000;
 
 /// Keeps its order, which follows from the log alone, whatever the hasher's seed.
 type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
@@ -353,6 +354,12 @@ impl Chain {
 
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
         self.head.staged.get(&group)?.get(id).map(|staged| &staged.bundle)
+    }
+
+    /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.
+    pub(crate) fn is_freshly_staged(&self, group: Name, id: &BundleId, time_ms: u64) -> bool {
+        let staged = self.head.staged.get(&group).and_then(|staged| staged.get(id));
+        staged.is_some_and(|it| time_ms < it.since_ms + FRESHLY_STAGED_MS)
     }
 
     pub(crate) fn staged_by(&self, group: Name) -> usize {

@@ -77,6 +77,7 @@ impl Leader for LedgerLeader {
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
+            Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, extra_ms } => {
                 self.slot.allow(call.from.group, slot, extra_ms);
                 self.slot.read(cx, call, slot, keys);

@@ -85,3 +85,10 @@ impl Staging {
         }
     }
 }
+
+/// Tells a builder group's new leader what its predecessor has staged.
+pub(super) fn recall(cx: &mut Context, call: Call, ids: &[BundleId]) {
+    let (chain, time_ms) = (cx.core(), cx.time_ms());
+    let kept = ids.iter().map(|id| chain.is_freshly_staged(call.from.group, id, time_ms)).collect();
+    cx.answer(call, Response::Staged(kept));
+}

@@ -1,9 +1,9 @@
-//! A builder group's share of the room for staged bundles.
+//! What a ledger keeps staged for each builder group.
 
 use std::sync::Arc;
 
 use sb_protocol::{BuilderInfo, Name, Network};
-use sb_service::Request;
+use sb_service::{Request, Response};
 
 use crate::{cast::*, net::Net};
 
@@ -22,4 +22,17 @@ fn a_full_share_takes_no_new_bundle_but_renews_those_that_it_has() {
     let kept: Vec<_> = sales.iter().map(|sale| net.stage(CASH, sale.to_signed())).collect();
     assert_eq!(kept, [vec![true; share], vec![false]].concat());
     assert!(net.stage(CASH, sales[0].to_signed()));
+}
+
+#[test]
+fn a_ledger_recalls_only_what_it_has_staged_lately_for_the_caller() {
+    let mut net = Net::start();
+    let sales = [(); 3].map(|()| net.sign(&ALICE, checkout(&ALICE, 1)));
+    net.stage_everywhere(&sales[0]);
+    net.wait_ms(5000);
+    net.stage_everywhere(&sales[1]);
+    for (caller, expected) in [(BUILDER, [false, true, false]), (RIVAL, [false; 3])] {
+        let response = net.ask(caller, CASH, Request::Recall(sales.iter().map(|sale| sale.id).collect()));
+        assert!(matches!(response, Response::Staged(kept) if kept == expected));
+    }
 }
