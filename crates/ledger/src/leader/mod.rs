@@ -79,7 +79,7 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, extra_ms } => {
-                self.slot.allow(call.from.group, slot, extra_ms);
+                self.slot.allow(call.from, slot, extra_ms);
                 self.slot.read(cx, call, slot, keys);
             }
             Request::Offer { base, parts } => self.slot.offer(cx, call, base, parts),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::Key;
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, LinkId, Name, Network, Veto, sabotage::Bug};
+use sb_protocol::{Base, BundleId, LinkId, Name, Network, NodeId, Veto, sabotage::Bug};
 use sb_service::{Call, Response};
 
 use super::Context;
@@ -38,6 +38,8 @@ struct Builder {
     done_through: u64,
     /// The last slot whose base it asked to read, and how much more grace it wanted.
     extra: (u64, u64),
+    /// Which of its replicas asked that.
+    reader: u16,
     /// Its reads of a base that is yet to be cut, oldest first.
     early_reads: Vec<(Call, u64, Vec<Key>)>,
     /// Its candidate for the block that is cut.
@@ -90,8 +92,9 @@ impl Slot {
         self.builders.entry(group).or_default()
     }
 
-    pub(super) fn allow(&mut self, group: Name, slot: u64, extra_ms: u64) {
-        self.builder(group).extra = (slot, extra_ms);
+    pub(super) fn allow(&mut self, reader: NodeId, slot: u64, extra_ms: u64) {
+        let builder = self.builder(reader.group);
+        (builder.extra, builder.reader) = ((slot, extra_ms), reader.number);
     }
 
     pub(super) fn read(&mut self, cx: &mut Context, call: Call, slot: u64, keys: Vec<Key>) {
@@ -114,9 +117,12 @@ impl Slot {
     }
 
     pub(super) fn pass(&mut self, cx: &mut Context, call: Call, slot: u64) {
-        // Messages overtake each other, and a builder's clock may be far ahead for a while.
         let builder = self.builder(call.from.group);
-        builder.done_through = builder.done_through.max(slot.min(cx.slot() + 1));
+        // A deposed leader that wakes up passes, and must not end the slot that its successor is reading.
+        if builder.extra.0 != slot || builder.reader == call.from.number {
+            // Messages overtake each other, and a builder's clock may be far ahead for a while.
+            builder.done_through = builder.done_through.max(slot.min(cx.slot() + 1));
+        }
         cx.answer(call, Response::Done);
     }
 

@@ -1,6 +1,6 @@
 //! Rules 3 and 5: a ledger waits for nobody beyond its grace, and its vote never changes.
 
-use sb_protocol::{Decision::*, Name, Status};
+use sb_protocol::{Decision::*, Name, NodeId, Status};
 use sb_service::{BlockAt, Request, Response};
 
 use crate::{cast::*, net::Net};
@@ -31,6 +31,17 @@ fn a_word_that_was_overtaken_does_not_make_a_ledger_wait() {
     net.ask(BUILDER, CASH, Request::Pass { slot: slot - 1 });
     net.next_slot();
     assert_eq!(sealed_after_ms(&mut net, CASH, slot), 0);
+}
+
+#[test]
+fn a_deposed_leaders_pass_does_not_end_the_slot_that_its_successor_has_read() {
+    let mut net = Net::start();
+    let slot = net.next_slot();
+    net.base(CASH);
+    net.ask(NodeId { number: 1, ..BUILDER }, CASH, Request::Pass { slot });
+    net.wait_ms(50);
+    net.ask(BUILDER, CASH, Request::Pass { slot });
+    assert_eq!(sealed_after_ms(&mut net, CASH, slot), 50);
 }
 
 #[test]
