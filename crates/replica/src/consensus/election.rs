@@ -37,7 +37,7 @@ const MAX_HANDICAP_MS: u64 = 120;
 const FOUNDING_MS: u64 = 1_000;
 /// After a pause, whatever queued up during it gets this long to arrive.
 const GRACE_MS: u64 = 60;
-/// A leader that was silent for this long has had a heartbeat lost or held up...
+/// A leader that is silent for this long has had a heartbeat lost or held up...
 const MISSED_HEARTBEAT_MS: u64 = 85;
 /// ...and its link is then watched closely for this long.
 const WARY_FOR_MS: u64 = 500;
@@ -61,6 +61,8 @@ pub(super) struct Election {
     is_eligible: bool,
     /// The last leader heard, and when.
     pub(super) leader: Option<(u16, u64)>,
+    /// When its next heartbeat will be overdue.
+    overdue_at_ms: Option<u64>,
     pub(super) wary_until_ms: u64,
     /// The term in which this replica last voted, for itself or another.
     voted_term: u64,
@@ -75,7 +77,8 @@ pub(super) struct Election {
 impl Election {
     pub(super) fn wake_at_ms(&self) -> u64 {
         let campaign_at_ms = if self.is_eligible { self.campaign_at_ms } else { u64::MAX };
-        campaign_at_ms.min(if self.request.is_some() { self.repeat_at_ms } else { u64::MAX })
+        let repeat_at_ms = if self.request.is_some() { self.repeat_at_ms } else { u64::MAX };
+        campaign_at_ms.min(repeat_at_ms).min(self.overdue_at_ms.unwrap_or(u64::MAX))
     }
 
     /// The replica has given up its vote in `term` without there being a campaign to wait for.
@@ -99,10 +102,8 @@ impl Consensus {
 
     pub(super) fn hear_leader(&mut self, leader: u16, now_ms: u64) {
         self.mend.has_followed = true;
-        let last = self.election.leader.replace((leader, now_ms));
-        if last.is_some_and(|(_, heard_ms)| now_ms >= heard_ms + MISSED_HEARTBEAT_MS) {
-            (self.election.wary_until_ms, self.ping_at_ms) = (now_ms + WARY_FOR_MS, now_ms);
-        }
+        (self.election.leader, self.election.overdue_at_ms) =
+            (Some((leader, now_ms)), Some(now_ms + MISSED_HEARTBEAT_MS));
         (self.election.round, self.election.has_stood, self.election.campaigns) = (Round::Waiting, false, 0);
         self.election.campaign_at_ms = now_ms + self.timeout_ms(now_ms) + self.handicap_ms(now_ms);
     }
@@ -200,6 +201,9 @@ impl Consensus {
 
     pub(super) fn advance_election(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
+        if self.election.overdue_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
+            (self.election.wary_until_ms, self.ping_at_ms) = (now_ms + WARY_FOR_MS, now_ms);
+        }
         if self.lead.is_some() {
             return;
         }
