@@ -27,6 +27,10 @@ pub struct Focus {
     /// the others were added.
     #[arg(long)]
     pub fault_kinds: Option<usize>,
+    /// Have the peers of a process that ends see its connections close, as they do unless its machine
+    /// fails too. Without this every death is silent, which costs more time.
+    #[arg(long)]
+    pub hang_ups: bool,
 }
 
 /// One seed's run, in outline.
@@ -51,6 +55,7 @@ pub(crate) struct Plan {
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
     pub(crate) changes: Vec<Change>,
+    pub(crate) has_hang_ups: bool,
 }
 
 impl Plan {
@@ -95,6 +100,7 @@ impl Plan {
             singles_percent: dice.pick(&[20, 50, 80]),
             faults: dice.some_of(kinds.copied(), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
+            has_hang_ups: focus.hang_ups,
             changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }
         .narrowed(focus)

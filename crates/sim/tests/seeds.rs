@@ -36,6 +36,11 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn seeds_pass_when_peers_see_a_process_end() {
+    pass(400..500, &Focus { hang_ups: true, ..Focus::default() });
+}
+
+#[test]
 fn the_seeds_that_ever_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed"));
@@ -64,7 +69,7 @@ fn planned_changes_miss_no_slot() {
 fn a_leader_that_is_cut_off_from_its_callers_costs_a_bundle_one_slot() {
     let faults = Some(vec![FaultKind::CutLeader]);
     let tally =
-        pass(0..24, &Focus { faults, changes: Some(Vec::new()), delay_ms: Some(0), fault_kinds: None });
+        pass(0..24, &Focus { faults, changes: Some(Vec::new()), delay_ms: Some(0), ..Focus::default() });
     let waits = &tally.healthy_bundles[&1000];
     assert!(waits.count() > 500 && waits.longest_ms() < 2500, "{tally}");
 }
@@ -74,7 +79,7 @@ fn failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way() {
     use FaultKind::{BadLink, CrashAtPoint, Cut, Pause, PowerLoss, SlowChecks, SlowDisk};
     let faults = vec![CrashAtPoint, PowerLoss, Pause, Cut, BadLink, SlowDisk, SlowChecks];
     let focus =
-        Focus { faults: Some(faults), changes: Some(Vec::new()), delay_ms: Some(20), fault_kinds: None };
+        Focus { faults: Some(faults), changes: Some(Vec::new()), delay_ms: Some(20), ..Focus::default() };
     let singles = pass(0..200, &focus).healthy_singles;
     assert!(singles.count_from(1500) < singles.count() / 2000, "{singles}");
 }

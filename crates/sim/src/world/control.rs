@@ -129,12 +129,26 @@ impl World {
 
     /// Kills the process, if it runs. The next [`World::impose`] may start it again.
     pub(crate) fn stop(&mut self, id: NodeId) {
-        let node = &mut self.nodes[self.places[&id]];
-        if node.running.is_some() {
+        if self.node(id).running.is_some() {
             tracing::info!("{} ms: {id} stops", self.now_ms);
             self.news.extend(id.is_gateway().then_some((id.number, News::HungUp)));
+            if self.plan.has_hang_ups {
+                self.hang_up(id);
+            }
         }
-        node.stop(&mut self.dice);
+        self.nodes[self.places[&id]].stop(&mut self.dice);
+    }
+
+    /// Word of it may overtake the last messages, and is lost across a cut.
+    fn hang_up(&mut self, id: NodeId) {
+        for peer in self.members(id.group) {
+            if let Some(&place) = self.places.get(&peer)
+                && !self.node(id).conditions.cut_from.contains(&peer)
+            {
+                let at_ms = self.now_ms + self.network.delay_ms + self.dice.mostly_small(20);
+                self.schedule(at_ms, place, Input::HangUp(id));
+            }
+        }
     }
 
     /// Gives a node the newest revision.

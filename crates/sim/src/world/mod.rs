@@ -30,6 +30,7 @@ const MAX_EVENTS_PER_MS: usize = 200_000;
 enum Input {
     Wake,
     Message(NodeId, Channel, Bytes),
+    HangUp(NodeId),
     Job(u64),
     Call(CallId, Origin, Box<Request>),
 }
@@ -150,6 +151,12 @@ impl World {
                 self.trace.update(&message);
                 self.turn(place, |role, host| {
                     role.process().receive(host, from, channel, message);
+                    Ok(())
+                });
+            }
+            Input::HangUp(peer) => {
+                self.turn(place, |role, host| {
+                    role.process().hung_up(host, peer);
                     Ok(())
                 });
             }
