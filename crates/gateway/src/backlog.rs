@@ -46,7 +46,7 @@ struct Period {
     start_ms: u64,
     /// By the leader, one way or the other.
     answered: u64,
-    /// For want of time, before they got to it.
+    /// For overload, by the leader or before they got to it.
     refused: u64,
 }
 
@@ -107,6 +107,11 @@ impl Backlog {
         self.shortfall_percent > 0
     }
 
+    /// What is left now of a wait that a burst may take.
+    pub(crate) fn shorten(&self, wait_ms: u64) -> u64 {
+        wait_ms * (100 - self.shortfall_percent) / 100
+    }
+
     /// How many the leader has lately answered in such a time.
     pub(crate) fn answered_in(&self, time_ms: u64) -> usize {
         (self.pace_per_s * time_ms / 1000) as usize
@@ -118,12 +123,11 @@ impl Backlog {
         self.leader.map_or(0, |(_, led_since_ms)| now_ms.saturating_sub(arrived_ms.max(led_since_ms)))
     }
 
-    /// Whether a bundle with so many `ahead` of it would wait longer than it may: `max_wait_ms` in a burst.
+    /// Whether a bundle with so many `ahead` of it would wait longer than `max_wait_ms`.
     ///
     /// The pace says little of a leader that keeps up, so the oldest must also have waited for most
     /// of that time, or for more than a pause.
     pub(crate) fn is_too_long(&self, ahead: usize, max_wait_ms: u64, now_ms: u64) -> bool {
-        let max_wait_ms = max_wait_ms * (100 - self.shortfall_percent) / 100;
         let is_old =
             |(&oldest_ms, _)| self.waited_ms(oldest_ms, now_ms) >= LONGEST_PAUSE_MS.min(max_wait_ms * 2 / 3);
         ahead > self.answered_in(max_wait_ms) && self.arrivals.first_key_value().is_some_and(is_old)

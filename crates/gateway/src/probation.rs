@@ -41,8 +41,8 @@ impl Group {
         let Probation { waiting, let_through } = &mut self.probation;
         let has_room = *let_through < self.saving.answered_in(LET_THROUGH_MS).max(LEAST_LET_THROUGH);
         let Unproven { slip, deadline_ms, max_wait_ms, .. } = waiting.front()?;
-        let left_ms =
-            max_wait_ms.saturating_sub(self.saving.waited_ms(slip.arrived_ms, now_ms) + LET_THROUGH_MS);
+        let patience_ms = self.saving.shorten(max_wait_ms - LET_THROUGH_MS);
+        let left_ms = patience_ms.saturating_sub(self.saving.waited_ms(slip.arrived_ms, now_ms));
         // Bundles that were paid for have gone ahead meanwhile.
         let paid = self.saving.len() - waiting.len() - *let_through;
         let is_overdue = *deadline_ms <= now_ms

@@ -22,9 +22,9 @@ const AMPLE_BATCH_BUNDLES: usize = 64;
 const MAX_SAVING: u64 = 65_536;
 /// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
 /// on busy machines, that makes the promised 2 s.
-const CUT_WITHIN_MS: u64 = 1_600;
+const CUT_WITHIN_MS: u64 = 1_700;
 /// The bounds on the wait for an acknowledgement that this comes to.
-const SINGLE_WAIT_MS: RangeInclusive<u64> = 600..=1_000;
+const SINGLE_WAIT_MS: RangeInclusive<u64> = 700..=1_000;
 /// Bundles have no such promise, and their builder bounds its own line.
 const BUNDLE_WAIT_MS: u64 = 1_400;
 /// Heavy senders get only this much of each of these bounds.
@@ -146,7 +146,8 @@ impl Gateway {
         let is_loaded =
             saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
         (saving.len() as u64) < MAX_SAVING * percent / 100
-            && !(is_loaded && saving.is_too_long(ahead, max_wait_ms * percent / 100, slip.arrived_ms))
+            && !(is_loaded
+                && saving.is_too_long(ahead, saving.shorten(max_wait_ms * percent / 100), slip.arrived_ms))
     }
 
     pub(crate) fn add_to_batch(&mut self, host: &mut dyn Host, home: Name, signed: SignedBundle, slip: Slip) {
@@ -214,7 +215,9 @@ impl Gateway {
             Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
                 group.saving.note_answers(slips.len());
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
-                    if !matches!(verdict, Err(Refusal::Overloaded { .. })) {
+                    if matches!(verdict, Err(Refusal::Overloaded { .. })) {
+                        self.group(home).saving.note_refusal();
+                    } else {
                         let is_new = matches!(verdict, Ok((id, Status::Pending(_))) if !self.groups[&home].watches.was_sent(&id));
                         self.senders.note_verdict(slip.origin, is_new);
                     }
