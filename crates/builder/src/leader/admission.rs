@@ -32,8 +32,11 @@ impl Admission {
         Self { quota: MAX_QUOTA, would_have_fit: None, left_over: HashMap::new(), held: HashMap::new() }
     }
 
-    pub(super) fn fullness_percent(&self, in_line: usize) -> u64 {
-        (in_line * 100 / self.quota) as u64
+    /// With so many `in_line`, and a `cap` on the next link.
+    pub(super) fn fullness_percent(&self, in_line: usize, cap: usize) -> u64 {
+        // Faults shrink the cap too, so some may be beyond it while nothing tells of overload.
+        let cap = if self.quota < MAX_QUOTA { cap } else { cap * 3 / 2 };
+        (in_line * 100 / self.quota.min(cap)) as u64
     }
 
     pub(super) fn has_room(&self, ledger: Name) -> bool {

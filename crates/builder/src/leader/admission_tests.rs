@@ -19,7 +19,15 @@ fn the_quota_settles_where_links_are_in_time_and_is_gone_soon_after_the_overload
 fn one_late_link_leaves_room_for_the_same_load() {
     let mut admission = Admission::new();
     admission.decided(40_000, 110, 44_000);
-    assert!(admission.fullness_percent(40_000) < 85);
+    assert!(admission.fullness_percent(40_000, 65_000) < 85);
+}
+
+#[test]
+fn in_an_overload_no_more_is_taken_than_the_next_link_may_hold() {
+    let mut admission = Admission::new();
+    assert!(admission.fullness_percent(10_000, 10_000) < 85);
+    admission.decided(20_000, 90, 20_000);
+    assert_eq!(admission.fullness_percent(10_000, 10_000), 100);
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Leader for BuilderLeader {
     }
 
     fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
-        self.round.admission.fullness_percent(self.round.in_line(cx) + saving)
+        self.round.fullness_percent(cx, saving)
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {

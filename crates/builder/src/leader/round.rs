@@ -97,8 +97,13 @@ impl Round {
         self.all_held.contains(id)
     }
 
+    /// How much of the next link is spoken for, with so many bundles that are still `saving`.
+    pub(super) fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
+        self.admission.fullness_percent(self.in_line(cx) + saving, self.caps.bundles)
+    }
+
     /// How many bundles are in line for the next link.
-    pub(super) fn in_line(&self, cx: &Context) -> usize {
+    fn in_line(&self, cx: &Context) -> usize {
         let is_forming = self.reading.is_some() || self.opening;
         let in_link = if is_forming { self.bundles.len() } else { cx.core().linked_count() };
         cx.core().len().saturating_sub(in_link + self.passed_over)
