@@ -24,6 +24,8 @@ const LONGEST_PAUSE_MS: u64 = 350;
 const OVERLOAD_PERCENT: Range<u64> = 10..35;
 /// ...the wait that is allowed falls, by up to this much.
 const MAX_SHORTFALL_PERCENT: u64 = 75;
+/// It comes back by this much in a period, or each lull would let in a new burst.
+const RECOVERY_PERCENT: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -99,10 +101,12 @@ impl Backlog {
         }
         let Range { start, end } = OVERLOAD_PERCENT;
         let refused_percent = (refused * 100 / (answered + refused).max(1)).clamp(start, end);
-        self.shortfall_percent = MAX_SHORTFALL_PERCENT * (refused_percent - start) / (end - start);
+        let called_for_percent = MAX_SHORTFALL_PERCENT * (refused_percent - start) / (end - start);
+        self.shortfall_percent =
+            called_for_percent.max(self.shortfall_percent.saturating_sub(RECOVERY_PERCENT));
     }
 
-    /// Whether more than a few have been refused in the last second.
+    /// Whether more than a few have been refused lately.
     pub(crate) fn is_overloaded(&self) -> bool {
         self.shortfall_percent > 0
     }

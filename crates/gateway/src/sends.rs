@@ -24,9 +24,9 @@ const MAX_SAVING: u64 = 65_536;
 /// on busy machines, that makes the promised 2 s.
 const CUT_WITHIN_MS: u64 = 1_700;
 /// The bounds on the wait for an acknowledgement that this comes to.
-const SINGLE_WAIT_MS: RangeInclusive<u64> = 700..=1_000;
+const SINGLE_WAIT_MS: RangeInclusive<u64> = 700..=900;
 /// Bundles have no such promise, and their builder bounds its own line.
-const BUNDLE_WAIT_MS: u64 = 1_400;
+const BUNDLE_WAIT_MS: u64 = 1_100;
 /// Heavy senders get only this much of each of these bounds.
 const HEAVY_PERCENT: u64 = 75;
 /// While all gateways together have fewer for a group, a long wait tells of a fault and not of overload.
@@ -140,9 +140,8 @@ impl Gateway {
         let Group { saving, probation, .. } = &self.groups[&home];
         let is_light = self.senders.is_light(slip.origin);
         let percent = if is_light { 100 } else { HEAVY_PERCENT };
-        // A sudden crowd is on probation, and is refused there if it really has to wait too long.
-        let is_foreseen = saving.is_overloaded() && !is_light;
-        let ahead = saving.len() - if is_foreseen { 0 } else { probation.waiting.len() };
+        // A light sender mostly has credit, and goes past those on probation.
+        let ahead = saving.len() - if is_light { probation.waiting.len() } else { 0 };
         let is_loaded =
             saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
         (saving.len() as u64) < MAX_SAVING * percent / 100
