@@ -197,9 +197,11 @@ impl Round {
     /// when to look again.
     fn begin_if_due(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, is_drafted: bool) -> u64 {
         let (timing, since_ms) = (cx.network.timing(), cx.since_ms(slot));
-        let last_moment_ms = timing.reads_end_ms(self.lookout.has_just_met(cx));
+        let is_patient = self.lookout.has_just_met(cx);
+        let last_moment_ms = timing.reads_end_ms(is_patient);
         // A busy leader's turn comes a little after that moment, and a large draft still has time then.
-        let read_ms = cx.network.timing_with(Allowance::least_ms(self.next.bundles.len())).read_ms;
+        let read_ms =
+            cx.network.timing_with(Allowance::least_ms(self.next.bundles.len())).reads_end_ms(is_patient);
         let may_begin = cx.core().may_open() && since_ms < read_ms.min(timing.grace_ms).max(last_moment_ms);
         if may_begin && (is_drafted || since_ms >= last_moment_ms) {
             let draft = mem::take(&mut self.next);
