@@ -276,3 +276,17 @@
 - **Cause:** reads came back 40 ms after the builder had given up on them, though the ledgers would have waited another 200 ms for an offer.
 - **Found by:** the same check, then set to 2 s: seed 20374 with `--faults bad-link --delay-ms 20`.
 - **Fix:** the builder waits longer for a ledger, for as long as that gets it linked.
+
+## An overloaded builder linked only every second slot
+
+- **Symptom:** at twice the capacity bundles waited up to 12 s, though no link took much more than a slot.
+- **Cause:** drafting waited for the last link's decision, and a draft that was not whole 200 ms into its slot was not used.
+- **Found by:** logging each slot of an overloaded builder.
+- **Fix:** drafting starts beside a late link, and a partial draft goes as it is.
+
+## Probation held acknowledged singles past their promise
+
+- **Symptom:** in an overload singles took up to 3.7 s, and hardly any were refused.
+- **Cause:** a sudden crowd waited up to 2 s in the gateway, where no leader's admission could see it.
+- **Found by:** timing each queue under `overload.toml`.
+- **Fix:** the gateway times the whole way to the acknowledgement, and refuses what would wait too long.

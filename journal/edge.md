@@ -33,7 +33,7 @@ so there were far fewer free cores than that. Each cell gives each run; a run ha
   *suspect*, and all suspects share 4,000 a second. Below that rate nobody is throttled, however bad. Losing a race for a seat is not waste.
 - **Credit.** A connection starts with 16 bundles of its own and earns 3 for each that is of use, so a flood at its address does not touch it.
 - **Probation** (`probation.rs`). A leader has at most 2,048 bundles at a time from senders with neither credit nor a bad record. The rest
-  wait in the gateway, and are not refused unless their sender turns suspect or 2 s pass.
+  wait in the gateway, and are not refused unless their sender turns suspect or 2 s pass. ([`overload.md`](overload.md) has since changed both numbers.)
 
 ## Wrong guesses
 

@@ -93,6 +93,8 @@ three and then four machines were lost for good, unplanned. In the first that le
 
 ### Open
 
+[`overload.md`](overload.md) takes up the stalls and the collapse.
+
 - **The target was met by D and missed by G**, on other machines and while more networks ran beside it. CPU a transaction was 14% higher, but it was 17% higher
   at 12 ledgers and no higher at 36, so slower machines and a slower build cannot be told apart. One sign points at the build: reads at 100 ledgers ended 20 to 60 ms after the hub's
   cut in B to E, and 90 to 150 ms after it in G. The two were never run on the same machines.
