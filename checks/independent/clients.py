@@ -6,12 +6,13 @@ import time
 from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_digest, hexed
 
 MONEY = ["payments-0", "payments-1"]
-TICKETS, MARKET, POINTS = "ticketing-0", "marketplace-0", "loyalty-0"
-WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(303)))}
-ISSUER, SELLER, BANNED, *USERS = WALLETS
+TICKETS, MARKET, POINTS, NARROW = "ticketing-0", "marketplace-0", "loyalty-0", "loyalty-1"
+WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(305)))}
+ISSUER, SELLER, BANNED, *USERS, FLOODER, CROWD = WALLETS
 POOR = USERS[:30]
 PRICE, SEATS, SALE_S = 10, 40, 3
 DRAIN_LIMIT_S = 90
+FLOOD_ARRAY, FLOOD_ARRAYS, FLOOD_REST_S = 1000, 20, 10
 
 
 def step(ledger, action, actor, **fields):
@@ -25,7 +26,7 @@ def sign(bundle, digest):
 class Clients:
     def __init__(self, connections, seed, record):
         self.connections, self.dice, self.record = connections, random.Random(seed), record
-        self.ids, self.tasks, self.buyers, self.sale = [], set(), [], 0
+        self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
 
     def call(self, method, **params):
         return self.dice.choice(self.connections).call(method, **params)
@@ -51,9 +52,11 @@ class Clients:
         self.ids.append(id)
         return id
 
+    def signed(self, id): return {key: self.record["bundles"][id][key] for key in ("bundle", "signatures")}
+
     async def send(self, id, connection):
         """Sends once. Returns the error's code, 0 for an acknowledgement, or 2001 if nothing came back."""
-        signed = {key: self.record["bundles"][id][key] for key in ("bundle", "signatures")}
+        signed = self.signed(id)
         if self.dice.random() < 0.3:
             call = await connection.call("sb_sendBundles", bundles=[signed], notify=connection.outcomes)
             answer = call["result"][0] if "result" in call else call
@@ -62,11 +65,11 @@ class Clients:
         call["bundle"] = id
         return 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
 
-    async def submit(self, id):
+    async def submit(self, id, patient=True):
         """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
         connection = self.dice.choice(self.connections)
         while code := await self.send(id, connection):
-            if 1000 < code < 1013 or self.dice.random() < 0.1:
+            if 1000 < code < 1013 or not patient or self.dice.random() < 0.1:
                 self.record["bundles"][id]["abandoned"] = True
                 return
             await asyncio.sleep(0.5 if code == 1013 else 0.1)
@@ -89,9 +92,11 @@ class Clients:
         self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
         self.ledgers = [ledger["name"] for ledger in self.record["network"]["ledgers"]]
         funds = [step(ledger, "issue", ISSUER, to=user, amount=25 if user in POOR else 5000)
-                 for ledger in MONEY for user in [BANNED, *USERS]]
+                 for ledger in MONEY for user in [BANNED, *USERS, FLOODER]]
         await asyncio.gather(*(self.land(funds[start:start + 7]) for start in range(0, len(funds), 7)), self.land([
             step(POINTS, "issue", ISSUER, to=SELLER, amount=1500),
+            step(NARROW, "issue", ISSUER, to=CROWD, amount=10**6),
+            step(MONEY[0], "issue", ISSUER, to=CROWD, amount=10**6),
             step(POINTS, "run-programme", SELLER, amount=2, price=7, accepts=["payments"])]))
 
     def open_sale(self):
@@ -185,7 +190,7 @@ class Clients:
 
     def act(self):
         dice = self.dice
-        id = self.make(self.steps(), dice.uniform(1, 4) if dice.random() < 0.08 else 300)
+        id = self.make(self.steps(), dice.uniform(1, 4) if dice.random() < 0.08 else self.life_s)
         self.spawn(self.submit(id))
         for chance, action in [(0.05, lambda: self.cancel(id)), (0.03, lambda: self.submit(id)),
                                (0.05, lambda: self.send(self.recent(), dice.choice(self.connections))),
@@ -207,16 +212,48 @@ class Clients:
         for task in list(self.tasks):
             task.cancel()
 
+    async def flood(self, connection, faults):
+        """Now and then one sender uses up the rate for forgers, so that the good bundles behind its forgeries are refused.
+
+        It sends each once, and waits for none. The forgeries are left out of the record."""
+        def new_id():
+            id = self.make([self.transfer(ledger, FLOODER, SELLER) for ledger in self.dice.sample(MONEY, self.dice.choice([1, 2]))])
+            self.record["bundles"][id]["abandoned"] = True
+            return id
+
+        async def send_behind(forgeries, ids):
+            call = await connection.call("sb_sendBundles", bundles=forgeries + [self.signed(id) for id in ids])
+            answers = call["result"][len(forgeries):] if "result" in call else [call] * len(ids) * bool(call)
+            for id, answer in zip(ids, answers):
+                self.record["calls"].append({key: call[key] for key in ("method", "gateway", "start", "end")} | {"bundle": id}
+                                            | {key: answer[key] for key in ("result", "error") if key in answer})
+            connection.calls.clear()
+
+        while not faults.done():
+            forgeries = [self.signed(new_id()) | {"signatures": [WALLETS[FLOODER].sign(bytes(32))]}] * FLOOD_ARRAY
+            for _ in range(FLOOD_ARRAYS):
+                self.spawn(send_behind(forgeries, [new_id() for _ in range(10)]))
+                await asyncio.sleep(0.1)
+            await asyncio.wait([faults], timeout=FLOOD_REST_S)
+
+    async def crowd(self, faults):
+        """Offers the ledger with small blocks three times the singles that fit, and about as many parts as do. None is sent again."""
+        while not faults.done():
+            for ledgers in [[NARROW]] * 6 + [[NARROW, MONEY[0]]]:
+                self.spawn(self.submit(self.make([self.transfer(ledger, CROWD, SELLER) for ledger in ledgers], 10), patient=False))
+            await asyncio.sleep(0.1)
+
     async def close(self):
         """On the healed network: every status, the last state, some receipts, and then the chains."""
         last, deadline = self.record["last"], time.time() + 30
         await asyncio.sleep(3)
+        self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
         while (open_ids := [id for id in self.ids if last.get(id, {"status": 100})["status"] == 100]) and time.time() < deadline:
             for start in range(0, len(open_ids), 1000):
                 answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []
                 last |= {answer["result"]["id"]: answer["result"] for answer in answers if "result" in answer}
             await asyncio.sleep(1)
-        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in [*MONEY, POINTS] for user in WALLETS]
+        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in [*MONEY, POINTS, NARROW] for user in WALLETS]
         applied = [id for id in last if last[id]["status"] == 200]
         queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
         for start in range(0, len(queries), 100):

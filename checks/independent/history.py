@@ -5,10 +5,12 @@ from collections import defaultdict, namedtuple
 from itertools import accumulate
 
 from model import run_part
+from wire import ledgers_of
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
+SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
 Seen = namedtuple("Seen", "start end value")
-Send = namedtuple("Send", "start end code gateway answer")
+Send = namedtuple("Send", "start end code gateway answer error")
 
 
 def parts_of(block):
@@ -29,7 +31,7 @@ class Replay:
                 writes, failure = self.run(part["bundle"], len(known))
                 self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
                 self.slots[part["id"]].append(header["slot"])
-                earliest.append(max(history.first_sent(part["id"]), header["slot"] - CLOCK_SLACK_S))
+                earliest.append(max(history.first_sent(part["id"]), header["slot"] - CLOCK_SLACK_S - history.ahead_s(ledger, header["slot"])))
                 known.append(history.known_applied.get(part["id"], math.inf))
                 for key, value in writes.items():
                     self.writes[key].append((len(known), value))
@@ -72,7 +74,7 @@ class History:
         if "bundle" in call:
             answer = result[0] if isinstance(result, list) else call
             code = 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
-            self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], answer.get("result")))
+            self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], answer.get("result"), answer.get("error")))
         if result is None:
             return
         self.answered[method].append(call)
@@ -92,6 +94,22 @@ class History:
             self.statuses[report["id"]].append(Seen(*times, report))
         for id in applied + [report["id"] for report in reports if report["status"] == 200]:
             self.known_applied[id] = min(call["end"], self.known_applied.get(id, math.inf))
+
+    def clock_error_s(self, group, time, sign):
+        """How far a group's time may be ahead (1) or behind (-1). Not at all, unless most of its clocks are wrong."""
+        return max((SLEW * min(time - fault["start"], fault["end"] - time) for fault in self.faults
+                    if fault["group"] == group and fault.get("clock") == sign and fault["start"] < time < fault["end"]), default=0)
+
+    def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
+    def behind_s(self, group, time): return self.clock_error_s(group, time, -1)
+
+    def home(self, id):
+        ledger, *others = ledgers_of(self.bundles[id]["bundle"])
+        builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16)]
+        return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
+
+    def may_have_expired(self, id, time):
+        return time + CLOCK_SLACK_S + self.ahead_s(self.home(id), time) >= self.bundles[id]["bundle"]["expiresAt"]
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)

@@ -13,7 +13,8 @@ import aiohttp
 
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
-from network import Network, nemesis
+from nemesis import Nemesis
+from network import Network
 from report import report
 
 
@@ -25,22 +26,29 @@ async def watch_machine(samples):
         samples.append({"time": due, "late_s": time.time() - due, "load": os.getloadavg()[0]})
 
 
+async def harm(nemesis, clients, options):
+    await nemesis.storm(options.seed, options.seconds)
+    await nemesis.failovers(options.seed, options.seconds / 2)
+    clients.life_s = 598  # Only bundles that live nearly as long as any may can soon be a new builder group's.
+    await nemesis.growth(options.seed)
+
+
 async def experiment(options, record):
-    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, builder_groups=2 - options.seed % 2)
+    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas)
     record["troubles"], connections = network.troubles, []
     async with aiohttp.ClientSession() as session:
         try:
-            for node in network.nodes:
-                node.start()
-            assert await network.recovered(network.nodes), "the network did not start"
+            await network.start()
             for node, ledger in zip(network.groups["gateway"], [*MONEY, TICKETS]):
                 connections += [Connection(session, node.id, node.url("rpc"), record["calls"], followed)
                                 for followed in (ledger, None, None, None)]
-            clients = Clients(connections, options.seed, record)
+            clients = Clients(connections[:], options.seed, record)
+            connections.append(flooded := Connection(session, node.id, node.url("rpc"), [], None))
             await clients.open()
             watcher = asyncio.create_task(watch_machine(record["machine"]))
-            faults = asyncio.create_task(
-                nemesis(network, clients.health, options.seed, time.time() + options.seconds, record["faults"]))
+            faults = asyncio.create_task(harm(Nemesis(network, clients.health, record["faults"]), clients, options))
+            clients.spawn(clients.flood(flooded, faults))
+            clients.spawn(clients.crowd(faults))
             await clients.load(options.rate, faults)
             await faults
             watcher.cancel()
@@ -57,7 +65,8 @@ def main():
     source.add_argument("binary", type=Path, nargs="?", help="the superbuilder command")
     source.add_argument("--record", type=Path, help="only check this saved record")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
-    parser.add_argument("--seconds", type=int, default=60, help="for how long new faults begin")
+    parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
+    parser.add_argument("--seconds", type=int, default=60, help="of the storm; the failovers take half as long")
     parser.add_argument("--rate", type=int, default=400, help="new bundles a second")
     parser.add_argument("--out", type=Path, help="a new folder for the record and the nodes' logs")
     options = parser.parse_args()

@@ -1,4 +1,5 @@
 """For each check, one small lie in a true record that it must catch. Each is named after its check."""
+from timing import swap_waits
 
 
 def a_block(history, ledger="payments-0"):
@@ -21,6 +22,7 @@ def never_half(history): a_block(history)["linked"][0]["committed"].pop()
 def no_reverts(history): a_block(history)["own"][0]["bundle"]["steps"][0].update(action="transfer", amount=10**9)
 def sovereignty(history): a_block(history)["seal"]["header"]["slot"] -= 1
 def once(history): history.chains["payments-0"][-1]["own"].append(a_block(history)["own"][0])
+def one_home(history): history.network["builders"][-1]["fromExpiryS"] += 1000
 def only_what_was_signed(history): history.bundles[a_block(history)["own"][0]["id"]]["refusal"] = 1009
 def receipts(history): history.answered["sb_getReceipt"][-1]["result"]["parts"][0]["proof"]["count"] += 1
 def blocks_without_gaps(history): history.calls.append(history.answered["sb_block"][0])
@@ -48,6 +50,30 @@ def linearizable_reads(history):
     account = next(key[1] for key, writes in history.replays["payments-0"].writes.items() if writes and writes[-1][1])
     hear(history, the_end(history), "sb_getBalance", {"ledger": "payments-0", "account": account},
          {"value": 0, "asOf": {"height": 0, "sealed": True}})
+
+
+def minority_is_silent(history):
+    """A group says *pending* while it has no majority."""
+    fault = next(fault for fault in history.faults if "marooned" in fault)
+    id = next(id for id, signed in history.bundles.items() if history.home(id) == fault["group"] and not signed["refusal"])
+    hear(history, sum(fault["cut"]) / 2, "sb_getStatus", {}, {"id": id, "status": 100})
+    history.calls[-1]["gateway"] = fault["marooned"][0]
+
+
+def overload_saves_nothing(history):
+    id, send = next((id, sends[0]) for id, sends in history.sends.items() if [send.code for send in sends] == [1013])
+    hear(history, send.end + 0.001, "sb_getStatus", {}, {"id": id, "status": 100})
+
+
+def steady_time(history): history.answered["sb_block"][0]["result"]["seal"]["header"]["sealedAtMs"] += 1000
+
+
+def a_failover_costs_a_slot(history):
+    """A swap's outcome comes just too late."""
+    failovers, ((_, id, start), *_) = min(swap_waits(history).items())
+    for call in history.calls:
+        if call["end"] > start and id in str(call.get("result")):
+            call["end"] = max(call["end"], start + failovers + 2.01)
 
 
 def isolation(history):

@@ -71,11 +71,14 @@ def sovereignty(history):
         kept = history.chains[header["ledger"]][header["height"] - 1:header["height"]]
         if not kept or call["result"] not in (kept[0], kept[0]["seal"]):
             yield f"{header['ledger']} block {header['height']}, seen at {call['end']}, is not the chain's"
-        if header["slot"] > call["end"] + CLOCK_SLACK_S:
+        if header["slot"] > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
             yield f"{header['ledger']} block {header['height']} was seen before its slot"
     for id in history.replays["ticketing-0"].slots:
         if is_banned(history, history.bundles[id]["bundle"]):
             yield f"{id} landed against its ledger's policy"
+    for block in history.chains["loyalty-1"]:
+        if len(block["own"]) > 20 or len(parts_of(block)) - len(block["own"]) > 10:
+            yield f"loyalty-1 block {block['seal']['header']['height']} is larger than its policy allows"
 
 
 def is_banned(history, bundle):
@@ -87,9 +90,20 @@ def once(history):
         yield from (f"{id} is on {ledger} in slots {slots}" for id, slots in replay.slots.items() if len(slots) > 1)
 
 
+def one_home(history):
+    """Only the builder group that its id names links a bundle, also while a group is added. Each group gets some."""
+    idle = {group["name"] for group in history.network["builders"]}
+    for chain in history.chains.values():
+        for section in (section for block in chain for section in block["linked"]):
+            idle.discard(section["group"])
+            yield from (f"{id} was linked by {section['group']}" for id in accepted_ids(section) if history.home(id) != section["group"])
+    yield from (f"{group} linked nothing" for group in idle)
+
+
 def was_held(history, bundle, start, end):
     """Whether a part that shares an account or an asset with this single was open on its ledger meanwhile."""
     ledger, *others = ledgers_of(bundle)
+    start, end = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
 
     def names(body):
         return {step["asset"] or step[side] for step in body["steps"] for side in ("from", "to") if step["ledger"] == ledger}
@@ -111,7 +125,7 @@ def honest_failure(history):
             continue
         bundle, report, start, end = signed["bundle"], final.value, history.first_sent(id), final.end
         match report["reason"]:
-            case "expired": honest = end + CLOCK_SLACK_S >= bundle["expiresAt"]
+            case "expired": honest = history.may_have_expired(id, end)
             case "cancelled": honest = any(time < end for time in cancelled[id])
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
@@ -162,7 +176,7 @@ def only_what_was_signed(history):
             yield f"{id} was only ever refused ({codes}), and has status {history.last[id]}"
         for send in history.sends[id]:
             if (send.code == 0 and send.answer != id or send.code == 1012 and not is_banned(history, signed["bundle"])
-                    or send.code == 1010 and send.end + CLOCK_SLACK_S < signed["bundle"]["expiresAt"]):
+                    or send.code == 1010 and not history.may_have_expired(id, send.end)):
                 yield f"{id} got {send}"
     for chain in history.chains.values():
         for block in chain:
@@ -201,9 +215,55 @@ def blocks_without_gaps(history):
         last[subscription] = height
 
 
+def minority_is_silent(history):
+    """A gateway that can reach no majority of a group gets no acknowledgement from it, and no read but of what is final."""
+    for fault in history.faults:
+        for call in history.calls if "marooned" in fault else []:
+            if call.get("gateway") in fault["marooned"] and fault["cut"][0] < call["start"] and call["end"] < fault["cut"][1]:
+                if fault["group"] in confirmed_by(history, call, fault["cut"][0]):
+                    yield f"{fault['group']} answered with no majority ({fault['what']}): {call}"
+
+
+def confirmed_by(history, call, since):
+    """The groups whose majority must have spoken for this answer, after `since`."""
+    method, result = call["method"], call.get("result")
+    if result is None:
+        return []
+    if "bundle" in call:
+        id = call["bundle"]
+        return [history.home(id)] if history.first_sent(id) > since and history.acknowledged(id) == call["end"] else []
+    if method == "sb_getStatus" and result["status"] < 200 and not history.bundles[result["id"]]["refusal"]:
+        return [history.home(result["id"])]
+    return [call["params"]["ledger"]] if method in [*READS, "sb_getHead"] or result == "absent" else []
+
+
+def overload_saves_nothing(history):
+    """Until a send that was not refused, a bundle is unknown. The refusal says when to retry."""
+    for id, sends in history.sends.items():
+        if refusals := [send for send in sends if send.code == 1013]:
+            may_be_saved = min((send.start for send in sends if send.code in (0, 2001)), default=math.inf)
+            if any(seen.value["status"] and seen.end < may_be_saved for seen in history.statuses[id]):
+                yield f"{id} was refused as overloaded, and known before any other send"
+            if may_be_saved == math.inf and history.landed(id):
+                yield f"{id} was refused as overloaded, and is in {history.landed(id)}"
+            yield from (f"{id} got {send}" for send in refusals if send.error["data"]["refused"]["overloaded"]["retryAfterMs"] <= 0)
+
+
+def steady_time(history):
+    """A ledger's time never goes back, and no wrong clock takes it ahead of what rule 8 allows."""
+    for ledger, chain in history.chains.items():
+        times = [block["seal"]["header"]["sealedAtMs"] for block in chain]
+        yield from (f"{ledger}'s time went from {one} to {other}" for one, other in zip(times, times[1:]) if other < one)
+    for call in history.answered["sb_block"]:
+        header = call["result"]["seal"]["header"]
+        if header["sealedAtMs"] / 1000 > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
+            yield f"{header['ledger']} block {header['height']} was sealed at {header['sealedAtMs']}, and seen at {call['end']}"
+
+
 def recovers(history):
     yield from history.troubles
 
 
-SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, once, honest_failure, no_reader_sees_half,
-          linearizable_reads, only_what_was_signed, receipts, blocks_without_gaps, recovers]
+SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, once, one_home, honest_failure, no_reader_sees_half,
+          linearizable_reads, only_what_was_signed, receipts, blocks_without_gaps, minority_is_silent, overload_saves_nothing,
+          steady_time, recovers]

@@ -5,7 +5,7 @@ from collections import Counter
 import mutations
 from history import History
 from promises import SAFETY
-from timing import TIMING, single_waits
+from timing import TIMING, single_waits, swap_waits
 
 EXAMPLES = 4
 
@@ -29,7 +29,7 @@ def judge(checks, history, record):
         mutated = hasattr(mutations, check.__name__)
         blind = mutated and not catches_mutation(check, history, record, breaches)
         note = "MUTATION NOT CAUGHT" if blind else "mutation caught" if mutated else ""
-        print(f"  {check.__name__:22} {f'BROKEN {len(breaches)} times' if breaches else 'kept':20} {note}",
+        print(f"  {check.__name__:24} {f'BROKEN {len(breaches)} times' if breaches else 'kept':20} {note}",
               *breaches[:EXAMPLES], sep="\n      ")
         passed &= not breaches and not blind
     return passed
@@ -52,9 +52,10 @@ def report(record):
     loads = [sample["load"] for sample in history.machine]
     print(f"timing, at a load average of {min(loads):.0f} to {max(loads):.0f} on {os.cpu_count()} cores, with the client itself "
           f"up to {max(sample['late_s'] for sample in history.machine):.2f} s late:")
-    for state, waits in single_waits(history).items():
+    kinds = [(f"singles, {state}", waits) for state, waits in sorted(single_waits(history).items())]
+    for kind, waits in kinds + [(f"swaps, {count} failovers", waits) for count, waits in sorted(swap_waits(history).items())]:
         waits_s = sorted(wait[0] for wait in waits)
-        print(f"  {len(waits)} singles, {state}: p99 {waits_s[len(waits) * 99 // 100]:.2f} s, longest {waits_s[-1]:.2f} s")
+        print(f"  {len(waits)} {kind}: p99 {waits_s[len(waits) * 99 // 100]:.2f} s, longest {waits_s[-1]:.2f} s")
     timely = judge(TIMING, history, record)
     print(f"safety {'PASSED' if safe else 'FAILED'}, timing {'PASSED' if timely else 'FAILED'}")
     return 1 if not safe else 0 if timely else 2

@@ -1,19 +1,25 @@
-"""The two promises that depend on the wall clock, and so on the machine: isolation, and a block in every slot."""
+"""The promises that depend on the wall clock, and so on the machine."""
 import math
 from collections import defaultdict
 
+from clients import POOR, USERS
 from wire import ledgers_of
 
 LIMIT_S = 2
+RICH = set(USERS) - set(POOR)
 
 
-def condition(history, ledger, start, end, gateway=None):
-    """What the nemesis was doing to a ledger, or None if it had no majority or the gateway was harmed."""
-    faults = [fault for fault in history.faults if fault["start"] < end and start < fault["end"]]
-    own = [fault for fault in faults if fault["group"] == ledger]
-    if any(len(fault["nodes"]) > 1 for fault in own) or any(gateway in fault["nodes"] for fault in faults):
+def faults_within(history, start, end): return [fault for fault in history.faults if fault["start"] < end and start < fault["end"]]
+
+
+def condition(history, group, start, end, gateway=None):
+    """What the nemesis was doing to a group, or None if it had no majority, or the gateway was harmed or cut off from that."""
+    faults, minority = faults_within(history, start, end), len(history.network["ledgers"][0]["members"]) // 2
+    own = [fault for fault in faults if fault["group"] == group]
+    if (any(len(fault["nodes"]) > minority or gateway in fault.get("marooned", []) for fault in own)
+            or any(gateway in fault["nodes"] for fault in faults)):
         return None
-    return "one replica harmed" if own else "ledger unharmed"
+    return "unharmed" if not own else "one replica harmed" if "disk" in own[0]["what"] else own[0]["what"]
 
 
 def single_waits(history):
@@ -43,4 +49,31 @@ def a_block_every_slot(history):
                 yield f"{ledger} ({state}) has no block for slot {slot}"
 
 
-TIMING = [isolation, a_block_every_slot]
+def swap_waits(history):
+    """By the number of failovers that it may have met: the wait of each swap that cannot fail, if all its groups were healthy."""
+    waits = defaultdict(list)
+    for id, signed in history.bundles.items():
+        steps, ledgers = signed["bundle"]["steps"], ledgers_of(signed["bundle"])
+        if (len(ledgers) > 1 and all(step["action"] == "transfer" and step["from"] in RICH for step in steps)
+                and history.acknowledged(id) < math.inf and history.finals(id) and not signed.get("abandoned")):
+            send, groups = min(send for send in history.sends[id] if send.code != 1013), [history.home(id), *ledgers]
+            limit_s, failovers = 0, 0
+            while limit_s < LIMIT_S + failovers:  # A fault that comes after the limit excuses nothing.
+                limit_s = LIMIT_S + failovers
+                window = send.start - LIMIT_S, send.start + limit_s
+                faults = faults_within(history, *window)
+                failovers = sum(fault.get("failovers", 1) for fault in faults if fault["group"] in groups)
+            if (all(condition(history, group, *window, send.gateway) for group in groups)
+                    and not any(fault.get("stops_bundles") and fault["group"] in groups for fault in faults)):
+                waits[failovers].append((history.finals(id)[0].end - send.start, id, send.start))
+    return waits
+
+
+def a_failover_costs_a_slot(history):
+    for failovers, waits in swap_waits(history).items():
+        for wait_s, id, start in sorted(waits, reverse=True):
+            if wait_s > LIMIT_S + failovers:
+                yield f"{id} of {history.home(id)}, sent at {start:.2f}, took {wait_s:.2f} s with {failovers} failovers"
+
+
+TIMING = [isolation, a_block_every_slot, a_failover_costs_a_slot]
