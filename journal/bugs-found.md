@@ -290,3 +290,10 @@
 - **Cause:** a sudden crowd waited up to 2 s in the gateway, where no leader's admission could see it.
 - **Found by:** timing each queue under `overload.toml`.
 - **Fix:** the gateway times the whole way to the acknowledgement, and refuses what would wait too long.
+
+## A node that was started just after a kill gave up
+
+- **Symptom:** `up`, run again right after it was killed, stopped with "another process is using this data directory".
+- **Cause:** a dying process leaves the process list's command lines before it lets go of its locks.
+- **Found by:** `up_takes_its_nodes_down_with_it_and_carries_on_next_time`, once, on a busy machine.
+- **Fix:** a node waits up to 3 s for the lock.

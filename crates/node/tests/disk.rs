@@ -42,3 +42,14 @@ fn a_data_directory_has_one_user_at_a_time() {
     drop(first);
     assert!(FileDisk::open(directory.path()).is_ok());
 }
+
+#[test]
+fn a_data_directory_is_waited_for_while_its_last_user_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = FileDisk::open(directory.path()).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        drop(first);
+    });
+    assert!(FileDisk::open(directory.path()).is_ok());
+}

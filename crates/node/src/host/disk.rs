@@ -15,6 +15,9 @@ use crate::files::InFile;
 use crate::{SetupError, Switches};
 
 const MAX_OPEN_FILES: usize = 256;
+/// A process that was killed keeps its lock until its memory is freed and its last fsync has returned.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK_RETRY_GAP: Duration = Duration::from_millis(10);
 
 /// A [`Disk`] that is a directory, which it keeps locked against other processes.
 pub struct FileDisk {
@@ -34,9 +37,13 @@ impl FileDisk {
         fs::create_dir_all(path).in_file(path)?;
         File::open(path.join("..")).and_then(|parent| parent.sync_all()).in_file(path)?;
         let directory = File::open(path).in_file(path)?;
-        directory
-            .try_lock()
-            .map_err(|_| SetupError::new(path, "another process is using this data directory"))?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while directory.try_lock().is_err() {
+            if Instant::now() >= deadline {
+                return Err(SetupError::new(path, "another process is using this data directory"));
+            }
+            std::thread::sleep(LOCK_RETRY_GAP);
+        }
         Ok(Self {
             path: path.to_owned(),
             directory,
