@@ -297,3 +297,11 @@
 - **Cause:** a dying process leaves the process list's command lines before it lets go of its locks.
 - **Found by:** `up_takes_its_nodes_down_with_it_and_carries_on_next_time`, once, on a busy machine.
 - **Fix:** a node waits up to 3 s for the lock.
+
+## A ledger whose log was ahead of its clocks did not say that its time was off
+
+- **Symptom:** a bundle waited 5.8 s for a ledger that looked healthy, and made its blocks 700 ms early.
+- **Cause:** the ledger's time had run a second ahead, and then all its replicas restarted on right clocks. Its time cannot go back, so for 20 s it was off, which rule 8 allows.
+  But its health compared only the clocks, and said nothing. The simulator reads the same figure to know which ledgers are off.
+- **Found by:** the simulator, seed 50009313, the one failure of 80,000.
+- **Fix:** the figure includes how far the log is ahead. The bundle waits as long as before, and is now excused by rule 8; the check itself is unchanged.

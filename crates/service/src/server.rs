@@ -25,6 +25,8 @@ pub struct Server<L: Leader> {
     lobby: Option<Lobby>,
     lead: Option<(Lead<L>, Office)>,
     recent_calls: RecentCalls,
+    /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
+    log_ahead_ms: u64,
 }
 
 impl<L: Leader> Server<L> {
@@ -45,6 +47,7 @@ impl<L: Leader> Server<L> {
             lobby: None,
             lead: None,
             recent_calls: RecentCalls::default(),
+            log_ahead_ms: 0,
         })
     }
 
@@ -93,13 +96,10 @@ impl<L: Leader> Server<L> {
             lead.role.gauges(core, &mut gauges);
         }
         let troubles = health::troubles(&pulse, self.network.slot_ms);
-        ServerStatus {
-            replica: self.replica.status(),
-            revision: self.network.revision,
-            pulse,
-            gauges,
-            troubles,
-        }
+        let mut replica = self.replica.status();
+        replica.group_ahead_of_wall_ms =
+            replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
+        ServerStatus { replica, revision: self.network.revision, pulse, gauges, troubles }
     }
 
     /// How the group is doing, as far as this replica has applied the log.
@@ -166,6 +166,8 @@ impl<L: Leader> Server<L> {
                     self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
                 }
                 Event::Applied { applied, ticket } => {
+                    let logged_ms = self.replica.machine().map_or(0, |(machine, _)| machine.time_ms);
+                    self.log_ahead_ms = logged_ms.saturating_sub(self.replica.time_ms(host));
                     let tidied = applied.tidied;
                     self.as_leader(host, |lead, cx| lead.applied(cx, applied, ticket));
                     if tidied {

@@ -17,6 +17,7 @@ use crate::cast::{START_MS, genesis, key_of};
 #[derive(Default)]
 struct Machine {
     uptime_ms: u64,
+    clock_behind_ms: u64,
     draws: u64,
     jobs: VecDeque<Job>,
     /// Reads from disk that are held up, if they are.
@@ -32,7 +33,7 @@ impl Host for Machine {
     }
 
     fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms
+        START_MS + self.uptime_ms - self.clock_behind_ms
     }
 
     fn random(&mut self) -> u64 {
@@ -77,6 +78,10 @@ impl Node {
     pub(crate) fn lose_power(&mut self, network: &Arc<Network>) {
         self.disk.power_loss(&mut || self.machine.random());
         self.ledger = start(network, &self.replica, &self.disk, &mut self.machine);
+    }
+
+    pub(crate) fn set_clock_back(&mut self, by_ms: u64) {
+        self.machine.clock_behind_ms += by_ms;
     }
 
     pub(crate) fn receive(&mut self, from: NodeId, message: &Message) {
