@@ -33,7 +33,17 @@ the figures before are of 500):
 | is killed, and its connections close | 326 ms | 21 ms |
 | loses power, freezes or is cut off | 326 ms | 223 ms |
 | can send but not hear | 479 ms | 304 ms |
-| has a slow disk, a delay or 30% loss | 802 ms | 381 ms |
+| has a slow disk, a delay or 30% loss | 802 ms | 224 ms |
+
+## Measured, on real processes
+
+`failover-at-peak.toml` (80,000 tx/s; a ledger's leader is killed, the builder's is frozen), a08f70a and 89d5d2c alternately on a 32-vCPU EPYC.
+The later commit also has [the builder's own changes](bundles-through-faults.md). Neither had an election that no fault called for.
+
+| healthy bundles | before | after |
+| --- | --- | --- |
+| p99, ms | 1,853; 1,721; 1,851 | 1,297; 1,278; 1,271 |
+| longest, ms | 2,233; 2,235; 2,227 | 1,576; 1,569; 1,556 |
 
 ## What was wrong, and what is built
 
@@ -41,7 +51,7 @@ the figures before are of 500):
 | --- | --- |
 | Voters took turns by number, a round trip and 30 ms apart. When the first was dead or behind, the group waited for its turn to pass. | All time out together. In the first round of pre-votes the one with the shorter log, or the higher number, stands back. Only later rounds take turns. |
 | The timeout was 300 ms and a round trip, because leaders under heavy load stall for 230 to 300 ms. | It is 200 ms. Each leader reports how late its turns have come in the last 10 to 20 s, and voters wait longer by twice that, up to 400 ms. So a quiet group is quicker than before, and a busy one more patient. |
-| A process that dies closes its sockets, and nobody used that. | A closed replication channel starts the pre-vote. If only that connection broke, the others refuse. The simulator does not model this: its deaths are all silent, which is the harder case. |
+| A process that dies closes its sockets, and nobody used that. | A closed replication channel starts the pre-vote. If only that connection broke, the others refuse. The simulator models this only with `--hang-ups`: by default its deaths are silent, which is the harder case. |
 | A slow leader's hand-over crossed its link twice: the entries, and after the answer the call to take over. | The call follows the entries, and names the position that the successor must have. |
 | A leader on a jittery link died, and its stragglers put off the election for 630 ms. | A message that a later one has overtaken renews nothing. |
 | A new leader cut at once, a moment before the gateways had sent their singles again. Those waited a whole slot more. | The winner announces itself before its first commit, keeps the calls that come, and cuts 10 ms after it leads. |
@@ -53,6 +63,9 @@ the figures before are of 500):
 - That followers telling outcomes was the main cure. It would have helped in four of the first eight traces, but most of the gain came from the timers.
 - That a hedge to the least busy follower would do. It went to one that had just died, and was taken back after 440 ms. Now all get it.
 - That the slow leader's hand-over was too late. It was the hand-over itself that was slow, and a shorter timeout deposes the slowest leaders without one.
+- That watching a leader's link from the moment a heartbeat is overdue, and not from the next one's arrival, would thin the tail. One group's worst wait
+  fell from 381 to 224 ms, so it stays, but 3,000 seeds of bad links had 28 singles over 1.5 s before and 23 after.
+- That the new first round was sound once the hunt was clean. An independent review found [votes that split for 22 s](bugs-found.md) in the later rounds, as they had before.
 
 ## Set aside, by reasoning
 

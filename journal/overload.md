@@ -108,3 +108,5 @@ Which change did that was not separated, and 100 ledgers were not run again.
 **At 350,000 it was before the acknowledgement**, in one stream only, and about as many bundles as one of the drivers' connections carries. One run here did the same to
 about 3,000 singles a second, for 11 s; no gateway had given up more than one call. It did not come back while we watched the sockets and the driver's calls. **The cause is not known.**
 A client asks another gateway after 500 ms, but the driver does that for only a twentieth of a connection's orders.
+A lead, from reading only: while a connection's socket is full the gateway holds its calls back, and it tries the write again, or closes, after 10 s (`stall_ms`).
+That would give one connection a stall of this length with no call given up. Why the socket would be full is not explained.
