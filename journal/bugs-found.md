@@ -305,3 +305,18 @@
   But its health compared only the clocks, and said nothing. The simulator reads the same figure to know which ledgers are off.
 - **Found by:** the simulator, seed 50009313, the one failure of 80,000.
 - **Fix:** the figure includes how far the log is ahead. The bundle waits as long as before, and is now excused by rule 8; the check itself is unchanged.
+
+## One stall left a builder's quota small, and could close it to all bundles
+
+- **Symptom:** after one stall of 800 ms between a small link's offers and votes, an idle builder took 4,096 of 20,000 bundles a minute later. With 4,096 held
+  bundles in line it refused every bundle, for any ledger, in each of 30 slots.
+- **Cause:** only a decided link raised the quota, and a full line that could not land made none.
+- **Found by:** review, and then tests of the builder.
+- **Fix:** a slot that is read in time and has nothing to link raises it too.
+
+## A ledger whose time was ahead stopped the bundles of all the others
+
+- **Symptom:** with one ledger 600 ms ahead, its bundles were taken until 140,000 were pending. Bundles on healthy ledgers then did not land, and were refused.
+- **Cause:** it answers each read with *missed* at once. Only a read with no answer shrank a ledger's share, or counted towards its backlog.
+- **Found by:** review, and then a test of the builder.
+- **Fix:** a missed read counts as a late one does.

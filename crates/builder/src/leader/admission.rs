@@ -64,6 +64,12 @@ impl Admission {
         self.held.insert(ledger, bundles);
     }
 
+    /// A slot was read in time, and has no link. Only links would otherwise raise the quota, and
+    /// bundles that cannot land yet may keep out all those that can.
+    pub(super) fn had_nothing_to_link(&mut self) {
+        (self.quota, self.would_have_fit) = ((self.quota * 3 / 2).min(MAX_QUOTA), None);
+    }
+
     /// A link of so many `bundles` had all its votes when `percent` of its slot had passed, and so many
     /// were `in_line` then.
     pub(super) fn decided(&mut self, bundles: usize, percent: u64, in_line: usize) {

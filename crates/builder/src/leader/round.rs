@@ -247,12 +247,16 @@ impl Round {
             self.lookout.read_in_time(ledger);
         }
         let Some(reading) = &mut self.reading else { return };
-        let Some(Sheet { rules, footprint, .. }) = reading.awaited.remove(&place) else { return };
+        let Some(Sheet { rules, footprint, parts, .. }) = reading.awaited.remove(&place) else { return };
         if let Response::Base { base, views } = response
             && base.slot == self.slot
         {
             reading.copies[place] =
                 footprint.fill(views).map(|state| LedgerCopy { ledger, rules, base, state });
+        } else {
+            // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
+            self.caps.missed(ledger, parts);
+            self.admission.left_over(ledger, parts);
         }
     }
 
@@ -285,6 +289,9 @@ impl Round {
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             self.caps.decided(self.bundles.len(), cx.since_ms(slot) * 100 / cx.network.slot_ms);
+            if read_ms < self.timing.read_ms {
+                self.admission.had_nothing_to_link();
+            }
         }
         if !failed.is_empty() {
             cx.propose(QueueCommand::Fail(failed));

@@ -62,3 +62,31 @@ fn once_links_are_late_no_more_is_taken_than_would_have_been_in_time() {
     assert_eq!([taken_of(12_000, 830), taken_of(12_000, 830)], [12_000; 2], "one late link may be a fault");
     assert!((9_000..12_500).contains(&taken_of(30_000, 830)));
 }
+
+/// A builder that has just stalled between the offers of a small link and its votes.
+fn after_a_stall() -> Stage {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).vote_ms = 100;
+    stage.save([a, b]).unwrap();
+    stage.wait_until(50);
+    stage.wait_busily_ms(800, 800);
+    stage.wait_until(300);
+    stage
+}
+
+#[test]
+fn a_stall_is_forgotten_while_there_is_nothing_to_link() {
+    let ([a, b, _], mut stage) = (LEDGERS, after_a_stall());
+    stage.wait_ms(10_000);
+    assert!(stage.save_many([a, b], 20_000).iter().all(Result::is_ok));
+}
+
+#[test]
+fn held_bundles_do_not_fill_a_small_quota_for_good() {
+    let ([a, b, held], mut stage) = (LEDGERS, after_a_stall());
+    stage.ledger(held).is_held = true;
+    stage.save_many([a, held], 8_000);
+    stage.wait_ms(3000);
+    let id = stage.save([a, b]).unwrap();
+    assert!(stage.waits_ms(id) < 1200);
+}

@@ -71,3 +71,15 @@ fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
     }
     assert!(stage.pending() > 4_900);
 }
+
+#[test]
+fn a_ledger_whose_time_is_ahead_does_not_fill_the_line() {
+    let ([a, b, ahead], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(ahead).ahead_ms = 600;
+    stage.wait_ms(2000);
+    assert!(stage.save_many([a, ahead], 10_000).iter().all(Result::is_ok));
+    stage.wait_ms(4000);
+    assert!(stage.save([a, ahead]).is_err(), "its backlog has a bound of its own");
+    let id = stage.save([a, b]).unwrap();
+    assert!(stage.waits_ms(id) < 1200);
+}
