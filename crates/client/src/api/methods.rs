@@ -92,7 +92,7 @@ methods! {
         bundle: Submission,
     } -> BundleId;
 
-    /// Saves many bundles. Each gets its own id or error, in order.
+    /// Saves many bundles. Each gets its own id or error, in order, unless an overloaded gateway refuses the call.
     "sb_sendBundles": SendBundles {
         /// The bundles and their signatures.
         #[serde(deserialize_with = "bounded::items")]

@@ -147,7 +147,7 @@ pub struct GroupHealth {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Traffic {
-    /// How many it refused, for overload or any other reason.
+    /// How many it refused, for any reason. Those in calls that it refused unread are not counted.
     pub refused: u64,
     /// How many it saw applied.
     pub applied: u64,
