@@ -93,7 +93,7 @@ three and then four machines were lost for good, unplanned. In the first that le
 
 ### Open
 
-[`overload.md`](overload.md) takes up the stalls and the collapse.
+[`overload.md`](overload.md) takes up the stalls and the collapse, and the last section repeats the target on a later build.
 
 - **The target was met by D and missed by G**, on other machines and while more networks ran beside it. CPU a transaction was 14% higher, but it was 17% higher
   at 12 ledgers and no higher at 36, so slower machines and a slower build cannot be told apart. One sign points at the build: reads at 100 ledgers ended 20 to 60 ms after the hub's
@@ -103,3 +103,50 @@ three and then four machines were lost for good, unplanned. In the first that le
 - **Well past its capacity a network collapses** rather than levelling off: 27,000 tx/s on machines that carry 120,000. The drivers sent 24 million retries and asked
   again for 92 million statuses, and the gateways used over half of the nodes' CPU.
 - **A builder's failover costs its bundles up to two slots at 100 ledgers**, and at most one at 12. By reasoning, the new leader must first connect to every ledger.
+
+## Again, after elections, admission and routing changed
+
+Build 0cd0175, which has the work of [`failover.md`](failover.md), [`overload.md`](overload.md) and [`relaying.md`](relaying.md).
+**In all 24 runs the check found no violation, nothing was lost, failed or refused, and no node stopped by itself.**
+
+### Faults
+
+`tidewell.toml` with three gateways for 40 s, on three machines of 8 cores that each hold one replica of every group. *Close* has `delay_ms = 10` and no added delay. *Apart* is
+three sites with a round trip of 40 ms, and `delay_ms = 20`. The driver had a fourth machine, with no added delay to any. Each run had a fresh network, and 359,459 transactions were checked in each.
+Except for packet loss, the fault struck each machine in turn for about 5 s, each time at another point of the slot. The first to be struck led the builder group and four ledgers, and the others 4 to 13 groups.
+Waits are in ms, close / apart.
+
+| fault | longest single | bundles p99 | longest bundle | elections |
+| --- | --- | --- | --- | --- |
+| none | 1,053 / 1,115 | 1,032 / 1,327 | 1,091 / 1,366 | 0 / 0 |
+| all its processes killed | 1,104 / 1,200 | 1,034 / 1,326 | 1,082 / 1,486 | 19 / 18 |
+| power loss | 1,390 / 1,533 | 1,189 / 1,856 | 1,449 / 2,349 | 18 / 18 |
+| silent power loss: cut off first, from clients too | 1,599 / 1,522 | 1,092 / 1,912 | 1,678 / 2,339 | 19 / 20 |
+| paused | 1,419 / 1,493 | 1,133 / 1,550 | 1,408 / 1,860 | 18 / 18 |
+| cut off; clients still reach its gateway | 1,567 / 1,638 | 1,180 / 1,539 | 1,475 / 1,769 | 20 / 19 |
+| what it sends to the others is lost | 1,390 / 1,681 | 1,043 / 1,468 | 1,275 / 1,849 | 22 / 18 |
+| what the others send to it is lost | 1,666 / **1,872** | 1,439 / 1,732 | 2,039 / 2,335 | 22 / 25 |
+| the first machine loses 5% of its packets for 30 s | 1,441 / 1,290 | 1,185 / 1,423 | 1,389 / 1,514 | 0 / 0 |
+| all three do | 1,506 / 1,492 | 1,661 / 1,632 | 2,287 / 1,802 | **15** / 0 |
+
+- No single passed 2 s. The least room, 128 ms, was with a machine that could send but not hear. Three strikes a run do not find the worst point of the slot.
+- By the logs, each of the 274 elections in the seven rows from the kill on replaced a leader on the machine just struck, within 1.2 s. There was no other.
+- **With 5% loss on all three close machines there were 15 elections in 30 s**, though every leader was alive. Apart, where the timeouts are longer, there was none.
+  By reasoning, a lost packet can silence a connection for TCP's least retransmission timeout of 200 ms, which is about the election timeout. That was not traced.
+- A bundle can still need a second slot: the longest took over 2 s in five runs.
+- Two more runs, the first with no fault, **missed the bound, with singles of 6,903 and 5,190 ms**. Their drivers were started too late, were still signing, and sent up to 10.4 and 8.8 s late.
+  All later drivers were given 32 s to sign, not 13, and were at most 25 ms late.
+
+### Growth
+
+On 24 machines of 8 cores with five drivers, placed and struck as in D and G: 100 ledgers, 250,000 tx/s, 8 builder groups and 6 gateways. Both runs were on the same machines, of which the worst
+lost 2 cores to strangers. 7,505,804 transactions were checked in each, and all nine bounds held.
+
+| run | healthy singles p99 | max | healthy bundles p99 | max | all bundles p99 | max | refused | CPU µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1,088 | 1,191 | 1,308 | 1,507 | 1,326 | 6,326 | 0 | 160 |
+| 2 | 1,079 | 1,198 | 1,322 | 1,499 | 1,339 | 6,363 | 0 | 162 |
+
+- The new admission refused nothing: no gateway counted an overload.
+- Each run had two elections, one for each kill. The builder's failover no longer shows in the waits. The longest of all, 5.8 s for a single, touched the ledger that was killed whole.
+- D and G were not run on these machines, so the build's part in the gain is not known. No higher rate was tried.
