@@ -77,7 +77,7 @@ An independent review found that clients which keep to one gateway excuse too mu
 | commit | seeds | simulated hours | failed |
 | --- | --- | --- | --- |
 | `21df0b5` | 10,000 from 7,000,000 | 76.5 | 7009732: a false alarm of the check (`bugs-found.md`) |
-| `81b8968` | 10,000 from 8,000,000 | 76.9 | 8001699, a fault beyond the promises; and **four misses of the 2 s promise, which are not fixed** |
+| `81b8968` | 10,000 from 8,000,000 | 76.9 | 8001699, a fault beyond the promises; and **four misses of the 2 s promise**, since fixed |
 
 In 8001699 a replica was mending a damaged block from its peers when the simulated operator destroyed both of them, to override on
 it. No copy was left. The operator now waits until the survivor has nothing to fetch. It is worth knowing for a real override too.
@@ -93,8 +93,8 @@ The four misses, of 881,346 singles held to 2 s, all have a delay of 20 ms each 
 | 8000429 | The leader's link turned slow and lossy at the cut, and then it died | 2,234 ms |
 | 8000407 | Two leaders of five in a row had slow, lossy links | not yet saved at 2,179 ms |
 
-In at least two the single was final in time, and only the word was late. What we would try next (reasoned): let followers tell
-final outcomes, which needs no leader since they never change; and hand over sooner. Neither helps the last case.
+In at least two the single was final in time, and only the word was late. [`failover.md`](failover.md) has what was done about them, and
+[`docs/testing.md`](../docs/testing.md) the long runs since.
 
 A second review found the clients still looser than they could be, though only when a gateway has a fault within the single's 2 s: a
 resend through the same gateway can be taken for the first attempt, and a gateway excuses a single even if it had answered promptly.
