@@ -77,4 +77,5 @@ The later commit also has [the builder's own changes](bundles-through-faults.md)
 ## What is left
 
 Two replicas of five that each lead, turn slow and then die, all within one single's wait, would by reasoning still pass 2 s at 20 ms each way. So may any
-failover across more distance. The first stall of a leader that has been quiet costs an election if it lasts over about 150 ms; before, that took 250 ms.
+failover across more distance. On real machines with 5% loss on every link, 30 s had 15 elections that no fault called for ([`real-machines.md`](real-machines.md)); no single passed 1.6 s.
+The first stall of a leader that has been quiet costs an election if it lasts over about 150 ms; before, that took 250 ms.
