@@ -68,6 +68,43 @@ The last column is `docs/protocol.md` at commit 75aa730, by reading: the check d
 Seeds 201, 202 and 203, 60 s each, side by side at a load average of 39 to 60: 84,159 bundles, 110 faults, no breach of a safety
 promise, and all 42 mutations caught. The longest of 29,648 singles on healthy ledgers took 1.55 s. The last two gaps in the documents are closed.
 
-## On `de2f4c7`, the last change to the code
+## On `de2f4c7`
 
 Seeds 301 and 302, 60 s each: 52,407 bundles, 70 faults, no breach, and all 28 mutations caught. The longest of 17,765 singles on healthy ledgers took 1.30 s.
+
+## Partitions, five replicas, wrong clocks, overload and growth
+
+Added from the documents alone, like the rest. [The README](../checks/independent/README.md) has the five new checks.
+
+- **Proxies and a preloaded clock, not the lab switches.** The documents do not say how to move a switch on a running node, and a switch
+  is the system's own code. One seam: a new network file bypasses the proxies, so the builder group is added last.
+- **A stale answer is usually still true**, so linearizability alone would seldom catch a leader that answers unconfirmed.
+  `minority_is_silent` forbids the answer itself.
+- **Overload without load.** 200 unfunded bundles a second were never refused. Forgeries are, after about 10,000, and a ledger whose
+  blocks hold 20 singles refuses at 60 a second. Both are cheap, and the second goes through that ledger's failovers.
+- **Bundles are timed in a calmer phase.** In the storm alone, one run had just 8 swaps whose three groups were all healthy.
+- The old checks allow a group's time to be off only while all its clocks are wrong, by 5% of that while. Nothing else was loosened.
+
+While the check was being written, seeds 401 to 407 ran on earlier builds. Two failed, both by the check's fault: in 401 it timed singles
+whose sender never waited, and reached no overload; in 403 it gave `--notice-s` less than the least allowed, 8.
+
+Every run since, one at a time on a shared machine. The seconds are the storm's; the other phases follow it.
+
+| commit | seed | replicas | seconds | load average | bundles | faults | asked of a minority | refused as overloaded | healthy singles, and the longest | healthy swaps, and the longest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cc85da7 | 501 | 3 | 60 | 42 to 109 | 60,588 | 83 | 1,006 | 5,719 | 20,074, 1.33 s | 1,463, 1.25 s |
+| cc85da7 | 502 | 5 | 60 | 27 to 55 | 60,434 | 80 | 1,116 | 6,262 | 19,911, 1.28 s | 1,297, 1.06 s |
+| cc85da7 | 503 | 5 | 90 | 13 to 24 | 87,501 | 121 | 4,118 | 8,461 | 27,256, 1.23 s | 1,703, 1.36 s |
+| 4f194fa | 504 | 3 | 90 | 20 to 31 | 92,060 | 107 | 5,506 | 8,393 | 29,138, 1.31 s | 1,906, 1.32 s |
+| 4f194fa | 505 | 5 | 90 | 16 to 34 | 85,246 | 120 | 3,163 | 8,393 | 28,071, 1.32 s | 1,914, 1.25 s |
+| 4f194fa | 503 | 5 | 90 | 5 to 12 | 87,831 | 121 | 5,887 | 7,888 | 26,538, 1.32 s | 1,920, 1.48 s |
+| 4f194fa | 506 | 5 | 60 | 8 to 16 | 68,761 | 82 | 3,338 | 6,685 | 23,037, 1.30 s | 1,785, 1.24 s |
+
+**None broke a promise, of safety or of time**, and each caught all 19 mutations. The longest single through two leaders in a row took 1.15 s.
+
+Seed 503 ran twice, though it passed. In its first run a minority answered 92 calls in ways that the check allows, and the record was not kept.
+A storm on cc85da7 whose only splits were such cuts (seed 601; no growth, so `one_home` could not be mutated) broke nothing, and got no answer to 23,962 calls.
+In the second run there were 353 answers, all final outcomes from `sb_waitForOutcome` while no replica could reach another, and all true. Rule 6 allows
+that. The first 92 were probably the same. From that second run on, the check also forbids *pending* and *unknown* from `sb_waitForOutcome` and `sb_cancel` there.
+
+Seen and not judged: besides the forger's bundles and the crowd's singles, up to 3 a run (6 in seed 601) were refused as overloaded.

@@ -232,8 +232,8 @@ def confirmed_by(history, call, since):
     if "bundle" in call:
         id = call["bundle"]
         return [history.home(id)] if history.first_sent(id) > since and history.acknowledged(id) == call["end"] else []
-    if method == "sb_getStatus" and result["status"] < 200 and not history.bundles[result["id"]]["refusal"]:
-        return [history.home(result["id"])]
+    if method in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel"):
+        return [history.home(result["id"])] if result["status"] < 200 and not history.bundles[result["id"]]["refusal"] else []
     return [call["params"]["ledger"]] if method in [*READS, "sb_getHead"] or result == "absent" else []
 
 
