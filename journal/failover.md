@@ -45,6 +45,15 @@ The later commit also has [the builder's own changes](bundles-through-faults.md)
 | p99, ms | 1,853; 1,721; 1,851 | 1,297; 1,278; 1,271 |
 | longest, ms | 2,233; 2,235; 2,227 | 1,576; 1,569; 1,556 |
 
+`builder-crash.toml`, a08f70a and d2e2802 alternately on the same machine. Without faults, `tidewell.toml` kept its p99 (1,016 ms) and its CPU time.
+
+| bundles | before | after |
+| --- | --- | --- |
+| p99, ms | 1,859; 1,706; 1,846 | 1,098; 1,066; 1,206 |
+| longest, ms | 2,053; 2,035; 2,039 | 1,389; 1,249; 2,028 |
+
+So a failover still costs a slot now and then, and more often on a busy machine ([`docs/testing.md`](../docs/testing.md)). Those were not traced.
+
 ## What was wrong, and what is built
 
 | what the traces showed | now |

@@ -73,7 +73,7 @@ enum Change {
         #[command(flatten)]
         replicas: Replicas,
     },
-    /// Add a builder group. Every node must be up.
+    /// Add a builder group. It takes its share once every builder replica has heard of it.
     AddBuilderGroup {
         /// Its name.
         name: Name,
