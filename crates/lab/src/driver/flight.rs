@@ -84,13 +84,9 @@ impl Flight {
             }
             (Answer::Refused(_), _) => {
                 self.phase = Phase::Inquiring(Fate::Refused);
-                self.inquire()
+                Next::TryAgain
             }
-            (Answer::Unknown, Phase::Inquiring(_)) => {
-                self.unsure = true;
-                self.inquire()
-            }
-            (Answer::Unknown, Phase::Sending) => {
+            (Answer::Unknown, _) => {
                 self.unsure = true;
                 if gateway == self.gateway { Next::TryAgain } else { Next::Wait }
             }
@@ -105,8 +101,8 @@ impl Flight {
                 Next::End(fate)
             }
             // If it was saved, this is a broken promise, which the check will find in the record.
-            (Status::Unknown | Status::Pruned, Phase::Saved) => Next::TryAgain,
-            (Status::Pending(_), _) | (_, Phase::Sending | Phase::Inquiring(_)) => Next::Wait,
+            (Status::Unknown | Status::Pruned, Phase::Inquiring(_) | Phase::Saved) => Next::TryAgain,
+            (Status::Pending(_), _) | (_, Phase::Sending) => Next::Wait,
         }
     }
 
@@ -124,11 +120,6 @@ impl Flight {
         // An outcome can overtake its acknowledgement, and says as much.
         let ack_us = self.sample.ack_us.or(fate.is_final().then_some(wait_us));
         Sample { ack_us, wait_us, fate, ..self.sample }
-    }
-
-    /// No status can end it while an attempt is open, so asking would only add to an overload.
-    fn inquire(&self) -> Next {
-        if self.attempts_open == 0 { Next::TryAgain } else { Next::Wait }
     }
 
     fn is_surely_unsaved(&self) -> bool {

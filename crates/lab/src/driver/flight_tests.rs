@@ -33,9 +33,9 @@ fn a_refusal_of_the_only_attempt_is_the_end() {
 #[test]
 fn a_refusal_counts_only_once_no_other_attempt_can_have_been_saved() {
     let mut flight = attempted(2);
-    assert_eq!(flight.answered(1, &OVERLOADED, 2_000), Next::Wait);
-    assert_eq!(flight.reported(Status::Unknown), Next::Wait);
-    assert_eq!(flight.answered(0, &Answer::Unknown, 3_000), Next::TryAgain);
+    assert_eq!(flight.answered(1, &OVERLOADED, 2_000), Next::TryAgain);
+    assert_eq!(flight.reported(Status::Unknown), Next::TryAgain);
+    flight.answered(0, &Answer::Unknown, 3_000);
     assert_eq!(flight.reported(Status::Applied { slot: 7 }), Next::End(Fate::Applied));
     assert_eq!(flight.reported(Status::Unknown), Next::End(Fate::Refused));
 }

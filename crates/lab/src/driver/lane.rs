@@ -128,8 +128,8 @@ impl Lane {
     fn abandon(&mut self, gateway: usize, now_us: u64) {
         self.lines[gateway].is_relied_on = false;
         for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.gateway == gateway) {
-            (flight.is_stranded, flight.wake_us) = (true, pacing::retry_at_us(flight).max(now_us));
-            self.alarms.set(flight.wake_us, Reason::Wake, id);
+            (flight.is_stranded, flight.wake_us) = (true, now_us);
+            self.alarms.set(now_us, Reason::Wake, id);
         }
     }
 
@@ -173,10 +173,7 @@ impl Lane {
     fn await_gateway(&mut self, id: BundleId, gateway: Option<usize>, now_us: u64) {
         let flight = self.flights.get_mut(&id).expect("only flights are asked about");
         (flight.asked_us, flight.asks, flight.is_stranded) = (now_us, flight.asks + 1, false);
-        let Some(gateway) = gateway else {
-            flight.asks = flight.asks.min(pacing::MAX_ASKS_OF_NOBODY);
-            return self.follow(id, Next::TryAgain, now_us);
-        };
+        let Some(gateway) = gateway else { return self.follow(id, Next::TryAgain, now_us) };
         (flight.gateway, self.lines[gateway].is_relied_on) = (gateway, true);
         flight.wake_us = pacing::overdue_at_us(flight, &self.shared.assignment.network);
         self.alarms.set(flight.wake_us, Reason::Wake, id);

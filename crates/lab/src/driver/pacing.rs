@@ -13,9 +13,7 @@ const SHORTEST_TICK_US: u64 = 1_000;
 const LONGEST_TICK_US: u64 = 6_000;
 /// The pause before a second attempt. It doubles with each further one.
 const FIRST_RETRY_US: u64 = 25_000;
-const LONGEST_RETRY_US: u64 = 3_200_000;
-/// Attempts for which there was no gateway load nobody, so only this many count towards the pause.
-pub(super) const MAX_ASKS_OF_NOBODY: u32 = 5;
+const LONGEST_RETRY_US: u64 = 400_000;
 /// An acknowledgement is overdue after this long, and an outcome after this long and a slot.
 const OVERDUE_US: u64 = 500_000;
 const MAX_PATIENCE_DOUBLINGS: u32 = 3;
