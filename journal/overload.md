@@ -34,7 +34,7 @@ it sent again at least every 400 ms; and it polled the status of a refused attem
   ledger missed is not counted. A ledger that leaves 4,096 bundles over in three slots running gets no more.
 - **Drafting** starts halfway through the slot if the link is still open, and a draft that is not whole goes as it is.
 - **After slow reads the next slot's deadlines move out** three times as far for its load (`allowance.rs`).
-- **Clients back off**: each pause doubles, to 16 times the first, with jitter. The driver's doubles to 3.2 s, also when it leaves a gateway. It still takes a refusal
+- **Clients back off**: each pause doubles, to 16 times the first, with jitter. For the runs below, [but no longer](#the-driver-got-its-pace-back), the driver's doubled to 3.2 s, also when it leaves a gateway. It still takes a refusal
   as the end, and counts every wait from the due time.
 
 ## Before and after (measured)
@@ -110,3 +110,14 @@ about 3,000 singles a second, for 11 s; no gateway had given up more than one ca
 A client asks another gateway after 500 ms, but the driver does that for only a twentieth of a connection's orders.
 A lead, from reading only: while a connection's socket is full the gateway holds its calls back, and it tries the write again, or closes, after 10 s (`stall_ms`).
 That would give one connection a stall of this length with no call given up. Why the socket would be full is not explained.
+
+## The driver got its pace back
+
+Making the driver back off (7a87b03) was a mistake: it is the instrument, and the change made every scenario gentler. 6d4d415 undoes it. So the cure of the collapse
+on three small machines is not shown. One run each of `overload.toml` on a 32-vCPU Xeon:
+
+| nodes | driver | longest single | bundles p99 | singles refused |
+| --- | --- | --- | --- | --- |
+| old | first | 3,665 | 8,495 | 13,873 |
+| new | backing off | 1,608 | 3,315 | 178,798 |
+| new | first | 1,919 | 3,868 | 154,699 |
