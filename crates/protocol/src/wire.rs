@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The version of every message between nodes. Connections between different versions are refused.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// The bytes are not an encoding of the type asked for.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
