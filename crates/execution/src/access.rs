@@ -1,11 +1,17 @@
 //! The four things that a step can do to the state. Rule 2 is kept here, whatever the rules do.
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use sb_protocol::{MAX_AMOUNT, Reason, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 use crate::{Key, State};
+
+/// The longest record that a cell holds, which bounds what reading a key costs.
+pub const MAX_CELL_BYTES: usize = 256;
+/// Up to this many keys are quicker to search than to hash.
+pub(crate) const FEW_KEYS: usize = 16;
 
 /// What a part does to one key.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,11 +46,13 @@ impl From<Reason> for Halt {
 pub struct Access<'a> {
     state: &'a dyn State,
     pub(crate) effects: Effects,
+    /// The place in `effects` of each change beyond the first [`FEW_KEYS`].
+    later_changes: HashMap<Key, usize>,
 }
 
 impl<'a> Access<'a> {
     pub(crate) fn new(state: &'a dyn State) -> Self {
-        Self { state, effects: Effects::new() }
+        Self { state, effects: Effects::new(), later_changes: HashMap::new() }
     }
 
     /// Takes `amount` from a counter, or fails with `if_short`.
@@ -65,7 +73,7 @@ impl<'a> Access<'a> {
 
     fn add(&mut self, key: Key, amount: i128, otherwise: Reason) -> Result<(), Halt> {
         assert!(!key.is_cell(), "only counters are debited and credited");
-        let earlier = self.effects.iter().position(|(touched, _)| *touched == key);
+        let earlier = self.own_change(&key);
         let delta = match earlier.map(|at| &self.effects[at].1) {
             Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
             _ => amount,
@@ -85,7 +93,7 @@ impl<'a> Access<'a> {
     /// The record in a cell, or `None` if it was never written.
     pub fn read<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>, Halt> {
         assert!(key.is_cell(), "only cells are read");
-        let value = match self.own_write(&key).map(|at| &self.effects[at].1) {
+        let value = match self.own_change(&key).map(|at| &self.effects[at].1) {
             Some(Effect::Write(value)) => value.clone(),
             _ => {
                 let value = self.state.cell(&key).certain().ok_or(Halt::Depends)?.clone();
@@ -97,27 +105,37 @@ impl<'a> Access<'a> {
         (!value.is_empty()).then(|| wire::decode(&value).map_err(|_| Halt::Depends)).transpose()
     }
 
-    /// Puts a record in a cell.
+    /// Puts a record in a cell. One longer than [`MAX_CELL_BYTES`] fails with [`Reason::Overflow`].
     ///
     /// Open parts stand in the way only if they would write something else, or rely on something else.
     pub fn write<T: Serialize>(&mut self, key: Key, record: &T) -> Result<(), Halt> {
         assert!(key.is_cell(), "only cells are written");
         let (cell, value) = (self.state.cell(&key), Bytes::from(wire::encode(record)));
+        if value.len() > MAX_CELL_BYTES {
+            return Err(Reason::Overflow.into());
+        }
         if cell.open_write.is_some_and(|other| other != value) || (cell.open_read && cell.value != value) {
             return Err(Halt::Depends);
         }
-        self.record(self.own_write(&key), key, Effect::Write(value));
+        self.record(self.own_change(&key), key, Effect::Write(value));
         Ok(())
     }
 
-    fn own_write(&self, key: &Key) -> Option<usize> {
-        self.effects.iter().position(|(touched, effect)| touched == key && matches!(effect, Effect::Write(_)))
+    /// The place in `effects` of what this part has added to `key`, or written to it.
+    fn own_change(&self, key: &Key) -> Option<usize> {
+        let mut first = self.effects.iter().take(FEW_KEYS);
+        let place = first.position(|(touched, effect)| touched == key && *effect != Effect::Read);
+        place.or_else(|| self.later_changes.get(key).copied())
     }
 
     fn record(&mut self, replacing: Option<usize>, key: Key, effect: Effect) {
-        match replacing {
-            Some(at) => self.effects[at].1 = effect,
-            None => self.effects.push((key, effect)),
+        if let Some(at) = replacing {
+            self.effects[at].1 = effect;
+            return;
         }
+        if self.effects.len() >= FEW_KEYS {
+            self.later_changes.insert(key, self.effects.len());
+        }
+        self.effects.push((key, effect));
     }
 }

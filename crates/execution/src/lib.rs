@@ -15,7 +15,7 @@ pub mod kinds;
 mod rules;
 mod scratch;
 
-pub use access::{Access, Effect, Effects, Halt};
+pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run};

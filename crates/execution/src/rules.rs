@@ -12,7 +12,8 @@ pub trait Rules: Send + Sync {
     /// Checks a step without any state. The other methods see only steps that passed.
     fn check(&self, step: &Step) -> Result<(), BadStep>;
 
-    /// Every key that the step may touch. A builder reads just these.
+    /// Every key that the step may touch: at most [`sb_protocol::KEYS_PER_WEIGHT`] for each unit of its
+    /// [weight](Step::weight). A builder reads just these.
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys;
 
     /// Runs the step. `keys` is what [`Rules::keys`] gave, and `payment` the transfer that the step

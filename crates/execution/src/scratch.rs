@@ -2,14 +2,16 @@
 //!
 //! Finding a part's keys can be done at leisure, as bundles arrive; running it has to wait for the
 //! ledger's answer, and is then urgent. So a [`Footprint`] notes where each step's keys will be, and
-//! a [`Scratch`] runs it with no hashing or searching left to do.
+//! a [`Scratch`] runs an ordinary part with no hashing left to do.
 
 use std::iter;
 
 use hashbrown::HashMap;
 use sb_protocol::{Bundle, Name, sabotage::Bug};
 
-use crate::{CellView, Effect, Effects, Key, Range, Rules, State, Verdict, View, rules::run_with};
+use crate::{
+    CellView, Effect, Effects, Key, Range, Rules, State, Verdict, View, access::FEW_KEYS, rules::run_with,
+};
 
 /// Names one part that was added to a [`Footprint`].
 #[derive(Debug, Clone, Copy)]
@@ -65,8 +67,10 @@ impl Footprint {
     }
 
     fn place(&self, part: PartKeys, key: &Key) -> usize {
-        let mut places = self.places(part.steps).iter().map(|&place| place as usize);
-        places.find(|&place| self.keys[place] == *key).expect("a part touches only the keys that it declared")
+        let mut first = self.places(part.steps).iter().take(FEW_KEYS);
+        let place =
+            first.find(|&&place| self.keys[place as usize] == *key).or_else(|| self.place_of.get(key));
+        *place.expect("a part touches only the keys that it declared") as usize
     }
 }
 

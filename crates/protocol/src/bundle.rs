@@ -4,7 +4,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Address, Hash, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug};
+use crate::{
+    Address, Hash, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug,
+};
 
 /// The most steps in a bundle.
 pub const MAX_STEPS: usize = 16;
@@ -155,11 +157,6 @@ impl Bundle {
         Some(BundleId(id))
     }
 
-    /// An upper estimate of its encoded size with id and signatures, for bounding blocks and queues.
-    pub fn size_bytes(&self) -> usize {
-        80 + self.steps.iter().map(|step| 208 + 24 * step.accepts.len()).sum::<usize>()
-    }
-
     /// Checks all that needs neither state, signatures, the time nor a ledger's own rules.
     pub fn check_form(&self, network: &Network) -> Result<(), Refusal> {
         if self.network != network.name {
@@ -168,7 +165,11 @@ impl Bundle {
         if self.steps.is_empty() {
             return Err(Refusal::Malformed { detail: "a bundle needs a step".into() });
         }
-        if self.steps.len() > MAX_STEPS || self.steps.iter().any(|step| step.accepts.len() > MAX_ACCEPTS) {
+        let accepts_too_many = |step: &Step| step.accepts.len() > MAX_ACCEPTS;
+        if self.steps.len() > MAX_STEPS
+            || self.steps.iter().any(accepts_too_many)
+            || self.weight() > MAX_WEIGHT
+        {
             return Err(Refusal::TooLarge);
         }
         for (number, step) in (1..).zip(&self.steps) {

@@ -25,6 +25,7 @@ mod schema;
 mod status;
 mod summary;
 mod wallet;
+mod weight;
 pub mod wire;
 
 pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader};
@@ -44,3 +45,4 @@ pub use refusal::Refusal;
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use wallet::{Address, Signature, Wallet};
+pub use weight::{BYTES_PER_WEIGHT, KEYS_PER_WEIGHT, Load, MAX_WEIGHT};

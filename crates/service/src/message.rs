@@ -116,6 +116,8 @@ pub enum Request {
 impl Request {
     /// The most bundles in one [`Request::Save`] or [`Request::Stage`].
     pub const MAX_BUNDLES: usize = 2048;
+    /// The most that the bundles of one [`Request::Offer`] may weigh.
+    pub const MAX_LINK_WEIGHT: usize = 1 << 18;
     /// The most ids in one [`Request::Status`] or [`Request::Recall`].
     pub const MAX_IDS: usize = 16_384;
     /// The most bundles that a ledger keeps staged, for all builder groups together.

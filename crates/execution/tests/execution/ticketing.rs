@@ -117,3 +117,16 @@ fn handing_on() {
         ("the held seat, by who may get it", &[at_seat(2, give(BOB, SHOP, OPERA, 1))], Depends),
     ]);
 }
+
+#[test]
+fn a_part_of_many_keys_sees_its_own_changes() {
+    let row = |step| at_seat(1, step);
+    let books = Books::open(TICKETS, Ticketing).after(&[create_numbered(SHOP, OPERA, 64, 10)]);
+    let seats: Vec<_> = (1..=64).collect();
+    let handed_on = [row(give(ALICE, BOB, OPERA, 64)), row(give(BOB, SHOP, OPERA, 64))];
+    let twice = [row(give(ALICE, BOB, OPERA, 64)), at_seat(64, give(ALICE, SHOP, OPERA, 1))];
+    books.after(&paid(row(buy(ALICE, OPERA, 64)))).table([
+        ("handed on and on", &handed_on, moves(OPERA, Some(ALICE), SHOP, 64, &seats)),
+        ("the last seat twice", &twice, Fails(NotOwned)),
+    ]);
+}

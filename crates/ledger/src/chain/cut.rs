@@ -6,7 +6,7 @@ use sb_execution::{State, Verdict, run};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
-use super::{Chain, MAX_OWN_BYTES, Unsealed, WARM_BATCH};
+use super::{Chain, MAX_OWN_WEIGHT, Unsealed, WARM_BATCH};
 
 impl Chain {
     /// Returns how many singles failed as `held`.
@@ -26,16 +26,16 @@ impl Chain {
             }
         }
         let singles = mem::take(&mut self.head.singles);
-        let (mut own, mut own_bytes, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
+        let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let has_room = own.len() < max_singles as usize && own_bytes < MAX_OWN_BYTES;
+            let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
+            weight_run += single.bundle.bundle.weight();
             match has_room.then(|| self.run_single(&single.bundle, slot)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
-                    own_bytes += single.bundle.bundle.size_bytes();
                     own.push(&*single.bundle);
                     change.finish(id, Status::Applied { slot });
                 }

@@ -12,11 +12,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use hashbrown::HashSet;
 pub(crate) use history::{HistoryReader, Miss};
 use sb_execution::{Effects, Holds, Key, Rules, State, View};
+use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
-    AsOf, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Name, SignedHeader, Veto, Vote,
-    wire,
+    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Load, Name,
+    SignedHeader, Veto, Vote, wire,
 };
-use sb_service::{BlockAt, Change, Core};
+use sb_service::{BlockAt, Change, Core, Request};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 pub use settle::BadCertificate;
@@ -28,10 +29,14 @@ use self::{
 };
 use crate::GenesisSource;
 
-/// The most that a block's own section may weigh, by [`sb_protocol::Bundle::size_bytes`].
-pub(crate) const MAX_OWN_BYTES: usize = 96 << 20;
-/// The most that its linked sections may weigh. With the above, a block fits in one message.
-const MAX_LINKED_BYTES: usize = 80 << 20;
+/// The most that a block's own section may weigh.
+pub(crate) const MAX_OWN_WEIGHT: usize = 320_000;
+/// The most that the bundles of its linked sections may weigh.
+const MAX_LINKED_WEIGHT: usize = Request::MAX_LINK_WEIGHT;
+const _: () = assert!(
+    (MAX_OWN_WEIGHT + MAX_LINKED_WEIGHT) * BYTES_PER_WEIGHT < MAX_MESSAGE_BYTES,
+    "a block fits in a message"
+);
 /// Running a part mostly waits for memory, so the keys of this many are fetched together first.
 const WARM_BATCH: usize = 64;
 /// A staged bundle is dropped after this long. Builders count on less, and then send it again.
@@ -346,6 +351,10 @@ impl Chain {
     /// How many singles wait for a cut.
     pub fn singles_waiting(&self) -> usize {
         self.head.singles.len()
+    }
+
+    pub(crate) fn singles_load(&self) -> Load {
+        self.head.singles.values().map(|single| single.bundle.bundle.weight()).collect()
     }
 
     pub(crate) fn keys_stored(&self) -> usize {

@@ -9,12 +9,12 @@ use sb_protocol::{
 };
 use sb_service::Change;
 
-use super::{Candidate, Chain, MAX_LINKED_BYTES, SealedPart, Section, Unsettled, WARM_BATCH};
+use super::{Candidate, Chain, MAX_LINKED_WEIGHT, SealedPart, Section, Unsettled, WARM_BATCH};
 
 /// What is left of a block's room for parts.
 struct Room {
     parts: usize,
-    bytes: usize,
+    weight: usize,
 }
 
 impl Chain {
@@ -28,7 +28,7 @@ impl Chain {
         let Some(unsealed) = self.head.unsealed.take_if(|unsealed| unsealed.base.slot == slot) else {
             return;
         };
-        let mut room = Room { parts: max_parts as usize, bytes: MAX_LINKED_BYTES };
+        let mut room = Room { parts: max_parts as usize, weight: MAX_LINKED_WEIGHT };
         let mut sections = Vec::new();
         for Candidate { group, parts: offered, mut vetoes, order } in candidates {
             let link = LinkId { slot, group };
@@ -88,15 +88,14 @@ impl Chain {
         if self.is_open(&bundle.id) && !Bug::LinkOpenBundle.is_planted() {
             return None;
         }
-        let left = Room {
-            parts: room.parts.checked_sub(1)?,
-            bytes: room.bytes.checked_sub(bundle.bundle.size_bytes())?,
-        };
+        let parts_left = room.parts.checked_sub(1)?;
+        // Running it is work, whether or not it succeeds.
+        room.weight = room.weight.checked_sub(bundle.bundle.weight())?;
         let Verdict::Yes(effects) = run(&*self.rules, &bundle.bundle, self.ledger, &self.state) else {
             return None;
         };
         let part = SealedPart { bundle, index, decision: Decision::Open, effects };
-        *room = left;
+        room.parts = parts_left;
         self.state.holds.hold(&part.effects);
         self.open_parts.insert(part.bundle.id);
         Some(part)

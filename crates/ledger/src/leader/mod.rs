@@ -44,7 +44,7 @@ impl Leader for LedgerLeader {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
-            room: Room::new(cx.core().singles_waiting()),
+            room: Room::new(cx.core()),
             settling: Vec::new(),
         }
     }
@@ -101,7 +101,7 @@ impl Leader for LedgerLeader {
         match event {
             ChainEvent::Staged => return self.staging.applied(cx, ticket),
             ChainEvent::Cut { held } => {
-                self.room.was_cut(cx.core().singles_waiting());
+                self.room.was_cut(cx.core());
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }

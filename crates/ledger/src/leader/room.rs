@@ -3,27 +3,27 @@
 
 use std::{mem, ops::Add};
 
-use sb_protocol::Bundle;
+use sb_protocol::{Bundle, Load};
 
-use crate::chain::MAX_OWN_BYTES;
+use crate::{Chain, chain::MAX_OWN_WEIGHT};
 
 #[derive(Clone, Copy, Default)]
-struct Load {
-    singles: usize,
-    bytes: usize,
+struct Singles {
+    count: usize,
+    load: Load,
 }
 
-impl Load {
-    fn of(single: &Bundle) -> Self {
-        Self { singles: 1, bytes: single.size_bytes() }
+impl Singles {
+    fn waiting_in(chain: &Chain) -> Self {
+        Self { count: chain.singles_waiting(), load: chain.singles_load() }
     }
 }
 
-impl Add for Load {
+impl Add for Singles {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { singles: self.singles + other.singles, bytes: self.bytes + other.bytes }
+        Self { count: self.count + other.count, load: self.load + other.load }
     }
 }
 
@@ -31,33 +31,34 @@ impl Add for Load {
 #[derive(Default)]
 pub(super) struct Room {
     /// In the log, ahead of any cut that is on its way.
-    logged: Load,
+    logged: Singles,
     /// In the log behind such a cut, and so for the block after it.
-    behind_cut: Load,
+    behind_cut: Singles,
     /// Not yet in the log.
-    gathered: Load,
+    gathered: Singles,
 }
 
 impl Room {
-    pub(super) fn new(singles_waiting: usize) -> Self {
-        Self { logged: Load { singles: singles_waiting, bytes: 0 }, ..Self::default() }
+    pub(super) fn new(chain: &Chain) -> Self {
+        Self { logged: Singles::waiting_in(chain), ..Self::default() }
     }
 
     pub(super) fn fits(&self, single: &Bundle, max_singles: u32) -> bool {
-        let load = self.logged + self.behind_cut + self.gathered + Load::of(single);
-        load.singles <= max_singles as usize && load.bytes <= MAX_OWN_BYTES
+        let Singles { count, load } = self.logged + self.behind_cut + self.gathered;
+        count < max_singles as usize && load.has_room(single.weight(), MAX_OWN_WEIGHT)
     }
 
     pub(super) fn take(&mut self, single: &Bundle) {
-        self.gathered = self.gathered + Load::of(single);
+        self.gathered.count += 1;
+        self.gathered.load.insert(single.weight());
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {
-        let load = if is_cutting { &mut self.behind_cut } else { &mut self.logged };
-        *load = *load + mem::take(&mut self.gathered);
+        let singles = if is_cutting { &mut self.behind_cut } else { &mut self.logged };
+        *singles = *singles + mem::take(&mut self.gathered);
     }
 
-    pub(super) fn was_cut(&mut self, singles_waiting: usize) {
-        self.logged = Self::new(singles_waiting).logged + mem::take(&mut self.behind_cut);
+    pub(super) fn was_cut(&mut self, chain: &Chain) {
+        self.logged = Singles::waiting_in(chain) + mem::take(&mut self.behind_cut);
     }
 }

@@ -6,3 +6,4 @@ mod merkle;
 mod receipts;
 mod sample;
 mod vectors;
+mod weight;

@@ -1,0 +1,94 @@
+//! Weight: the one measure of what a transaction costs. Every queue, link, block and request is
+//! bounded by it.
+//!
+//! An ordinary step weighs 1. A unit of weight touches at most [`KEYS_PER_WEIGHT`] keys, is encoded in
+//! at most [`BYTES_PER_WEIGHT`], and needs at most one signature checked.
+
+use crate::{Bundle, Name, Step};
+
+/// The most that one bundle may weigh.
+pub const MAX_WEIGHT: usize = 200;
+/// The most keys that a unit of weight touches.
+pub const KEYS_PER_WEIGHT: usize = 4;
+/// The most bytes that a unit of weight is encoded in, with its share of the id and the signatures.
+pub const BYTES_PER_WEIGHT: usize = 320;
+/// A transaction that weighs more than this is *heavy*.
+const ORDINARY_WEIGHT: usize = 4;
+
+impl Step {
+    /// One, and one more for each numbered seat and for every two names that it accepts.
+    pub fn weight(&self) -> usize {
+        // A step is weighed before it is checked, so its amount may be anything.
+        let seats = if self.seat == 0 { 0 } else { self.amount.min(MAX_WEIGHT as u64) as usize };
+        1 + seats + self.accepts.len() / 2
+    }
+}
+
+impl Bundle {
+    /// The weight of all its steps. Even a bundle with none costs something to turn down.
+    pub fn weight(&self) -> usize {
+        self.steps.iter().map(Step::weight).sum::<usize>().max(1)
+    }
+
+    /// The weight of its steps on `ledger`.
+    pub fn weight_on(&self, ledger: Name) -> usize {
+        self.part(ledger).map(|(_, step)| step.weight()).sum()
+    }
+}
+
+/// The weight in a queue, and the rule for taking more.
+///
+/// Keys are free, so a limit for each sender stops nobody, and a few heavy transactions could fill any
+/// queue. Instead, the heavier a transaction is, the sooner a queue is full for it: one that weighs
+/// twice the ordinary is taken while heavy ones fill less than half of the queue, and so on.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Load {
+    total: usize,
+    heavy: usize,
+}
+
+impl Load {
+    /// All the weight in the queue.
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    /// Whether a queue with this `bound` takes a transaction of this `weight`.
+    pub fn has_room(&self, weight: usize, bound: usize) -> bool {
+        self.total + weight <= bound && !self.is_too_heavy(weight, bound)
+    }
+
+    /// Whether a transaction of this `weight` is heavy, and such transactions have had their share of `bound`.
+    pub fn is_too_heavy(&self, weight: usize, bound: usize) -> bool {
+        weight > ORDINARY_WEIGHT && self.heavy * weight >= bound * ORDINARY_WEIGHT
+    }
+
+    /// Counts a transaction in.
+    pub fn insert(&mut self, weight: usize) {
+        *self = *self + Self::of(weight);
+    }
+
+    /// Counts it out again.
+    pub fn remove(&mut self, weight: usize) {
+        self.total -= weight;
+        self.heavy -= Self::of(weight).heavy;
+    }
+
+    fn of(weight: usize) -> Self {
+        Self { total: weight, heavy: if weight > ORDINARY_WEIGHT { weight } else { 0 } }
+    }
+}
+
+impl std::ops::Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { total: self.total + other.total, heavy: self.heavy + other.heavy }
+    }
+}
+
+impl FromIterator<usize> for Load {
+    fn from_iter<I: IntoIterator<Item = usize>>(weights: I) -> Self {
+        weights.into_iter().map(Self::of).fold(Self::default(), |sum, load| sum + load)
+    }
+}

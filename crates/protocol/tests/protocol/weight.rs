@@ -1,0 +1,50 @@
+use sb_protocol::{
+    Address, BYTES_PER_WEIGHT, Bundle, CheckedBundle, Load, MAX_AMOUNT, MAX_STEPS, MAX_WEIGHT, Name, Refusal,
+    Step, action, wire,
+};
+
+use crate::sample::*;
+
+fn gifts_of_64_seats(count: usize) -> Bundle {
+    let ledger = single().steps[0].ledger;
+    let gift = Step { seat: 1, amount: 64, ..Step::new(ledger, action::GIVE_TICKET, Address([1; 20])) };
+    Bundle { steps: vec![gift; count], ..single() }
+}
+
+#[test]
+fn a_bundle_of_a_thousand_keys_is_refused() {
+    assert_eq!(gifts_of_64_seats(3).check_form(&network()), Ok(()));
+    assert_eq!(gifts_of_64_seats(4).check_form(&network()), Err(Refusal::TooLarge));
+    assert_eq!(gifts_of_64_seats(15).check_form(&network()), Err(Refusal::TooLarge));
+}
+
+#[test]
+fn weight_bounds_the_longest_encoding() {
+    let name = Name::new(&"x".repeat(23));
+    for (steps, accepts) in (1..=MAX_STEPS).flat_map(|steps| (0..=8).map(move |accepts| (steps, accepts))) {
+        let step = Step {
+            asset: name,
+            amount: MAX_AMOUNT,
+            price: MAX_AMOUNT,
+            accepts: vec![name; accepts],
+            ..Step::new(name, name, Address::default())
+        };
+        let bundle = Bundle { network: name, steps: vec![step; steps], expires_at: u32::MAX, ..single() };
+        let (weight, signatures) = (bundle.weight(), vec![Default::default(); steps].into());
+        let bytes = wire::encode(&CheckedBundle { id: Default::default(), bundle, signatures }).len();
+        assert!(bytes <= weight * BYTES_PER_WEIGHT, "{steps} steps that accept {accepts} take {bytes} bytes");
+    }
+}
+
+#[test]
+fn no_mix_of_heavy_transactions_fills_a_queue_for_ordinary_ones() {
+    let (bound, mut load) = (100_000, Load::default());
+    for weight in (5..=MAX_WEIGHT).rev() {
+        while load.has_room(weight, bound) {
+            load.insert(weight);
+        }
+        assert!(load.has_room(weight / 2, bound), "those of {weight} leave room for lighter ones");
+    }
+    assert!((80_000..80_005).contains(&load.total()));
+    assert!(load.has_room(4, bound));
+}
