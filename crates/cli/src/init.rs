@@ -23,6 +23,9 @@ pub(crate) struct Arguments {
     /// Override one value of the scenario.
     #[arg(long, value_name = "KEY=VALUE", requires = "scenario")]
     set: Vec<String>,
+    /// Let our own, unaudited vector code check users' signatures, on the hosts that can run it.
+    #[arg(long)]
+    vector_signatures: bool,
 }
 
 /// All that is needed to make a test network's opening state again.
@@ -47,13 +50,18 @@ impl Recipe {
     }
 }
 
-pub(crate) fn run(Arguments { description, out, scenario, set }: Arguments) -> Result<ExitCode> {
+pub(crate) fn run(
+    Arguments { description, out, scenario, set, vector_signatures }: Arguments,
+) -> Result<ExitCode> {
     let mut description = Description::load(&description)?;
+    description.hosts.vector_signatures |= vector_signatures;
     let deployment = match scenario {
         Some(path) => {
             let scenario = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
             let recipe = Recipe { set, scenario };
-            description.network = recipe.scenario()?.network.applied_to(description.network);
+            let shape = recipe.scenario()?.network;
+            description.network = shape.applied_to(description.network);
+            description.hosts.vector_signatures |= shape.vector_signatures;
             Deployment::create(&out, description, &recipe.genesis()?, Some(&toml::to_string(&recipe)?))?
         }
         None => {

@@ -23,6 +23,9 @@ pub(crate) struct Arguments {
     /// Drivers that serve their records. Those still at work are waited for.
     #[arg(long = "from", value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',')]
     addresses: Vec<String>,
+    /// The operator's folder, to ask the nodes which code checks their signatures.
+    #[arg(long, env = "SUPERBUILDER_OPERATOR", value_name = "FOLDER")]
+    operator: Option<PathBuf>,
     /// How far any two machines' clocks may differ.
     #[arg(long, value_name = "MS", default_value_t = drive::USUAL_CLOCK_ERROR_MS)]
     clock_error_ms: u64,
@@ -45,6 +48,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         gateway_urls,
         directories,
         addresses,
+        operator,
         clock_error_ms,
         other_clients,
         outages,
@@ -53,7 +57,16 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     } = arguments;
     let scenario = scenario.load()?;
     output.check()?;
-    let sources =
-        Sources { directories, addresses, gateway_urls, clock_error_ms, other_clients, outages, keep };
+    let operator = operator.as_deref().map(sb_node::OperatorFolder::open).transpose()?;
+    let sources = Sources {
+        directories,
+        addresses,
+        gateway_urls,
+        operator,
+        clock_error_ms,
+        other_clients,
+        outages,
+        keep,
+    };
     output.publish(&on_all_cores(drive::report(&scenario, &sources))?)
 }

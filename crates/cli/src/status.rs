@@ -59,7 +59,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
         println!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?);
     } else {
-        println!("network {}, revision {}\n", file.network.name, file.network.revision);
+        println!("network {}, revision {}", file.network.name, file.network.revision);
+        println!("{}\n", signatures(&statuses));
         print_row(["group", "ready", "leader", "on", "height", "pending"].map(String::from));
         file.network
             .groups()
@@ -68,6 +69,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         println!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") });
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn signatures(statuses: &Statuses) -> String {
+    match statuses.values().flatten().filter(|status| status.vector_signatures).count() {
+        0 => "every node that answers checks signatures with libsecp256k1 alone".into(),
+        count => format!("{count} of {} nodes check signatures with the vector code", statuses.len()),
+    }
 }
 
 /// Left so, a replica that lost its disk would found its group again, or a builder group's share be refused.

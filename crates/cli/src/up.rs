@@ -47,6 +47,9 @@ pub(crate) struct Arguments {
     /// Its time between blocks.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(10..))]
     slot_ms: u64,
+    /// Let our own, unaudited vector code check users' signatures, if the processor can run it.
+    #[arg(long)]
+    vector_signatures: bool,
 }
 
 fn kind_and_count(text: &str) -> Result<(Name, u16)> {
@@ -56,11 +59,21 @@ fn kind_and_count(text: &str) -> Result<(Name, u16)> {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     until_stopped(async {
-        let Arguments { directory, port, ledgers, replicas, builder_groups, gateways, slot_ms } = arguments;
+        let Arguments {
+            directory,
+            port,
+            ledgers,
+            replicas,
+            builder_groups,
+            gateways,
+            slot_ms,
+            vector_signatures,
+        } = arguments;
         let controls = Controls::bind().await?;
         let site = Site {
             rpc_port: (port != 0).then_some(port),
             controls_port: Some(controls.port()?),
+            vector_signatures,
             ..Site::new(&directory, std::env::current_exe()?)
         };
         let network = if site.holds_network() {

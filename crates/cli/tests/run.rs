@@ -230,3 +230,14 @@ fn the_search_for_capacity_stops_at_the_highest_rate_allowed() {
     assert!(output.status.success());
     assert_eq!((&found["trials"][0]["rate"], &found["capacity_per_s"]), (&200.0.into(), &300.0.into()));
 }
+
+#[test]
+fn the_report_says_which_code_checked_the_signatures() {
+    let can_run = sb_protocol::SignatureCode::new(true).is_vector();
+    for (setting, is_vector) in [("seed=1", false), ("network.vector_signatures=true", can_run)] {
+        let (output, report) = superbuilder("run", "", &["--set", "duration_s=1", "--set", setting]);
+        assert_eq!([&report["vector_signatures"], &report["signature_floor_is_vector"]], [is_vector; 2]);
+        let code = if is_vector { "the vector code" } else { "libsecp256k1" };
+        assert!(String::from_utf8_lossy(&output.stdout).contains(&format!("were checked with {code}")));
+    }
+}

@@ -15,7 +15,7 @@ pub use bytes::Bytes;
 pub use disk::Disk;
 pub use memory::MemoryDisk;
 pub use point::Point;
-use sb_protocol::NodeId;
+use sb_protocol::{NodeId, SignatureCode};
 
 /// The largest message between nodes.
 pub const MAX_MESSAGE_BYTES: usize = 192 << 20;
@@ -70,6 +70,11 @@ pub trait Host {
 
     /// Adds one sample to the named distribution, such as `seal_ms`.
     fn observe(&mut self, measure: &'static str, value: u64);
+
+    /// The code with which this node checks users' signatures.
+    fn signature_code(&self) -> SignatureCode {
+        SignatureCode::default()
+    }
 }
 
 /// Why a process cannot go on. Its host stops it and shows the message.

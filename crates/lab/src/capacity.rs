@@ -47,6 +47,8 @@ pub struct Trial {
 pub struct Capacity {
     /// The highest rate that passed.
     pub capacity_per_s: Option<f64>,
+    /// As in each trial's report.
+    pub vector_signatures: Option<bool>,
     /// The longest p99 wait that was allowed.
     pub p99_limit_ms: f64,
     /// Why the search ended before it had found the limit, if it did.
@@ -59,8 +61,13 @@ pub struct Capacity {
 pub async fn search(scenario: &Scenario, goal: Goal, options: &Options) -> Result<Capacity> {
     let first_rate = scenario.mean_rate();
     ensure!(first_rate > 0.0, "traffic: the scenario has none");
-    let mut found =
-        Capacity { capacity_per_s: None, p99_limit_ms: goal.p99_ms, cut_short: None, trials: Vec::new() };
+    let mut found = Capacity {
+        capacity_per_s: None,
+        vector_signatures: None,
+        p99_limit_ms: goal.p99_ms,
+        cut_short: None,
+        trials: Vec::new(),
+    };
     let mut tried = Vec::new();
     while let Some(rate) = next_rate(first_rate, &tried, goal) {
         say(format_args!("trial {}: {} a second", tried.len() + 1, whole(rate)));
@@ -75,6 +82,7 @@ pub async fn search(scenario: &Scenario, goal: Goal, options: &Options) -> Resul
         };
         let fault = fault_of(&report, goal);
         say(fault.as_ref().map_or("it passed".into(), |fault| format!("it failed: {fault}")));
+        found.vector_signatures = report.vector_signatures;
         tried.push((rate, fault.is_none()));
         found.trials.push(Trial { rate, fault, report });
     }
@@ -133,7 +141,11 @@ impl Capacity {
             points: self.trials.iter().map(|trial| (trial.rate, wait_ms(&trial.report))).collect(),
         };
         Chart {
-            title: "p99 wait in ms, against load",
+            title: match self.vector_signatures {
+                Some(true) => "p99 wait in ms, against load, with the vector code",
+                Some(false) => "p99 wait in ms, against load, with libsecp256k1",
+                None => "p99 wait in ms, against load",
+            },
             x_label: "transactions offered a second",
             lines: vec![
                 line("singles", |report| report.singles.p99_ms),
@@ -161,6 +173,7 @@ impl Display for Capacity {
         let heading = vec!["trial", "offered/s", "final/s", "singles p99 ms", "bundles p99 ms", "CPU µs/tx"];
         let table = Table { heading, rows: self.trials.iter().map(row).collect(), word_columns: 1 };
         writeln!(f, "{table}\n{}\n", self.chart().text())?;
+        self.trials.last().map_or(Ok(()), |trial| writeln!(f, "{}", trial.report.signatures()))?;
         match (self.capacity_per_s, &self.cut_short) {
             (None, _) => write!(f, "no rate passed"),
             (Some(rate), None) => write!(f, "capacity: {} transactions a second", whole(rate)),

@@ -35,7 +35,12 @@ fn sample(due_ms: i64, wait_ms: u32, fate: Fate, ledgers: &[u16]) -> Sample {
 fn report(bounds: &str, samples: Vec<Sample>, struck: Vec<Struck>) -> Report {
     report_of(
         bounds,
-        Findings { samples: vec![samples], struck, signature_check_us: 40.0, ..Findings::default() },
+        Findings {
+            samples: vec![samples],
+            struck,
+            signature_check: sb_lab::driver::SignatureCheck { cost_us: 40.0, is_vector: false },
+            ..Findings::default()
+        },
     )
 }
 

@@ -28,6 +28,9 @@ pub struct NodeConfig {
     pub genesis: Option<PathBuf>,
     /// Its data directory. A gateway has none.
     pub data: Option<PathBuf>,
+    /// Lets our own vector code check users' signatures, if the processor can run it.
+    #[serde(default)]
+    pub vector_signatures: bool,
     /// The interfaces on which it listens. The ports are in the network file.
     #[serde(default)]
     pub listen: Listen,

@@ -120,6 +120,7 @@ impl<P: Hosted> Core<P> {
                 role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
             }
         }
+        role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
@@ -128,6 +129,7 @@ impl<P: Hosted> Core<P> {
             run: self.run,
             time_ms,
             revision: self.file.network.revision,
+            vector_signatures: self.host.signature_code().is_vector(),
             role,
             points,
             measures,

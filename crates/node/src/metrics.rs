@@ -91,6 +91,7 @@ impl Metrics {
         page.add("gauge", "leading", u8::from(status.role.leading));
         page.add("gauge", "term", status.role.term);
         page.add("gauge", "network_revision", status.revision);
+        page.add("gauge", "vector_signatures", u8::from(status.vector_signatures));
         for (name, value) in &status.role.gauges {
             page.add(if name.ends_with("_total") { "counter" } else { "gauge" }, name, value);
         }

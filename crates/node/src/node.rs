@@ -116,7 +116,7 @@ impl Node {
         let transport =
             Transport::new(self.credentials.clone(), self.file.clone(), peer_port, side.handle())?;
         let remote = Remote(transport.mailbox());
-        let mut host = RealHost::new(transport, self.disk.clone(), self.config.lab.is_some());
+        let mut host = RealHost::new(transport, self.disk.clone(), &self.config);
         if let Some(switches) = self.config.lab.clone() {
             host.switch(switches).expect("a lab node has switches");
         }
@@ -129,7 +129,8 @@ impl Node {
         ));
         side.spawn(monitor::serve(monitor_port, remote.clone()));
 
-        tracing::info!(node = %id, revision = self.file.network.revision, lab = self.config.lab.is_some(), "started");
+        let (lab, vector_signatures) = (self.config.lab.is_some(), host.signature_code().is_vector());
+        tracing::info!(node = %id, revision = self.file.network.revision, lab, vector_signatures, "started");
         let stopped = Core::new(id, process, host, self.file.clone(), self.policy.clone()).run(&remote);
         side.shutdown_background();
         Ok(stopped?)

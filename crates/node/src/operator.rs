@@ -111,6 +111,7 @@ impl OperatorFolder {
             group_key: is_replica.then(|| GROUP_KEY.into()),
             genesis: is_replica.then(|| shared.join(GENESIS)),
             data: is_replica.then(|| "data".into()),
+            vector_signatures: false,
             listen: Listen::default(),
             policy: toml::Table::new(),
             rpc: RpcConfig::default(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use sb_node::deploy::{Deployment, Description};
-use sb_node::{Announcement, NetworkFile};
+use sb_node::{Announcement, NetworkFile, NodeConfig};
 use sb_protocol::{BuilderInfo, Genesis, Name, NodeId};
 
 fn lay_out(description: &str) -> Result<Deployment, String> {
@@ -48,6 +48,22 @@ fn a_host_can_be_kept_for_one_group() {
         "[[host]]\nname = 'hub'\naddress = 'hub'\nruns = []\n[placement]\npayments-0 = ['hub', 'h0', 'h1']";
     let deployment = lay_out(&(hosts(3) + hub)).unwrap();
     assert_eq!(deployment.nodes_on(&deployment.hosts()[3]), ["payments-0/0".parse().unwrap()]);
+}
+
+#[test]
+fn nodes_get_the_vector_code_only_if_the_description_asks() {
+    for (setting, expected) in [("", false), ("hosts.vector_signatures = true\n", true)] {
+        let (description, directory) =
+            (toml::from_str(&(setting.to_owned() + &hosts(3))), tempfile::tempdir());
+        let directory = directory.unwrap();
+        let deployment =
+            Deployment::create(directory.path(), description.unwrap(), &Genesis::default(), None).unwrap();
+        let host = &deployment.hosts()[0];
+        for id in deployment.nodes_on(host) {
+            let config = NodeConfig::load(&deployment.folder(host.name).config_file(id)).unwrap();
+            assert_eq!(config.vector_signatures, expected);
+        }
+    }
 }
 
 #[test]

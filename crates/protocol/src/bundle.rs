@@ -1,5 +1,6 @@
 //! What a wallet signs.
 
+use sb_wide::SignatureCode;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -232,13 +233,18 @@ impl SignedBundle {
         self.signed_by(&[], &digest, network)
     }
 
-    /// [`SignedBundle::check`] for each, at about a quarter of the cost if there are many.
-    pub fn check_all(all: Vec<Self>, network: &Network) -> Vec<Result<CheckedBundle, Refusal>> {
+    /// [`SignedBundle::check`] for each. With the vector code, many cost about a quarter.
+    pub fn check_all(
+        all: Vec<Self>,
+        network: &Network,
+        code: SignatureCode,
+    ) -> Vec<Result<CheckedBundle, Refusal>> {
         let all: Vec<_> = all.into_iter().map(|signed| signed.check_form(network).map(|()| signed)).collect();
-        let digests = eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>());
+        let digests =
+            eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>(), code);
         let signed = all.iter().flatten().zip(&digests);
         let signed = signed.flat_map(|(it, digest)| it.signatures.iter().map(move |one| (one, digest)));
-        let guesses = Signature::guess_signers(&signed.collect::<Vec<_>>());
+        let guesses = Signature::guess_signers(&signed.collect::<Vec<_>>(), code);
         let (mut guesses, mut digests) = (guesses.as_slice(), digests.iter());
         let judge = |signed: Result<Self, Refusal>| {
             let signed = signed?;

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use sb_wide::{keccak, keccak_all};
+use sb_wide::{SignatureCode, keccak};
 use serde_json::{Value, json};
 
 use crate::{Bundle, BundleId, Hash, Name, Step};
@@ -65,34 +65,34 @@ pub fn typed_data() -> Value {
 
 /// What a bundle's signers sign.
 pub fn bundle_digest(bundle: &Bundle) -> Hash {
-    bundle_digests(&[bundle])[0]
+    bundle_digests(&[bundle], SignatureCode::default())[0]
 }
 
 /// [`bundle_digest`] for each. It goes level by level, since hashes are cheaper many at a time.
-pub fn bundle_digests(bundles: &[&Bundle]) -> Vec<Hash> {
-    let step_hashes = step_hashes(&bundles.iter().flat_map(|bundle| &bundle.steps).collect::<Vec<_>>());
+pub fn bundle_digests(bundles: &[&Bundle], code: SignatureCode) -> Vec<Hash> {
+    let step_hashes = step_hashes(&bundles.iter().flat_map(|bundle| &bundle.steps).collect::<Vec<_>>(), code);
     let mut rest = step_hashes.as_slice();
     let fields = bundles.iter().flat_map(|bundle| {
         let steps = rest.split_off(..bundle.steps.len()).expect("a hash for each step");
         [bundle.network.as_bytes(), steps.as_flattened()]
     });
-    let fields = keccak_all(&fields.collect::<Vec<_>>());
+    let fields = code.keccak_all(&fields.collect::<Vec<_>>());
     let structs = bundles.iter().zip(fields.as_chunks().0).map(|(bundle, &[network, steps])| {
         let mut salt = [0; 32];
         salt[..8].copy_from_slice(&bundle.salt.0);
         [CONSTANTS.bundle, network, steps, padded(&bundle.expires_at.to_be_bytes()), salt]
     });
-    digests(&structs.collect::<Vec<_>>())
+    digests(&structs.collect::<Vec<_>>(), code)
 }
 
 /// What a signer signs to cancel the bundle `id`.
 pub fn cancel_digest(network: Name, id: &BundleId) -> Hash {
-    digests(&[[CONSTANTS.cancel, keccak(network.as_bytes()), id.0]])[0]
+    digests(&[[CONSTANTS.cancel, keccak(network.as_bytes()), id.0]], SignatureCode::default())[0]
 }
 
-fn step_hashes(steps: &[&Step]) -> Vec<Word> {
+fn step_hashes(steps: &[&Step], code: SignatureCode) -> Vec<Word> {
     let names = steps.iter().flat_map(|step| [&step.ledger, &step.action, &step.asset]).map(Name::as_bytes);
-    let names = keccak_all(&names.collect::<Vec<_>>());
+    let names = code.keccak_all(&names.collect::<Vec<_>>());
     let structs = steps.iter().zip(names.as_chunks().0).map(|(step, &[ledger, action, asset])| {
         [
             CONSTANTS.step,
@@ -105,31 +105,31 @@ fn step_hashes(steps: &[&Step]) -> Vec<Word> {
             padded(&step.price.to_be_bytes()),
             padded(&step.seat.to_be_bytes()),
             padded(&[step.payment]),
-            names_hash(&step.accepts),
+            names_hash(&step.accepts, code),
         ]
     });
-    struct_hashes(&structs.collect::<Vec<_>>())
+    struct_hashes(&structs.collect::<Vec<_>>(), code)
 }
 
-fn names_hash(names: &[Name]) -> Word {
+fn names_hash(names: &[Name], code: SignatureCode) -> Word {
     if names.is_empty() {
         return CONSTANTS.no_words;
     }
-    keccak(keccak_all(&names.iter().map(Name::as_bytes).collect::<Vec<_>>()).as_flattened())
+    keccak(code.keccak_all(&names.iter().map(Name::as_bytes).collect::<Vec<_>>()).as_flattened())
 }
 
-fn struct_hashes<const WORDS: usize>(structs: &[[Word; WORDS]]) -> Vec<Word> {
-    keccak_all(&structs.iter().map(|words| words.as_flattened()).collect::<Vec<_>>())
+fn struct_hashes<const WORDS: usize>(structs: &[[Word; WORDS]], code: SignatureCode) -> Vec<Word> {
+    code.keccak_all(&structs.iter().map(|words| words.as_flattened()).collect::<Vec<_>>())
 }
 
-fn digests<const WORDS: usize>(messages: &[[Word; WORDS]]) -> Vec<Hash> {
-    let enveloped = struct_hashes(messages).into_iter().map(|message| {
+fn digests<const WORDS: usize>(messages: &[[Word; WORDS]], code: SignatureCode) -> Vec<Hash> {
+    let enveloped = struct_hashes(messages, code).into_iter().map(|message| {
         let mut bytes = [0; 66];
         bytes[..2].copy_from_slice(&[0x19, 0x01]);
         bytes[2..].copy_from_slice([CONSTANTS.domain, message].as_flattened());
         bytes
     });
-    keccak_all(&enveloped.collect::<Vec<_>>()).into_iter().map(Hash).collect()
+    code.keccak_all(&enveloped.collect::<Vec<_>>()).into_iter().map(Hash).collect()
 }
 
 fn padded(bytes: &[u8]) -> Word {

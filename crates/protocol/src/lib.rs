@@ -42,6 +42,7 @@ pub use network::{BuilderInfo, LedgerInfo, Network, Timing};
 pub use pulse::Pulse;
 pub use receipt::{CommitProof, Forgery, PartProof, Receipt};
 pub use refusal::Refusal;
+pub use sb_wide::{SignatureCode, vector_calls};
 pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
 pub use summary::{BlockSummary, LinkSummary};
 pub use wallet::{Address, Signature, Wallet};

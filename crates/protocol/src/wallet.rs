@@ -1,6 +1,6 @@
 //! Users' keys: secp256k1, with Ethereum's addresses and signatures.
 
-use sb_wide::{Claim, Key, keccak, keccak_all, recover_ordinary};
+use sb_wide::{Claim, Key, SignatureCode, keccak};
 use secp256k1::{Message, SECP256K1, SecretKey};
 
 use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
@@ -34,11 +34,11 @@ impl Signature {
         guess == Some(signer) || self.signer(digest) == Some(signer)
     }
 
-    /// [`Signature::signer`] for those that can be had at about a quarter of the cost.
-    pub(crate) fn guess_signers(signed: &[(&Self, &Hash)]) -> Vec<Option<Address>> {
+    /// [`Signature::signer`] for those that the vector code can do, at about a quarter of the cost.
+    pub(crate) fn guess_signers(signed: &[(&Self, &Hash)], code: SignatureCode) -> Vec<Option<Address>> {
         let claims: Vec<_> = signed.iter().map(|(signature, digest)| signature.claim(digest)).collect();
-        let keys = recover_ordinary(&claims.iter().flatten().copied().collect::<Vec<_>>());
-        let hashes = keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
+        let keys = code.recover_ordinary(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let hashes = code.keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
         let (mut keys, mut addresses) = (keys.iter(), hashes.iter().map(Address::from_hash_of_key));
         claims.iter().map(|claim| claim.and_then(|_| *keys.next()?).and_then(|_| addresses.next())).collect()
     }

@@ -42,9 +42,9 @@ pub(crate) fn check_here(
     (job, asked_by): (u64, Option<NodeId>),
     bundles: Arc<[SignedBundle]>,
 ) {
-    let network = network.clone();
+    let (network, code) = (network.clone(), host.signature_code());
     let work = move || {
-        let verdicts = SignedBundle::check_all(bundles.to_vec(), &network);
+        let verdicts = SignedBundle::check_all(bundles.to_vec(), &network, code);
         let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
         Box::new(CheckedHere { job, verdicts, asked_by }) as _
     };

@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use sb_wide::{Claim, keccak, keccak_all, recover_ordinary};
+use sb_wide::{Claim, SignatureCode, keccak};
 
 fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
     let time = |_| {
@@ -14,6 +14,8 @@ fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
 }
 
 fn main() {
+    let code = SignatureCode::new(true);
+    println!("with {}", if code.is_vector() { "the vector code" } else { "the libraries alone" });
     let draw = |number: u32| {
         let half = keccak(number.to_le_bytes());
         Claim {
@@ -28,9 +30,9 @@ fn main() {
         let inputs: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
         let or_alone = |(key, claim): (Option<_>, &Claim)| key.or_else(|| claim.recover());
         let recover_all =
-            || recover_ordinary(claims).into_iter().zip(claims).map(or_alone).collect::<Vec<_>>();
+            || code.recover_ordinary(claims).into_iter().zip(claims).map(or_alone).collect::<Vec<_>>();
         let recovery_us = best_us(count, recover_all);
-        let hash_us = best_us(count, || keccak_all(&inputs));
+        let hash_us = best_us(count, || code.keccak_all(&inputs));
         println!("{count:2} at once: {recovery_us:5.1} µs a recovery, {hash_us:.3} µs a hash");
     }
 }

@@ -26,12 +26,17 @@ struct Lab {
 
 impl Lab {
     async fn start() -> Self {
+        Self::start_at(|site| site).await
+    }
+
+    async fn start_at(adjust: impl FnOnce(Site) -> Site) -> Self {
         let scenario = format!("duration_s = 1\nnetwork = {{ payments = 1, accounts = 1, users = {USERS} }}");
         let genesis =
             sb_lab::workload::genesis(&Scenario::parse(&scenario, &Overrides::default()).unwrap(), SEED);
         let shape = Shape { ledgers: vec![(kind::PAYMENTS, 1), (kind::TICKETING, 1)], ..Shape::default() };
         let directory = tempfile::tempdir().unwrap();
-        let local = LocalNetwork::create(Site::new(directory.path(), BINARY), &shape, &genesis).unwrap();
+        let local =
+            LocalNetwork::create(adjust(Site::new(directory.path(), BINARY)), &shape, &genesis).unwrap();
         local.ready(GIVE_UP).await.unwrap();
         Self { client: sb_client::Client::new(local.gateway_urls()).with_patience(GIVE_UP), local, directory }
     }
@@ -105,6 +110,23 @@ async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
         };
         eventually(&format!("a node serves {metric}"), is_served).await;
     }
+}
+
+/// What the nodes say of the vector code after some traffic: whether it is in effect, and whether it ran.
+async fn use_of_vector_code(lab: Lab) -> (bool, bool) {
+    Load::start(lab.client.clone()).await.check().await;
+    let statuses = lab.local.admin().statuses(lab.local.nodes()).await;
+    let statuses: Vec<_> = statuses.into_values().map(Result::unwrap).collect();
+    let calls: f64 = statuses.iter().map(|status| status.role.gauges["vector_calls_total"]).sum();
+    (statuses.iter().any(|status| status.vector_signatures), calls > 0.0)
+}
+
+#[tokio::test]
+async fn the_vector_code_is_never_entered_unless_it_is_turned_on() {
+    assert_eq!(use_of_vector_code(Lab::start().await).await, (false, false));
+    let turned_on = Lab::start_at(|site| Site { vector_signatures: true, ..site }).await;
+    let can_run = sb_protocol::SignatureCode::new(true).is_vector();
+    assert_eq!(use_of_vector_code(turned_on).await, (can_run, can_run));
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use sb_audit::Record;
+use sb_node::OperatorFolder;
 
 use super::{Summary, handover, meet, setting};
 use crate::{
@@ -25,6 +26,8 @@ pub struct Sources {
     pub addresses: Vec<String>,
     /// Where the chains can be fetched.
     pub gateway_urls: Vec<String>,
+    /// With it, the nodes are asked which code checks their signatures.
+    pub operator: Option<OperatorFolder>,
     /// How far any two machines' clocks may differ.
     pub clock_error_ms: u64,
     /// Whether anyone else has used the network, earlier runs included.
@@ -58,8 +61,12 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     let record = Arc::new(record);
     let verdict = chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us).await?;
     let mut findings = Findings { verdict, outages: sources.outages.clone(), ..Findings::default() };
+    if let Some(operator) = &sources.operator {
+        findings.vector_signatures = operator.admin()?.vector_signatures().await;
+    }
     for summary in summaries {
-        findings.signature_check_us += summary.signature_check_us / f64::from(summary.share.count);
+        findings.signature_check.cost_us += summary.signature_check.cost_us / f64::from(summary.share.count);
+        findings.signature_check.is_vector |= summary.signature_check.is_vector;
         findings.effort.add(&summary.effort);
         findings.samples.extend(summary.samples);
     }

@@ -30,7 +30,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     clock::{Schedule, now_us, sleep_until},
-    driver::{self, Assignment, Driver, Effort, Observations, Sample},
+    driver::{self, Assignment, Driver, Effort, Observations, Sample, SignatureCheck},
     progress::{self, say},
     run::{GROUP_CLOCK_ERROR_MS, Needs},
     scenario::Scenario,
@@ -63,7 +63,7 @@ pub struct Summary {
     schedule: Schedule,
     /// When its last transaction ended.
     drained_us: u64,
-    signature_check_us: f64,
+    signature_check: SignatureCheck,
     effort: Effort,
     samples: Vec<Vec<Sample>>,
 }
@@ -80,7 +80,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
     let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
     let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
-    let signature_check_us = driver::signature_check_us(&network);
+    let signature_check = SignatureCheck::time(&network, scenario);
     let signed_us = driver::earliest_start_us(&workload, &network);
     let schedule = Schedule::not_before(start_at_s.map_or(signed_us, |time_s| time_s * 1_000_000), scenario);
     if signed_us > schedule.start_us {
@@ -101,8 +101,7 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
     };
     let Observations { mut record, samples, effort } =
         progress::of_traffic(counters.clone(), schedule, traffic).await?;
-    let summary =
-        Summary { share, seed, schedule, drained_us: now_us(), signature_check_us, effort, samples };
+    let summary = Summary { share, seed, schedule, drained_us: now_us(), signature_check, effort, samples };
     say(format_args!("{counters}, and at most {} ms late", summary.effort.most_late_ms));
     record.save(&directory)?;
     summary.save(&summaries).with_context(|| format!("cannot write in {}", summaries.display()))

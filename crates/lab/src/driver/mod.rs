@@ -39,7 +39,8 @@ use roster::Roster;
 pub use sample::{Effort, Fate, Sample};
 use sb_audit::Record;
 use sb_protocol::Network;
-pub(crate) use supply::{earliest_start_us, signature_check_us};
+pub use supply::SignatureCheck;
+pub(crate) use supply::earliest_start_us;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use crate::{

@@ -3,7 +3,7 @@
 use std::{
     hint::black_box,
     ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     thread,
     time::Instant,
 };
@@ -11,13 +11,14 @@ use std::{
 use bytes::Bytes;
 use rayon::prelude::*;
 use sb_audit::{Flaw, Sent};
-use sb_protocol::{Bundle, BundleId, Name, Network, SignedBundle, Step, Wallet, eip712, wire};
+use sb_protocol::{Address, Bundle, BundleId, Network, SignatureCode, SignedBundle, Step, Wallet, wire};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::Shared;
 use crate::{
     clock::now_us,
+    scenario::Scenario,
     workload::{Order, WINDOW_US, Workload},
 };
 
@@ -28,6 +29,8 @@ const WINDOWS_AT_ONCE_WHILE_RUNNING: u64 = 2;
 const MIN_ORDERS_FOR_A_CORE: usize = 128;
 /// How many signatures each core makes to estimate how long signing will take.
 const TRIAL_SIGNATURES: usize = 1_000;
+/// As many as fill a vector.
+const TRIAL_BATCH: usize = 8;
 /// Drawing and encoding, and an estimate's error, come on top of the signatures.
 const SIGNING_MARGIN: f64 = 1.2;
 /// Between the end of signing and the start of traffic, for connections to open.
@@ -151,20 +154,39 @@ pub(crate) fn earliest_start_us(workload: &Workload, network: &Network) -> u64 {
     now_us() + signing_us as u64 + LEAD_US
 }
 
-/// What one signature check costs on this machine: the median of many, digest included.
-pub(crate) fn signature_check_us(network: &Network) -> f64 {
-    let time_ns = |signed: SignedBundle| {
-        let began = Instant::now();
-        black_box(signed.signatures[0].signer(&eip712::bundle_digest(&signed.bundle)));
-        began.elapsed().as_nanos()
-    };
-    let specimens: Vec<_> = (0..TRIAL_SIGNATURES as u64).map(|trial| specimen(network, trial)).collect();
-    let mut times_ns: Vec<_> = specimens.into_iter().map(time_ns).collect();
-    *times_ns.select_nth_unstable(TRIAL_SIGNATURES / 2).1 as f64 / 1e3
+/// What one signature check costs, digest included.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SignatureCheck {
+    /// Its time.
+    pub cost_us: f64,
+    /// Whether that is the vector code's, with its vectors full.
+    pub is_vector: bool,
+}
+
+impl SignatureCheck {
+    /// The median of many on this machine, with the code that the scenario's nodes would use here.
+    pub(crate) fn time(network: &Network, scenario: &Scenario) -> Self {
+        let code = SignatureCode::new(scenario.network.vector_signatures);
+        let time_ns = |batch: &[SignedBundle]| {
+            let (batch, began) = (batch.to_vec(), Instant::now());
+            let verdicts = black_box(SignedBundle::check_all(batch, network, code));
+            assert!(verdicts.iter().all(Result::is_ok), "a specimen is well formed");
+            began.elapsed().as_nanos()
+        };
+        let specimens: Vec<_> = (0..TRIAL_SIGNATURES as u64).map(|trial| specimen(network, trial)).collect();
+        let mut times_ns: Vec<_> = specimens.chunks_exact(TRIAL_BATCH).map(time_ns).collect();
+        times_ns.sort_unstable();
+        let cost_us = times_ns[times_ns.len() / 2] as f64 / 1e3 / TRIAL_BATCH as f64;
+        Self { cost_us, is_vector: code.is_vector() }
+    }
 }
 
 fn specimen(network: &Network, trial: u64) -> SignedBundle {
-    let step = Step::transfer(Name::new("specimen"), Default::default(), Default::default(), trial);
+    static PAYER: LazyLock<(Wallet, Address)> = LazyLock::new(|| {
+        let wallet = Wallet::derive(0, "specimen", 0);
+        (wallet.clone(), wallet.address())
+    });
+    let step = Step::transfer(network.ledgers[0].name, PAYER.1, Default::default(), trial + 1);
     let bundle = Bundle { network: network.name, steps: vec![step], expires_at: 0, salt: Default::default() };
-    Wallet::derive(0, "specimen", trial).sign(bundle)
+    PAYER.0.sign(bundle)
 }

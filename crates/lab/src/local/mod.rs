@@ -35,12 +35,20 @@ pub struct Site {
     pub rpc_port: Option<u16>,
     /// Where on loopback the live page finds its buttons, if it is to have any.
     pub controls_port: Option<u16>,
+    /// Whether its nodes may check users' signatures with the vector code, from this start until the next.
+    pub vector_signatures: bool,
 }
 
 impl Site {
     /// A site whose ports are all drawn.
     pub fn new(directory: impl Into<PathBuf>, binary: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), binary: binary.into(), rpc_port: None, controls_port: None }
+        Self {
+            directory: directory.into(),
+            binary: binary.into(),
+            rpc_port: None,
+            controls_port: None,
+            vector_signatures: false,
+        }
     }
 
     /// Whether a network has been created here.
@@ -140,10 +148,10 @@ impl LocalNetwork {
         let nodes = file.nodes.keys().map(|&id| (id, Mutex::default())).collect();
         let network = Self { site, host, file, admin, nodes, _ports: ports, _lock: lock };
         for id in network.nodes() {
-            if id.is_gateway() {
-                let port = network.site.controls_port;
-                NodeConfig::edit(&network.host.config_file(id), |config| config.rpc.controls_port = port)?;
-            }
+            NodeConfig::edit(&network.host.config_file(id), |config| {
+                config.rpc.controls_port = network.site.controls_port.filter(|_| id.is_gateway());
+                config.vector_signatures = network.site.vector_signatures;
+            })?;
             network.save_switches(id, Switches::default())?;
             network.restart(id)?;
         }

@@ -25,7 +25,7 @@ pub use waits::{Second, Waits};
 
 use crate::{
     clock::Schedule,
-    driver::{Effort, Fate, Sample},
+    driver::{Effort, Fate, Sample, SignatureCheck},
     scenario::Scenario,
 };
 
@@ -45,7 +45,9 @@ pub struct Findings {
     /// What the nodes cost, if they ran on this machine.
     pub costs: Option<Costs>,
     /// What one signature check costs.
-    pub signature_check_us: f64,
+    pub signature_check: SignatureCheck,
+    /// Whether any replica checked signatures with the vector code, if they were asked.
+    pub vector_signatures: Option<bool>,
     /// How long the network took to start, if the run started it.
     pub ready_s: Option<f64>,
     /// What fails the run, beside broken promises and bounds.
@@ -62,6 +64,7 @@ pub struct Report {
     pub ok: bool,
     pub seed: u64,
     pub duration_s: f64,
+    pub vector_signatures: Option<bool>,
     pub violations: Vec<Violation>,
     pub violation_totals: BTreeMap<Promise, u64>,
     pub half_applied: u64,
@@ -92,6 +95,7 @@ pub struct Report {
     pub longest_log_mb: Option<f64>,
     pub cpu_us_per_tx: Option<f64>,
     pub signature_floor_us: Option<f64>,
+    pub signature_floor_is_vector: bool,
     pub driver: Effort,
     pub nodes: BTreeMap<Role, Tallies>,
     pub timeline: Vec<Second>,
@@ -115,12 +119,13 @@ impl Report {
         let timeline = timed.timeline();
         let finals_in_time: u64 = timeline.iter().map(|second| second.finals).sum();
         let per_tx = |total: f64, count: u64| (count > 0).then(|| rounded(total / count as f64));
-        let floor_us = findings.signature_check_us * timed.signature_checks() as f64;
+        let floor_us = findings.signature_check.cost_us * timed.signature_checks() as f64;
         let mut report = Self {
             name: scenario.name.clone(),
             ok: verdict.is_ok() && findings.problems.is_empty(),
             seed,
             duration_s: schedule.duration_s(),
+            vector_signatures: findings.vector_signatures,
             violations: verdict.violations,
             violation_totals: verdict.totals,
             half_applied: verdict.half_applied,
@@ -151,6 +156,7 @@ impl Report {
             longest_log_mb: costs.as_ref().and_then(Costs::longest_log_mb),
             cpu_us_per_tx: costs.as_ref().and_then(|costs| per_tx(costs.cpu_s.nodes() * 1e6, finals_in_time)),
             signature_floor_us: per_tx(floor_us, finals),
+            signature_floor_is_vector: findings.signature_check.is_vector,
             driver: findings.effort,
             nodes: costs.as_ref().map(|costs| costs.tallies.clone()).unwrap_or_default(),
             timeline,
@@ -159,6 +165,14 @@ impl Report {
         report.expect = expect::judge(&scenario.expect, &report);
         report.ok &= report.expect.iter().all(|expected| expected.held);
         report
+    }
+
+    /// Which code checked users' signatures, in words.
+    pub fn signatures(&self) -> String {
+        match self.vector_signatures {
+            Some(is_vector) => format!("signatures were checked with {}", signature_code(is_vector)),
+            None => "the nodes were not asked which code checked signatures".into(),
+        }
     }
 
     /// Whether something is or may be wrong with the system, and not just with its speed.
@@ -191,6 +205,10 @@ impl Timed<'_> {
         let groups = |sample: &Sample| sample.ledgers.len() + usize::from(sample.ledgers.len() > 1);
         self.each().filter(|sample| sample.fate.is_final()).map(groups).sum()
     }
+}
+
+fn signature_code(is_vector: bool) -> &'static str {
+    if is_vector { "the vector code" } else { "libsecp256k1" }
 }
 
 /// To two decimals.

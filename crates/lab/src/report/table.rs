@@ -171,10 +171,11 @@ impl Report {
             whole(self.offered_per_s),
             whole(self.final_per_s)
         )];
+        notes.push(self.signatures());
         if let (Some(cpu_us), Some(floor_us)) = (self.cpu_us_per_tx, self.signature_floor_us) {
-            let times = cpu_us / floor_us;
+            let (times, code) = (cpu_us / floor_us, super::signature_code(self.signature_floor_is_vector));
             notes.push(format!(
-                "{cpu_us:.0} µs of CPU a transaction: {times:.1} times the signatures' {floor_us:.0} µs"
+                "{cpu_us:.0} µs of CPU a transaction: {times:.1} times the signatures' {floor_us:.0} µs with {code}"
             ));
         }
         notes.extend(self.ready_s.map(|ready_s| format!("the network was ready in {ready_s:.1} s")));

@@ -21,7 +21,7 @@ pub(crate) use workspace::Workspace;
 use crate::{
     chains,
     clock::{Schedule, now_us, sleep_until},
-    driver::{self, Assignment, Driver, Observations},
+    driver::{self, Assignment, Driver, Observations, SignatureCheck},
     faults::Injector,
     local::{LocalNetwork, Site},
     meter::Meter,
@@ -75,7 +75,8 @@ impl Run<'_> {
         let network = Arc::new(local.network().clone());
         let mut findings = Findings {
             ready_s: Some(began.elapsed().as_secs_f64()),
-            signature_check_us: driver::signature_check_us(&network),
+            vector_signatures: local.admin().vector_signatures().await,
+            signature_check: SignatureCheck::time(&network, self.scenario),
             warnings: self.scenario.warnings(),
             ..Findings::default()
         };
@@ -111,7 +112,10 @@ impl Run<'_> {
             shape.ledger_count()
         ));
         let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
-        let site = Site::new(self.workspace.network(), &options.binary);
+        let site = Site {
+            vector_signatures: shape.vector_signatures,
+            ..Site::new(self.workspace.network(), &options.binary)
+        };
         let local = LocalNetwork::create(site, &shape.applied_to(Default::default()), &genesis)?;
         self.workspace.data = local.nodes().map(|node| local.data_directory(node)).collect();
         local.ready(READY_PATIENCE).await.context("the network did not start")?;

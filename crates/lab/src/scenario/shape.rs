@@ -32,6 +32,8 @@ pub struct Shape {
     pub slot_ms: u64,
     /// The one-way delay between any two nodes.
     pub delay_ms: u64,
+    /// Whether nodes may check users' signatures with our own vector code.
+    pub vector_signatures: bool,
     /// The accounts on all ledgers together.
     pub accounts: u64,
     /// Those who hold keys, and an account on every ledger.
@@ -54,6 +56,7 @@ impl Default for Shape {
             gateways: 2,
             slot_ms: 1000,
             delay_ms: 0,
+            vector_signatures: false,
             accounts: 1_000_000,
             users: 10_000,
             balance: 1_000_000,

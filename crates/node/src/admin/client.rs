@@ -66,6 +66,12 @@ impl Admin {
         calls.join_all().await.into_iter().collect()
     }
 
+    /// Whether any node checks users' signatures with the vector code. `None` if none answers.
+    pub async fn vector_signatures(&self) -> Option<bool> {
+        let statuses = self.statuses(self.nodes.keys().copied()).await;
+        statuses.values().flatten().map(|status| status.vector_signatures).max()
+    }
+
     /// Has the node read its network file and its policy again.
     pub async fn reload(&self, node: NodeId) -> Result<(), AdminError> {
         self.call(node, &Request::Reload).await

@@ -84,6 +84,8 @@ pub struct NodeStatus {
     pub revision: u64,
     /// Its group's time since 1970 as it knows it, or its machine's if that is later.
     pub time_ms: u64,
+    /// Whether the vector code checks users' signatures: its config asks for that, and its processor can.
+    pub vector_signatures: bool,
     /// How its role is doing.
     pub role: RoleStatus,
     /// How often this process has reached each [`Point`], by name.

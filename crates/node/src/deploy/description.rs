@@ -46,11 +46,13 @@ pub struct HostSettings {
     pub expose: BTreeSet<OpenPort>,
     /// Makes every node a lab node, with fault switches. For rehearsals only.
     pub lab: bool,
+    /// Gives every node [`NodeConfig::vector_signatures`](crate::NodeConfig::vector_signatures).
+    pub vector_signatures: bool,
 }
 
 impl Default for HostSettings {
     fn default() -> Self {
-        Self { base_port: 7000, data: None, expose: BTreeSet::new(), lab: false }
+        Self { base_port: 7000, data: None, expose: BTreeSet::new(), lab: false, vector_signatures: false }
     }
 }
 

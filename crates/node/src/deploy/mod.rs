@@ -159,6 +159,7 @@ impl Deployment {
             for id in self.nodes_on(host).into_iter().filter(|&id| !folder.config_file(id).exists()) {
                 self.operator.provision(&folder, id, |config| {
                     config.listen = settings.listen(host);
+                    config.vector_signatures = settings.vector_signatures;
                     config.lab = settings.lab.then(Switches::default);
                     if let (Some(data), Some(root)) = (&mut config.data, &settings.data) {
                         *data = root.join(format!("{}.{}", id.group, id.number));

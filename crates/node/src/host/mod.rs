@@ -14,8 +14,9 @@ pub(crate) use faults::Snare;
 use lanes::Lanes;
 use rustix::time::{ClockId, clock_gettime};
 use sb_host::{Bytes, Channel, Done, Host, Job, Lane, Point};
-use sb_protocol::NodeId;
+use sb_protocol::{NodeId, SignatureCode};
 
+use crate::NodeConfig;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::transport::{Envelope, Transport};
@@ -26,15 +27,25 @@ pub(crate) struct RealHost {
     disk: Option<Arc<FileDisk>>,
     lanes: Lanes,
     done: Mailbox<Done>,
+    signature_code: SignatureCode,
     /// Only a lab node has any.
     faults: Option<Faults>,
 }
 
 impl RealHost {
-    pub(crate) fn new(transport: Transport, disk: Option<Arc<FileDisk>>, is_lab: bool) -> Self {
+    pub(crate) fn new(transport: Transport, disk: Option<Arc<FileDisk>>, config: &NodeConfig) -> Self {
         let done = transport.mailbox();
-        let faults = is_lab.then(Faults::default);
-        Self { transport, metrics: Metrics::new(), disk, lanes: Lanes::new(&done), done, faults }
+        let faults = config.lab.is_some().then(Faults::default);
+        let signature_code = SignatureCode::new(config.vector_signatures);
+        Self {
+            transport,
+            metrics: Metrics::new(),
+            disk,
+            lanes: Lanes::new(&done),
+            done,
+            signature_code,
+            faults,
+        }
     }
 
     /// Sleeps until something arrives, or until `uptime_ms`.
@@ -98,6 +109,10 @@ impl Host for RealHost {
 
     fn observe(&mut self, measure: &'static str, value: u64) {
         self.metrics.observe(measure, value);
+    }
+
+    fn signature_code(&self) -> SignatureCode {
+        self.signature_code
     }
 }
 

@@ -102,6 +102,8 @@ fn bundles_checked_together_get_the_verdicts_that_they_get_alone() {
     let alone: Vec<_> = all.iter().map(|signed| signed.clone().check(&network)).collect();
     assert!(alone.iter().step_by(2).all(Result::is_ok) && alone.contains(&Err(BadSignature)));
     for count in 0..=all.len() {
-        assert_eq!(SignedBundle::check_all(all[..count].to_vec(), &network), alone[..count]);
+        for code in [false, true].map(sb_protocol::SignatureCode::new) {
+            assert_eq!(SignedBundle::check_all(all[..count].to_vec(), &network, code), alone[..count]);
+        }
     }
 }

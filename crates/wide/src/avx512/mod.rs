@@ -2,21 +2,15 @@
 
 mod curve;
 mod field;
-#[cfg(test)]
-mod field_tests;
 mod keccak;
 mod recover;
-#[cfg(test)]
-mod recover_tests;
 mod scalar;
+#[cfg(test)]
+pub(crate) mod tests;
 
-use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{Claim, Key};
-
-/// Any value but `0` counts, so that `true` or `yes` does not leave the vector code on unnoticed.
-static IS_TURNED_OFF: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("SUPERBUILDER_PORTABLE_SIGNATURES").is_some_and(|value| value != "0"));
+use crate::{Claim, Key, VECTOR_CALLS};
 
 /// How many 64-bit numbers a vector holds.
 const PLACES: usize = 8;
@@ -24,24 +18,26 @@ const PLACES: usize = 8;
 /// One bit for each place.
 type Mask = u8;
 
-/// Proof that this processor has the instructions, and that the operator allows them.
-#[derive(Clone, Copy)]
+/// Proof that this processor has the instructions.
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Vectors(());
 
 #[allow(unsafe_code, reason = "the compiler cannot know which processor will run the program")]
 impl Vectors {
     pub(crate) fn detect() -> Option<Self> {
         let is_there = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
-        (is_there && !*IS_TURNED_OFF).then_some(Self(()))
+        is_there.then_some(Self(()))
     }
 
     /// The keys of the first claims. `None` says nothing about a claim but that it is not ordinary.
     pub(crate) fn recover_ordinary(self, claims: &[Claim]) -> Vec<Option<Key>> {
+        VECTOR_CALLS.fetch_add(1, Relaxed);
         // SAFETY: `detect` has found the instructions, which is all that the function needs.
         unsafe { recover::ordinary(claims) }
     }
 
     pub(crate) fn keccak_all(self, inputs: &[&[u8]]) -> Vec<[u8; 32]> {
+        VECTOR_CALLS.fetch_add(1, Relaxed);
         // SAFETY: as above.
         unsafe { keccak::hash_all(inputs) }
     }

@@ -8,8 +8,10 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use secp256k1::{SECP256K1, SecretKey, constants::CURVE_ORDER};
 
-use super::{Vectors, scalar::LAMBDA};
-use crate::{Claim, recover_ordinary};
+use crate::{
+    Claim, SignatureCode,
+    avx512::{Vectors, scalar::LAMBDA},
+};
 
 /// `WIDE_ROUNDS` multiplies the work of the tests that draw their cases.
 fn rounds() -> usize {
@@ -17,8 +19,8 @@ fn rounds() -> usize {
 }
 
 /// Every key that is given must be right. Returns how many claims have a key that was not given.
-fn compare(claims: &[Claim]) -> usize {
-    let keys = recover_ordinary(claims);
+fn compare(vectors: Vectors, claims: &[Claim]) -> usize {
+    let keys = SignatureCode { vectors: Some(vectors) }.recover_ordinary(claims);
     assert_eq!(keys.len(), claims.len());
     let is_left_out = |(key, claim): &(Option<_>, &Claim)| {
         let expected = claim.recover();
@@ -57,9 +59,7 @@ fn claim(digest: [u8; 32], r: [u8; 32], s: [u8; 32], is_odd: bool) -> Claim {
 }
 
 /// Half of these have no key, because no point lies above their `r`.
-#[test]
-fn finds_every_key_of_random_signatures_by_itself() {
-    let Some(vectors) = Vectors::detect() else { return };
+pub(super) fn finds_every_key_of_random_signatures_by_itself(vectors: Vectors) {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for count in [3, 7, 8, 11, 64].repeat(400 * rounds()) {
         let draw = |_| claim(random.random(), random.random(), random.random(), random.random());
@@ -68,8 +68,7 @@ fn finds_every_key_of_random_signatures_by_itself() {
     }
 }
 
-#[test]
-fn agrees_on_numbers_at_and_beyond_their_bounds() {
+pub(super) fn agrees_on_numbers_at_and_beyond_their_bounds(vectors: Vectors) {
     let order = U256::from_be_slice(&CURVE_ORDER);
     let near =
         |middle: U256| (0..5u8).map(move |step| middle.wrapping_add(&step.into()).wrapping_sub(&2u8.into()));
@@ -88,13 +87,12 @@ fn agrees_on_numbers_at_and_beyond_their_bounds() {
     for count in (0..20).cycle().take(2_000 * rounds()) {
         let mut number = || *numbers.choose(&mut random).unwrap();
         let claims: Vec<_> = (0..count).map(|at| claim(number(), number(), number(), at % 2 == 0)).collect();
-        compare(&claims);
+        compare(vectors, &claims);
     }
 }
 
 /// With `R` and both factors small multiples, the total often meets itself or its opposite.
-#[test]
-fn agrees_where_a_point_is_added_to_itself_or_its_opposite() {
+pub(super) fn agrees_where_a_point_is_added_to_itself_or_its_opposite(vectors: Vectors) {
     let small = |number: i64| {
         if number < 0 { -Scalar::from(number.unsigned_abs()) } else { Scalar::from(number as u64) }
     };
@@ -106,12 +104,11 @@ fn agrees_where_a_point_is_added_to_itself_or_its_opposite() {
             }
         }
     }
-    assert!(compare(&claims) > 0, "some of these are not ordinary");
+    assert!(compare(vectors, &claims) > 0, "some of these are not ordinary");
 }
 
 /// A forger picks `R` and one factor at will, and so each half of that factor. Some keys are infinite.
-#[test]
-fn agrees_on_factors_and_halves_that_a_forger_would_choose() {
+pub(super) fn agrees_on_factors_and_halves_that_a_forger_would_choose(vectors: Vectors) {
     let (mut random, lambda) = (ChaCha8Rng::seed_from_u64(3), Scalar::reduce(LAMBDA));
     for count in [3, 8, 13, 64].repeat(200 * rounds()) {
         let draw = |_| {
@@ -123,14 +120,12 @@ fn agrees_on_factors_and_halves_that_a_forger_would_choose() {
             let others = [Scalar::ZERO, other, product, -product, other - product, any_scalar(&mut random)];
             crafted(nonce, of_point, *others.choose(&mut random).unwrap())
         };
-        compare(&(0..count).map(draw).collect::<Vec<_>>());
+        compare(vectors, &(0..count).map(draw).collect::<Vec<_>>());
     }
 }
 
 /// A forger also picks its neighbours. It must neither get their keys nor cost them theirs.
-#[test]
-fn a_claim_without_a_key_leaves_the_other_places_alone() {
-    let Some(vectors) = Vectors::detect() else { return };
+pub(super) fn a_claim_without_a_key_leaves_the_other_places_alone(vectors: Vectors) {
     let mut random = ChaCha8Rng::seed_from_u64(4);
     let (one, mut above_no_point) = (U256::ONE.to_be_bytes(), [0; 32]);
     above_no_point[31] = 5;

@@ -4,7 +4,7 @@ use k256::FieldElement;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{
+use crate::avx512::{
     PLACES, Vectors,
     field::{Field, Limbs, P},
 };
@@ -45,13 +45,12 @@ fn compare(lefts: [Limbs; PLACES], rights: [Limbs; PLACES]) {
     });
 }
 
-#[test]
 #[allow(unsafe_code, reason = "the compiler cannot know which processor will run the test")]
-fn arithmetic_agrees_with_another_library() {
+pub(super) fn arithmetic_agrees_with_another_library(_: Vectors) {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for _ in 0..50_000 {
         let [lefts, rights] = [(); 2].map(|()| std::array::from_fn(|_| awkward_limbs(&mut random)));
-        // SAFETY: `detect` has found the instructions.
-        Vectors::detect().inspect(|_| unsafe { compare(lefts, rights) });
+        // SAFETY: there are no `Vectors` without the instructions.
+        unsafe { compare(lefts, rights) };
     }
 }
