@@ -14,6 +14,7 @@ use sb_protocol::{BundleId, Name, NodeId};
 use crate::{
     Check, Waits,
     clients::{Clients, Transaction},
+    clock_errors::ClockErrors,
     monitor::Monitor,
     waits::Wait,
     world::{Conditions, World},
@@ -32,6 +33,7 @@ pub(crate) struct BundleWaits {
     pub(crate) waits: BTreeMap<u64, Waits>,
     /// When each ledger last vetoed parts at will, or was off the time.
     excused_ms: BTreeMap<Name, u64>,
+    clock_errors: ClockErrors,
     /// What ailed each replica at the last look, and whether it ran.
     conditions: BTreeMap<NodeId, (Conditions, bool)>,
     /// When that last changed for any replica of each group.
@@ -70,8 +72,10 @@ impl BundleWaits {
     }
 
     fn note_faults(&mut self, world: &World) {
-        for ledger in world.network.ledgers.iter().filter(|ledger| is_excused(world, ledger.name)) {
-            self.excused_ms.insert(ledger.name, world.now_ms);
+        self.clock_errors.look(world);
+        let ledgers = world.network.ledgers.iter().map(|ledger| ledger.name);
+        for ledger in ledgers.filter(|&ledger| is_excused(world, &self.clock_errors, ledger)) {
+            self.excused_ms.insert(ledger, world.now_ms);
         }
         for node in world.ids().into_iter().map(|id| world.node(id)) {
             let now = (node.conditions.clone(), node.role().is_some());
@@ -99,12 +103,8 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
 }
 
 /// Whether the ledger's own policy or clock may be keeping parts out now.
-fn is_excused(world: &World, ledger: Name) -> bool {
-    let is_off = world.leader(ledger).map(|id| world.node(id)).is_some_and(|leader| {
-        let ahead_ms = leader.replica().map_or(0, |it| it.group_ahead_of_wall_ms) + leader.conditions.skew_ms;
-        ahead_ms.unsigned_abs() * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
-    });
-    is_off
+fn is_excused(world: &World, clock_errors: &ClockErrors, ledger: Name) -> bool {
+    clock_errors.of(ledger) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
         || world.plan.policy(ledger).block_size.parts < BlockSize::default().parts
         || world.members(ledger).into_iter().any(|id| world.node(id).conditions.not_now_percent > 0)
 }

@@ -12,6 +12,7 @@
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
+//! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
 //!
 //! No more disks are harmed at once than a group can do without. Nothing else is held back: any
@@ -20,6 +21,7 @@
 
 mod bundle_waits;
 mod clients;
+mod clock_errors;
 mod dice;
 mod faults;
 mod monitor;

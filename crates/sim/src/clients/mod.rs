@@ -2,6 +2,7 @@
 
 mod chains;
 mod excuses;
+mod overload;
 mod reads;
 mod sends;
 mod workload;
@@ -150,7 +151,7 @@ impl Clients {
             .filter(|&number| is_sound_since(world, number, world.now_ms))
             .unwrap_or_else(|| self.dice.pick(&gateways));
         let request = match &errand {
-            &Errand::Send { id, notify } => self.request_to_send(id, notify),
+            &Errand::Send { id, notify } => self.request_to_send(world, id, notify),
             &Errand::Wait(id) => self.request_to_wait(id),
             Errand::Fetch(ledger) => self.chains[ledger].request(*ledger),
             Errand::Read(request) => (**request).clone(),

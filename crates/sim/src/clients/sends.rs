@@ -5,7 +5,7 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, Network, NodeId, SignedBundle, Status};
+use sb_protocol::{BundleId, Network, NodeId, Refusal, SignedBundle, Status};
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
@@ -24,7 +24,9 @@ pub(crate) struct Transaction {
     pub(crate) gateway: Option<u16>,
     pub(crate) hindrance: Hindrance,
     pub(crate) outcome: Option<Status>,
-    /// When it was first refused, or its outcome told.
+    /// When it was last sent.
+    pub(super) attempted_ms: u64,
+    /// When it was first refused for a real reason, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
 }
 
@@ -88,6 +90,7 @@ impl Clients {
                 gateway: None,
                 hindrance: Hindrance::default(),
                 outcome: None,
+                attempted_ms: sent_ms,
                 answered_ms: None,
             },
         );
@@ -101,7 +104,8 @@ impl Clients {
         self.transactions.get_mut(&id).expect("it was sent")
     }
 
-    pub(super) fn request_to_send(&self, id: BundleId, notify: bool) -> Request {
+    pub(super) fn request_to_send(&mut self, world: &World, id: BundleId, notify: bool) -> Request {
+        self.transaction(id).attempted_ms = world.now_ms;
         let bundle = self.transactions[&id].signed.clone().into();
         if notify {
             SendBundles { bundles: vec![bundle], notify: Some(0) }.into()
@@ -135,6 +139,12 @@ impl Clients {
                     self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
                 Answer::acknowledged(id, given)
+            }
+            Err(ApiError::Refused(refusal @ Refusal::Overloaded { retry_after_ms }))
+                if !self.is_overloaded(world, call, id) =>
+            {
+                self.go_on(world, call, (id, Errand::Send { id, notify }), retry_after_ms);
+                Answer::Refused(refusal)
             }
             Err(ApiError::Refused(refusal)) => {
                 self.transaction(id).answered_ms.get_or_insert(world.now_ms);

@@ -61,6 +61,7 @@ impl World {
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
             running: None,
             life: 0,
+            skew_at_start_ms: 0,
         });
         self.impose(id, Conditions::default());
     }
@@ -116,6 +117,7 @@ impl World {
         let booted_ms = self.now_ms.wrapping_sub(self.dice.below(5000));
         let node = &mut self.nodes[place];
         node.life += 1;
+        node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
         let (plan, identity, disk) = (self.plan.clone(), (node.id, node.network.clone()), node.disk.clone());
         let started = Role::start(&mut self.host(place, booted_ms), &plan, identity, disk).map(|role| {

@@ -44,7 +44,9 @@ pub(crate) struct Node {
     pub(super) clock_error_ms: i64,
     pub(super) running: Option<Running>,
     /// How often it has started. What was meant for an earlier life is dropped.
-    pub(super) life: u64,
+    pub(crate) life: u64,
+    /// How far its wall clock had jumped when it last started.
+    pub(crate) skew_at_start_ms: i64,
 }
 
 /// All that a crash forgets.

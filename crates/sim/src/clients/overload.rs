@@ -1,0 +1,24 @@
+//! When *overloaded* is an answer, and stops a single's clock: only where there really is overload.
+//!
+//! The traffic is far too light for any limit but a policy's small block. After any other such refusal
+//! the client waits as it is told and sends again, with its clock running.
+
+use sb_protocol::BundleId;
+
+use super::{Clients, OpenCall, Transaction};
+use crate::world::World;
+
+impl Clients {
+    /// Whether more singles wanted the block of the ledger of `id`, during `call`, than it holds.
+    pub(super) fn is_overloaded(&self, world: &World, call: &OpenCall, id: BundleId) -> bool {
+        let Some(ledger) = self.transactions[&id].signed.bundle.only_ledger() else { return false };
+        // A ledger counts one that is sent again, until its next cut, without asking whether it is final.
+        let cut_ms = call.asked_ms.saturating_sub(world.network.slot_ms);
+        let wants_room = |it: &&Transaction| {
+            it.signed.bundle.only_ledger() == Some(ledger)
+                && (it.attempted_ms >= cut_ms || it.answered_ms.is_none_or(|at_ms| at_ms >= call.asked_ms))
+        };
+        let singles = self.transactions.values().filter(wants_room).count();
+        singles > world.plan.policy(ledger).block_size.singles as usize
+    }
+}

@@ -1,0 +1,53 @@
+//! How far wrong clocks can have put each group's time off, by rule 8.
+//!
+//! It is worked out from the clocks that the simulator has set. No node is asked, so a group whose
+//! time is off for any other reason has no excuse.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::{Name, NodeId};
+
+use crate::{monitor::LOOK_EVERY_MS, world::World};
+
+/// Between two looks, a replica's clock and a group's time gain or lose this much at most: 5%.
+const SLEW_MS: u64 = LOOK_EVERY_MS / 20;
+
+#[derive(Default)]
+pub(crate) struct ClockErrors {
+    /// Each replica's life, and how far ahead its clock may be.
+    replicas: BTreeMap<NodeId, (u64, i64)>,
+    groups_ms: BTreeMap<Name, u64>,
+}
+
+impl ClockErrors {
+    /// The most that the time of `group` may be off now.
+    pub(crate) fn of(&self, group: Name) -> u64 {
+        self.groups_ms.get(&group).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn look(&mut self, world: &World) {
+        for group in world.network.groups() {
+            let error_of =
+                |id| (world.node(id).undisturbed_since_ms.is_none(), self.follow(world, id).unsigned_abs());
+            let mut errors_ms: Vec<_> = world.members(group).into_iter().map(error_of).collect();
+            errors_ms.sort_unstable();
+            // The median lies among any majority that is heard. Without one, any clock may decide.
+            let median_ms = match errors_ms[errors_ms.len() / 2] {
+                (false, error_ms) => error_ms,
+                (true, _) => errors_ms.iter().map(|&(_, error_ms)| error_ms).max().unwrap_or(0),
+            };
+            self.groups_ms.insert(group, median_ms.max(self.of(group).saturating_sub(SLEW_MS)));
+        }
+    }
+
+    /// A replica's clock starts at its wall clock, and then leans towards it.
+    fn follow(&mut self, world: &World, id: NodeId) -> i64 {
+        let node = world.node(id);
+        let (life, ahead_ms) = self.replicas.entry(id).or_default();
+        if *life != node.life {
+            (*life, *ahead_ms) = (node.life, node.skew_at_start_ms);
+        }
+        *ahead_ms += (node.conditions.skew_ms - *ahead_ms).clamp(-(SLEW_MS as i64), SLEW_MS as i64);
+        *ahead_ms
+    }
+}
