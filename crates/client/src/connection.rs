@@ -12,6 +12,7 @@ use jsonrpsee::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::net::TcpStream;
 
 use crate::api::{self, ApiError, Method, Report, SubscribeOutcomes, Subscription};
 
@@ -49,19 +50,12 @@ pub struct Connection(Arc<WsClient>);
 impl Connection {
     /// Connects to `url`: `ws://HOST:PORT`, `wss://…`, the same with `http`, or a bare `HOST:PORT`.
     pub async fn open(url: &str) -> Result<Self, CallError> {
-        let url = match url.split_once("://") {
-            None => format!("ws://{url}"),
-            Some((scheme, rest)) => format!("{}://{rest}", scheme.replace("http", "ws")),
-        };
-        let builder = WsClientBuilder::new()
-            .connection_timeout(CONNECT_TIMEOUT)
-            .request_timeout(CALL_TIMEOUT)
-            .max_request_size(api::MAX_REQUEST_BYTES)
-            .max_response_size(api::MAX_ANSWER_BYTES)
-            .max_concurrent_requests(MAX_CALLS_QUEUED)
-            .max_buffer_capacity_per_subscription(MAX_NOTIFICATIONS_UNREAD)
-            .set_tcp_no_delay(true);
-        Ok(Self(Arc::new(builder.build(url).await?)))
+        Ok(Self(Arc::new(builder().build(websocket_url(url)).await?)))
+    }
+
+    /// The same over a `stream` to the gateway that is open already, such as one from a chosen address.
+    pub async fn over(url: &str, stream: TcpStream) -> Result<Self, CallError> {
+        Ok(Self(Arc::new(builder().build_with_stream(websocket_url(url), stream).await?)))
     }
 
     /// Whether it has not yet been seen to close. A frozen gateway's stays open.
@@ -87,6 +81,24 @@ impl Connection {
     pub async fn outcomes(&self) -> Result<Stream<Vec<Report>>, CallError> {
         self.subscribe(&SubscribeOutcomes { ids: Vec::new() }).await
     }
+}
+
+fn websocket_url(url: &str) -> String {
+    match url.split_once("://") {
+        None => format!("ws://{url}"),
+        Some((scheme, rest)) => format!("{}://{rest}", scheme.replace("http", "ws")),
+    }
+}
+
+fn builder() -> WsClientBuilder {
+    WsClientBuilder::new()
+        .connection_timeout(CONNECT_TIMEOUT)
+        .request_timeout(CALL_TIMEOUT)
+        .max_request_size(api::MAX_REQUEST_BYTES)
+        .max_response_size(api::MAX_ANSWER_BYTES)
+        .max_concurrent_requests(MAX_CALLS_QUEUED)
+        .max_buffer_capacity_per_subscription(MAX_NOTIFICATIONS_UNREAD)
+        .set_tcp_no_delay(true)
 }
 
 /// An open subscription. Dropping it unsubscribes.

@@ -73,6 +73,9 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     if !scenario.faults.is_empty() {
         findings.warnings.push("drivers inflict no faults, so the scenario's were left out".into());
     }
+    if !scenario.attacks.is_empty() {
+        findings.warnings.push("drivers make no attacks, so the scenario's were left out".into());
+    }
     let report = Report::new(scenario, seed, schedule, findings);
     workspace.conclude(&report, &setting, record)?;
     Ok(report)

@@ -93,7 +93,15 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
 
     let own_traffic = scenario.clone().with_rates_times(1.0 / f64::from(share.count));
     let spill_to = Needs::of(&own_traffic).record_spills().then(|| directory.clone());
-    let driver = Driver::start(Assignment { workload, share, network, gateway_urls, schedule, spill_to });
+    let driver = Driver::start(Assignment {
+        workload,
+        share,
+        network,
+        gateway_urls,
+        schedule,
+        spill_to,
+        follows_up: false,
+    });
     let counters = driver.counters();
     let traffic = async {
         sleep_until(schedule.end_us).await;

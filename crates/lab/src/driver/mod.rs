@@ -11,6 +11,7 @@
 
 mod alarms;
 mod flight;
+mod follow_up;
 mod gateways;
 mod lane;
 mod line;
@@ -60,6 +61,8 @@ pub(crate) struct Assignment {
     pub(crate) schedule: Schedule,
     /// Where the record goes as it grows, if it is not to stay in memory.
     pub(crate) spill_to: Option<PathBuf>,
+    /// Whether each watched order is also waited for, and its receipt fetched.
+    pub(crate) follows_up: bool,
 }
 
 /// How far a driver has come.

@@ -60,6 +60,16 @@ pub struct Effort {
     pub watched: u64,
     /// Orders that should have been, but too many were being polled already.
     pub unwatched: u64,
+    /// Watched orders whose outcomes were also waited for, as a wallet does.
+    pub waits: u64,
+    /// Those waits that ended with no outcome.
+    pub waits_failed: u64,
+    /// Receipts that were asked for after those waits.
+    pub receipts: u64,
+    /// Those that were not given.
+    pub receipts_failed: u64,
+    /// The longest time until one was.
+    pub slowest_receipt_ms: u64,
 }
 
 impl Effort {
@@ -71,5 +81,10 @@ impl Effort {
         self.asked_again += other.asked_again;
         self.watched += other.watched;
         self.unwatched += other.unwatched;
+        self.waits += other.waits;
+        self.waits_failed += other.waits_failed;
+        self.receipts += other.receipts;
+        self.receipts_failed += other.receipts_failed;
+        self.slowest_receipt_ms = self.slowest_receipt_ms.max(other.slowest_receipt_ms);
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Effort, Observations, Shared, recorder::Recorder};
+use super::{Effort, Observations, Shared, follow_up, recorder::Recorder};
 use crate::clock::now_us;
 
 /// The most transactions that are polled at once, and the most that wait their turn.
@@ -30,13 +30,19 @@ pub(super) async fn run(shared: Arc<Shared>, mut to_watch: mpsc::Receiver<Sent>)
     let recorder = Mutex::new(shared.recorder());
     let mut effort = Effort::default();
     let mut watching = FuturesUnordered::new();
+    let mut following = FuturesUnordered::new();
     loop {
         tokio::select! {
             Some(sent) = to_watch.recv(), if watching.len() < MAX_WATCHED => {
                 effort.watched += 1;
+                if shared.assignment.follows_up && sent.flaw.is_none() {
+                    let reader = shared.gateways.reader(effort.watched as usize % shared.gateways.count());
+                    following.extend(reader.map(|connection| follow_up::run(connection, sent.id)));
+                }
                 watching.push(watch(&shared, &recorder, sent));
             }
             Some(()) = watching.next() => {}
+            Some(followed) = following.next() => effort.add(&followed),
             else => break,
         }
     }

@@ -50,7 +50,9 @@ impl Report {
                 .collect(),
             ..Verdict::default()
         };
-        let findings = Findings { verdict, costs: Some(Costs::default()), ..Findings::default() };
+        let attacks =
+            scenario.attacks.iter().map(|attack| (attack.name.clone(), Default::default())).collect();
+        let findings = Findings { verdict, attacks, costs: Some(Costs::default()), ..Findings::default() };
         let blank = Self::new(scenario, 0, Schedule::not_before(0, scenario), findings).to_json();
         let is_known = |field: &str| {
             OPEN_FIELDS.iter().any(|open| field.starts_with(open))

@@ -24,6 +24,7 @@ pub(crate) use table::{Table, whole};
 pub use waits::{Second, Waits};
 
 use crate::{
+    attack::AttackFigures,
     clock::Schedule,
     driver::{Effort, Fate, Sample, SignatureCheck},
     scenario::Scenario,
@@ -40,6 +41,8 @@ pub struct Findings {
     pub verdict: Verdict,
     /// The faults that the run itself inflicted.
     pub struck: Vec<Struck>,
+    /// What each attack sent, and what became of it.
+    pub attacks: BTreeMap<String, AttackFigures>,
     /// Times at which a ledger is known to have been unhealthy for other reasons.
     pub outages: Vec<Outage>,
     /// What the nodes cost, if they ran on this machine.
@@ -87,6 +90,7 @@ pub struct Report {
     pub ledgers: BTreeMap<Name, LedgerFigures>,
     pub vetoed_parts: Option<u64>,
     pub faults: Vec<Struck>,
+    pub attacks: BTreeMap<String, AttackFigures>,
     pub ready_s: Option<f64>,
     pub cpu_s: Option<ByRole>,
     pub peak_rss_mb: Option<ByRole>,
@@ -148,6 +152,7 @@ impl Report {
             ledgers: verdict.ledgers,
             vetoed_parts: costs.as_ref().map(|costs| costs.reached(Point::VetoedPart)),
             faults: findings.struck,
+            attacks: findings.attacks,
             ready_s: findings.ready_s.map(rounded),
             cpu_s: costs.as_ref().map(|costs| costs.cpu_s.rounded()),
             peak_rss_mb: costs.as_ref().map(|costs| costs.peak_rss_mb.rounded()),

@@ -51,6 +51,7 @@ impl Report {
             self.event_sales(),
             self.chains(),
             self.fault_log(),
+            self.attack_log(),
             self.measures(),
             self.costs(),
             self.bounds(),
@@ -128,6 +129,15 @@ impl Report {
         Table { heading, rows: faults.into_iter().map(row).collect(), word_columns: 2 }
     }
 
+    fn attack_log(&self) -> Table {
+        let rows = self.attacks.iter().map(|(name, it)| {
+            let counts = [it.sent, it.accepted, it.refused, it.applied, it.failed, it.pending].map(count);
+            [name.clone()].into_iter().chain(counts).collect()
+        });
+        let heading = vec!["attack", "sent", "accepted", "refused", "applied", "failed", "pending"];
+        Table { heading, rows: rows.collect(), word_columns: 1 }
+    }
+
     fn measures(&self) -> Table {
         let mut rows = Vec::new();
         for (role, name) in Role::ALL {
@@ -193,9 +203,19 @@ impl Report {
             ("asked for again", driver.asked_again),
             ("watched", driver.watched),
             ("not watched for lack of room", driver.unwatched),
+            ("waited for", driver.waits),
+            ("of those in vain", driver.waits_failed),
+            ("receipts asked for", driver.receipts),
+            ("of those in vain", driver.receipts_failed),
+            ("ms for the slowest", driver.slowest_receipt_ms),
         ];
         notes.extend(listing("driver", efforts));
         notes.extend(listing("failures", self.failures.iter().map(|(&reason, &times)| (reason, times))));
+        for (name, attack) in &self.attacks {
+            let refusals = attack.refusals.iter().map(|(error, &times)| (error.as_str(), times));
+            let failures = attack.failures.iter().map(|(&reason, &times)| (reason, times));
+            notes.extend(listing(&format!("attack {name}"), refusals.chain(failures)));
+        }
         for (role, name) in Role::ALL {
             let points = self.nodes.get(&role).into_iter().flat_map(|tallies| &tallies.points);
             let rare =

@@ -19,6 +19,7 @@ use workspace::Keep;
 pub(crate) use workspace::Workspace;
 
 use crate::{
+    attack::Attacks,
     chains,
     clock::{Schedule, now_us, sleep_until},
     driver::{self, Assignment, Driver, Observations, SignatureCheck},
@@ -130,6 +131,7 @@ impl Run<'_> {
         findings: &mut Findings,
     ) -> Result<(Schedule, Record)> {
         let (network, share) = (Arc::new(local.network().clone()), Share::WHOLE);
+        let attacks = Attacks::prepare(self.scenario, self.seed, &network, &local.gateway_urls()).await?;
         let workload = Workload::new(self.scenario, self.seed, share, network.name, genesis);
         let schedule = Schedule::not_before(driver::earliest_start_us(&workload, &network), self.scenario);
         let spill_to = Needs::of(self.scenario).record_spills().then(|| self.workspace.record());
@@ -140,7 +142,9 @@ impl Run<'_> {
             gateway_urls: local.gateway_urls(),
             schedule,
             spill_to,
+            follows_up: !self.scenario.attacks.is_empty(),
         });
+        attacks.start(schedule);
         let (meter, counters) = (Meter::default(), driver.counters());
         let injector = Injector::new(local, &meter, schedule, self.workspace.disk_copies());
         let traffic = async {
@@ -149,7 +153,7 @@ impl Run<'_> {
             driver.drain().await.context("cannot write the record")
         };
         let both = async { tokio::try_join!(traffic, injector.run(self.scenario, self.seed)) };
-        let (Observations { record, samples, effort }, injuries) = tokio::select! {
+        let (Observations { mut record, samples, effort }, injuries) = tokio::select! {
             ended = progress::of_traffic(counters, schedule, both) => ended?,
             never = report_crashes(local, &mut findings.problems) => never,
         };
@@ -157,6 +161,7 @@ impl Run<'_> {
         findings.warnings.extend(injuries.warnings);
         findings.problems.extend(injuries.problems);
         findings.costs = Some(meter.finish(local, &self.workspace.record()).await);
+        findings.attacks = attacks.finish(&mut record).await;
         Ok((schedule, record))
     }
 

@@ -3,6 +3,7 @@
 //! `docs/scenarios.md` describes every key. A [`Scenario`] that was parsed is also meaningful: each
 //! name in it exists, and each number is in range.
 
+mod attack;
 mod expect;
 mod fault;
 mod overrides;
@@ -11,6 +12,7 @@ mod traffic;
 
 use std::path::Path;
 
+pub use attack::{Attack, AttackKind};
 pub use expect::{Bound, Expectations};
 pub use fault::{Effect, Fault, Groups, Moment, Target, Who};
 pub use overrides::Overrides;
@@ -79,6 +81,9 @@ pub struct Scenario {
     /// The faults.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// What strangers do meanwhile.
+    #[serde(default, rename = "attack")]
+    pub attacks: Vec<Attack>,
     /// Bounds on the report's fields.
     #[serde(default)]
     pub expect: Expectations,
@@ -113,6 +118,7 @@ impl Scenario {
     /// The same scenario with every rate multiplied by `factor`.
     pub fn with_rates_times(mut self, factor: f64) -> Self {
         self.traffic.iter_mut().for_each(|stream| stream.rate *= factor);
+        self.attacks.iter_mut().for_each(|attack| attack.rate *= factor);
         self
     }
 
@@ -133,9 +139,11 @@ impl Scenario {
         });
         let streams = self.traffic.iter().filter(|stream| stream.from_s >= self.duration_s);
         let faults = self.faults.iter().enumerate().filter(|(_, fault)| fault.at_s >= self.duration_s);
+        let attacks = self.attacks.iter().filter(|attack| attack.from_s >= self.duration_s);
         (accounts.into_iter())
             .chain(streams.map(|stream| format!("traffic {}: starts after the run has ended", stream.name)))
             .chain(faults.map(|(place, _)| format!("fault[{place}]: comes after the run has ended")))
+            .chain(attacks.map(|attack| format!("attack {}: starts after the run has ended", attack.name)))
             .collect()
     }
 
@@ -157,6 +165,12 @@ impl Scenario {
         }
         for (place, fault) in self.faults.iter().enumerate() {
             fault.check(&self.network).map_err(|bad| bad.within(format!("fault[{place}]")))?;
+        }
+        for (place, attack) in self.attacks.iter().enumerate() {
+            let unique = self.attacks[..place].iter().all(|earlier| earlier.name != attack.name);
+            require(unique, "name", "an earlier attack has it")
+                .and_then(|()| attack.check(self, place))
+                .map_err(|bad| bad.within(format!("attack[{place}]")))?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use super::BadScenario;
 /// What `--set` and `--rate-factor` ask for.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Overrides {
-    /// Each `KEY=VALUE`. A stream, event or fault goes by its name or its place from 0:
+    /// Each `KEY=VALUE`. A stream, event, attack or fault goes by its name or its place from 0:
     /// `traffic.checkout.rate=100`, `fault.0.at_s=3`.
     pub set: Vec<String>,
     /// Multiplies every rate.

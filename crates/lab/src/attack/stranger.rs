@@ -1,0 +1,133 @@
+//! Who attacks: their keys, their connections, and how they get what they need beforehand.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sb_audit::{Flaw, Sent};
+use sb_client::{Client, Connection};
+use sb_protocol::{Address, Bundle, BundleId, Name, Network, Salt, Status, Step, Wallet, action};
+use tokio::net::TcpSocket;
+
+use super::tally::Tally;
+use crate::{
+    clock::now_us,
+    scenario::{Attack, Scenario},
+    workload::issuer,
+};
+
+/// How many transactions are under way at a time while an attack is prepared.
+const LANDING_AT_ONCE: usize = 1_000;
+
+/// The strangers of one attack.
+pub(super) struct Stranger {
+    pub(super) scenario: Scenario,
+    pub(super) attack: Attack,
+    /// The attack's place in the scenario.
+    pub(super) place: usize,
+    /// A polite client, for before and after the attack.
+    pub(super) client: Client,
+    pub(super) network: Arc<Network>,
+    seed: u64,
+    gateway_urls: Vec<String>,
+    tally: Mutex<Tally>,
+}
+
+/// A wallet with its address, which is slow to work out.
+#[derive(Clone)]
+pub(super) struct Key {
+    pub(super) wallet: Wallet,
+    pub(super) address: Address,
+}
+
+impl From<Wallet> for Key {
+    fn from(wallet: Wallet) -> Self {
+        Self { address: wallet.address(), wallet }
+    }
+}
+
+impl Stranger {
+    pub(super) fn new(
+        scenario: &Scenario,
+        place: usize,
+        seed: u64,
+        network: &Arc<Network>,
+        gateway_urls: &[String],
+    ) -> Self {
+        Self {
+            scenario: scenario.clone(),
+            attack: scenario.attacks[place].clone(),
+            place,
+            client: Client::new(gateway_urls),
+            network: network.clone(),
+            seed,
+            gateway_urls: gateway_urls.to_vec(),
+            tally: Mutex::default(),
+        }
+    }
+
+    pub(super) fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("no holder panics")
+    }
+
+    /// The attack's keys take turns.
+    pub(super) fn key(&self, number: u64) -> Key {
+        let purpose = format!("stranger-{}", self.place);
+        Wallet::derive(self.seed, &purpose, number % u64::from(self.attack.keys)).into()
+    }
+
+    /// Opens the attack's connection `number`. They take turns at the gateways and at the addresses.
+    pub(super) async fn connect(&self, number: u16) -> Result<Connection> {
+        let url = &self.gateway_urls[usize::from(number) % self.gateway_urls.len()];
+        let Some(own) = number.checked_rem(self.attack.addresses) else {
+            return Ok(Connection::open(url).await?);
+        };
+        let [high, low] = own.to_be_bytes();
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::new(127, 1 + (self.place % 250) as u8, high, low), 0).into())?;
+        let gateway: SocketAddr = url.rsplit('/').next().unwrap_or(url).parse()?;
+        Ok(Connection::over(url, socket.connect(gateway).await?).await?)
+    }
+
+    /// A bundle that is unlike any other.
+    pub(super) fn bundle(&self, steps: Vec<Step>) -> Bundle {
+        let expires_at = (now_us() / 1_000_000) as u32 + self.attack.expires_s;
+        Bundle { network: self.network.name, steps, expires_at, salt: Salt(rand::random()) }
+    }
+
+    /// Signs a bundle, and puts it in the record.
+    pub(super) fn sign(&self, signer: &Key, bundle: Bundle) -> Sent {
+        let is_forged = bundle.steps.iter().any(|step| step.from != signer.address);
+        let sent = Sent {
+            id: Sent::id_of(&bundle, &self.network),
+            sent_ms: now_us() / 1000,
+            flaw: is_forged.then_some(Flaw::BadSignature),
+            signed: signer.wallet.sign(bundle),
+        };
+        self.tally().record.sent(&sent);
+        sent
+    }
+
+    /// Sends transactions politely, each of which must succeed. Returns their slots and ids.
+    pub(super) async fn land(&self, signer: &Key, all: Vec<Vec<Step>>) -> Result<Vec<(u64, BundleId)>> {
+        let land = |steps| async move {
+            let report = self.client.send_and_wait(self.sign(signer, self.bundle(steps)).signed).await?;
+            let Status::Applied { slot } = report.status else { bail!("it ended as {:?}", report.status) };
+            Ok((slot, report.id))
+        };
+        stream::iter(all).map(land).buffer_unordered(LANDING_AT_ONCE).try_collect().await
+    }
+
+    /// Has the issuer give each of the first `keys` this `amount` on each of `ledgers`.
+    pub(super) async fn fund(&self, keys: u32, ledgers: &[Name], amount: u64) -> Result<()> {
+        let issuer = Key::from(issuer(self.seed));
+        let issue =
+            |to, ledger| vec![Step { to, amount, ..Step::new(ledger, action::ISSUE, issuer.address) }];
+        let owners = (0..keys.into()).map(|number| self.key(number).address);
+        let issues = owners.flat_map(|owner| ledgers.iter().map(move |&ledger| issue(owner, ledger)));
+        self.land(&issuer, issues.collect()).await.map(drop)
+    }
+}
