@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, LinkId,
-    Name, Proof, Tree, Veto, Vote, root, sabotage::Bug,
+    Name, Network, Proof, Share, Tree, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,6 +16,18 @@ pub(crate) enum Fate {
     Vetoed(Name, Veto),
     /// One of its ledgers sealed without it, or did not vote in time.
     Missed,
+}
+
+/// A vote that passed [`Link::check_vote`]. A ledger refuses a whole certificate for one bad vote, so no
+/// other may get into the log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CheckedVote(Vote);
+
+impl CheckedVote {
+    /// The parts that it left out, by their place in the candidate.
+    pub(crate) fn vetoes(&self) -> &[(u32, Veto)] {
+        &self.0.vetoes
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -116,13 +128,36 @@ impl Link {
             .map(|it| (it.ledger, it.base, it.parts.iter().map(|&at| self.bundles[at as usize].id).collect()))
     }
 
+    /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, and its shares list all the rest.
+    pub fn check_vote(&self, network: &Network, ledger: Name, vote: Vote) -> Option<CheckedVote> {
+        let is_genuine = self.shares_after(self.place_of(ledger)?, &vote.vetoes)? == vote.shares
+            && vote.is_signed_by(network, ledger, self.id);
+        is_genuine.then_some(CheckedVote(vote))
+    }
+
+    /// The shares of the voter at `place`, unless its `vetoes` are out of order or out of range.
+    fn shares_after(&self, place: usize, vetoes: &[(u32, Veto)]) -> Option<Vec<Share>> {
+        let mut vetoes = vetoes.iter().peekable();
+        let mut shared = vec![Vec::new(); self.candidates.len()];
+        for (part, &index) in (0..).zip(&self.candidates[place].parts) {
+            if vetoes.next_if(|&&(vetoed, _)| vetoed == part).is_none() {
+                let Linked { id, ledgers, .. } = &self.bundles[index as usize];
+                let peers = ledgers.iter().map(|&peer| usize::from(peer)).filter(|&peer| peer != place);
+                peers.for_each(|peer| shared[peer].push(id));
+            }
+        }
+        let peers = self.candidates.iter().zip(shared).filter(|(_, ids)| !ids.is_empty());
+        let shares = peers.map(|(peer, ids)| Share { peer: peer.ledger, accepted: root(ids) });
+        vetoes.next().is_none().then(|| shares.collect())
+    }
+
     /// Takes the first word from `ledger`: its vote, or `None` if it sealed without this link.
     /// Returns the bundles that this decides.
-    pub(crate) fn record(&mut self, ledger: Name, vote: Option<Vote>) -> Vec<(BundleId, Fate)> {
+    pub(crate) fn record(&mut self, ledger: Name, vote: Option<CheckedVote>) -> Vec<(BundleId, Fate)> {
         let mut fates = Vec::new();
         let awaited = |&place: &usize| matches!(self.candidates[place].ballot, Ballot::Awaited);
         let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
-        let mut vetoes = vote.iter().flat_map(|vote| &vote.vetoes).peekable();
+        let mut vetoes = vote.iter().flat_map(CheckedVote::vetoes).peekable();
         for part in 0..self.candidates[place].parts.len() {
             let index = self.candidates[place].parts[part] as usize;
             let bundle = &mut self.bundles[index];
@@ -138,7 +173,7 @@ impl Link {
             };
             fates.extend(fate.and_then(|fate| self.decide(index, fate)));
         }
-        self.candidates[place].ballot = vote.map_or(Ballot::Missed, Ballot::Voted);
+        self.candidates[place].ballot = vote.map_or(Ballot::Missed, |vote| Ballot::Voted(vote.0));
         fates
     }
 

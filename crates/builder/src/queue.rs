@@ -4,14 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_protocol::{
-    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, Vote,
-    sabotage::Bug, wire,
+    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, sabotage::Bug, wire,
 };
 use sb_service::{Change, Core, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Link, link::Fate};
+use crate::{CheckedVote, Link, link::Fate};
 
 /// What every replica of a builder group must agree on before the first command.
 #[derive(Clone)]
@@ -32,8 +31,8 @@ pub struct QueueSetup {
 pub enum QueueCommand {
     /// Opens the link of `slot`, of the bundles with these `turns`, simulated on `bases`.
     Open { slot: u64, turns: Vec<u64>, bases: BTreeMap<Name, Base> },
-    /// Records the `vote` of `ledger` on the link of `slot`, or that it sealed without it.
-    Vote { slot: u64, ledger: Name, vote: Option<Vote> },
+    /// Records the `vote` of `ledger` on the link of `slot`, or that it gave no good one.
+    Vote { slot: u64, ledger: Name, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link of `slot`.
     Close { slot: u64 },
     /// Fails these bundles, but for any that is in an open link.

@@ -91,6 +91,12 @@ impl Role for Builder {
                 let Message::Vote { slot, ledger, vote } = Message::clone(message) else {
                     unreachable!("builders are sent only votes")
                 };
+                let check = |(vote, link): (_, &Link)| {
+                    link.check_vote(&self.scenario.network, ledger, vote)
+                        .expect("these ledgers vote honestly")
+                };
+                let vote =
+                    vote.zip(self.log.core().recent(slot).filter(|link| !link.is_decided())).map(check);
                 (own(QueueCommand::Vote { slot, ledger, vote }), Some(slot))
             }
             &Move::Fail { bundle } => {

@@ -82,6 +82,12 @@ impl Vote {
         Self { vetoes, shares, signature }
     }
 
+    /// Whether `voter` signed these shares for `link`.
+    pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkId) -> bool {
+        let digest = link.vote_digest(network.name, voter, &root(self.shares.iter().map(Share::leaf)));
+        network.ledger(voter).is_some_and(|voter| voter.key.signed(&digest, &self.signature))
+    }
+
     /// The tree over its shares, which serves all its peers.
     pub fn tree(&self) -> Tree {
         Tree::new(self.shares.iter().map(Share::leaf))

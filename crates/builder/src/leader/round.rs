@@ -17,7 +17,7 @@ use super::{
     simulation::{Doubtful, LedgerCopy, Simulated, simulate},
     staging::Staging,
 };
-use crate::QueueCommand;
+use crate::{CheckedVote, QueueCommand};
 
 /// How many bundles are drafted between two looks at what has arrived.
 const DRAFT_STEP: usize = 4096;
@@ -339,26 +339,32 @@ impl Round {
         response: Response,
     ) {
         self.voting.as_mut().map(|voting| voting.awaited.remove(&ledger));
-        let Response::Vote(vote) = response else {
+        let Some(vote) = checked_vote(cx, ledger, slot, response) else {
             self.caps.missed(ledger, parts.len());
             cx.propose(QueueCommand::Vote { slot, ledger, vote: None });
             return;
         };
         self.caps.kept_up(ledger);
-        self.admission.left_over(ledger, vote.vetoes.len());
+        self.admission.left_over(ledger, vote.vetoes().len());
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.remove(&ledger).unwrap_or_default();
-        for (id, veto) in
-            vote.vetoes.iter().filter_map(|&(index, veto)| Some((parts.get(index as usize)?, veto)))
-        {
+        for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {
             tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, ?veto, "vetoed");
-            ids.push(*id);
+            ids.push(id);
         }
         cx.propose(QueueCommand::Vote { slot, ledger, vote: Some(vote) });
         if let Some(doubtful) = Doubtful::new(cx, ledger, ids) {
             self.calls.push(ledgers.call(cx.host, ledger, doubtful.request(), Asked::Judge(doubtful)));
         }
     }
+}
+
+fn checked_vote(cx: &Context, ledger: Name, slot: u64, response: Response) -> Option<CheckedVote> {
+    let Response::Vote(vote) = response else { return None };
+    cx.core().recent(slot)?.check_vote(cx.network, ledger, vote).or_else(|| {
+        tracing::error!(%ledger, slot, "refused a vote");
+        None
+    })
 }
 
 /// Hands out the candidates of the open link that have no vote in the log.

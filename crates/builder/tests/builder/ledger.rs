@@ -1,15 +1,20 @@
 //! A ledger that keeps the slot's deadlines and votes for all that is staged, with no state of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sb_execution::{Key, Range, View};
-use sb_protocol::{Base, BundleId, GroupKey, LinkId, Name, Network, NodeId, Veto, Vote};
+use sb_protocol::{
+    Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote, root,
+};
 use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
 
-use crate::stage::BUILDER;
+use crate::stage::{BUILDER, key};
 
 /// How long it takes to check and log what is staged.
 const STAGING_MS: u64 = 30;
+
+/// Alters the true answer to a request.
+type Lie = Box<dyn Fn(&Request, &mut Response)>;
 
 pub(crate) struct Ledger {
     /// Its leader.
@@ -26,7 +31,10 @@ pub(crate) struct Ledger {
     pub(crate) vote_ms: u64,
     /// How many bundles it has been sent.
     pub(crate) checked: usize,
-    staged: BTreeSet<BundleId>,
+    /// The certificates that it has been sent.
+    pub(crate) certificates: Vec<Certificate>,
+    pub(crate) lie: Lie,
+    staged: BTreeMap<BundleId, Bundle>,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
 }
@@ -41,7 +49,9 @@ impl Ledger {
             ahead_ms: 0,
             vote_ms: 0,
             checked: 0,
-            staged: BTreeSet::new(),
+            certificates: Vec::new(),
+            lie: Box::new(|_, _| {}),
+            staged: BTreeMap::new(),
             calls: BTreeMap::new(),
         }
     }
@@ -78,7 +88,10 @@ impl Ledger {
         let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
             match self.respond(network, (came_ms, time_ms), &request) {
-                Some(response) => answers.push(Message::Answer { serial, stamp: self.stamp(), response }),
+                Some(mut response) => {
+                    (self.lie)(&request, &mut response);
+                    answers.push(Message::Answer { serial, stamp: self.stamp(), response });
+                }
                 None => drop(self.calls.insert(serial, (came_ms, request))),
             }
         }
@@ -96,7 +109,8 @@ impl Ledger {
             Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
             Request::Stage { ref bundles, .. } => {
                 self.checked += bundles.len();
-                self.staged.extend(bundles.iter().map(|it| it.bundle.id(network).unwrap()));
+                self.staged
+                    .extend(bundles.iter().map(|it| (it.bundle.id(network).unwrap(), it.bundle.clone())));
                 Response::Staged(vec![true; bundles.len()])
             }
             Request::Read { slot, .. } if time_ms < slot * network.slot_ms + self.cut_ms => {
@@ -119,16 +133,29 @@ impl Ledger {
                 Response::Base { base: Base { slot, ..Base::default() }, views }
             }
             Request::Offer { base, ref parts } => {
-                let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains(id));
+                let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
                 let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
-                Response::Vote(Vote::sign(&GroupKey::from_secret([1; 32]), signer, vetoes, Vec::new()))
+                Response::Vote(Vote::sign(&key(), signer, vetoes, self.shares(parts)))
             }
             Request::Recall(ref ids) => {
-                Response::Staged(ids.iter().map(|id| self.staged.contains(id)).collect())
+                Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
             }
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
+            Request::Settle(ref certificate) => {
+                self.certificates.push(certificate.clone());
+                Response::Done
+            }
             _ => Response::Done,
         })
+    }
+
+    fn shares(&self, parts: &[BundleId]) -> Vec<Share> {
+        let mut shared = BTreeMap::<_, Vec<_>>::new();
+        for (id, bundle) in parts.iter().filter_map(|id| self.staged.get_key_value(id)) {
+            bundle.ledgers().into_iter().for_each(|peer| shared.entry(peer).or_default().push(id));
+        }
+        shared.remove(&self.id.group);
+        shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect()
     }
 }

@@ -17,6 +17,7 @@ use sb_service::{Core, Message, Request, Response};
 
 use crate::ledger::Ledger;
 
+pub(crate) const NETWORK: Name = Name::new("test");
 pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), number: 0 };
 pub(crate) const LEDGERS: [Name; 3] = [Name::new("a"), Name::new("b"), Name::new("c")];
 /// The time at which each test begins: the start of a slot.
@@ -63,7 +64,7 @@ pub(crate) struct Stage {
     builder: Builder,
     machine: Machine,
     disk: Arc<MemoryDisk>,
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     ledgers: BTreeMap<Name, Ledger>,
     /// What the gateway has been told of its calls to save.
     verdicts: Vec<Result<BundleId, Refusal>>,
@@ -149,6 +150,15 @@ impl Stage {
         self.machine.uptime_ms - from_ms
     }
 
+    /// Whether the builder gives a gateway its share of the bundle's receipt.
+    pub(crate) fn has_commit_proof(&mut self, id: BundleId) -> bool {
+        self.serial += 1;
+        let request = Request::CommitProof(id).into();
+        self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
+        let is_proof = |sent: &_| matches!(sent, Message::Answer { response: Response::CommitProof(_), .. });
+        self.machine.sent.iter().any(|(_, sent)| is_proof(sent))
+    }
+
     /// Sends a bundle with a payment on each of `ledgers`.
     pub(crate) fn save(&mut self, ledgers: [Name; 2]) -> Result<BundleId, Refusal> {
         self.save_many(ledgers, 1).remove(0)
@@ -220,7 +230,7 @@ impl Stage {
     }
 }
 
-fn key() -> GroupKey {
+pub(crate) fn key() -> GroupKey {
     GroupKey::from_secret([1; 32])
 }
 
@@ -228,7 +238,7 @@ fn network() -> Network {
     let ledger =
         |name| LedgerInfo { name, kind: kind::PAYMENTS, key: key().public(), members: vec![0, 1, 2] };
     Network {
-        name: Name::new("test"),
+        name: NETWORK,
         revision: 1,
         slot_ms: 1000,
         delay_ms: 0,
