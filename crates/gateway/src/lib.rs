@@ -7,7 +7,7 @@
 //! and delivers [`Gateway::take_outputs`]. Every call gets exactly one [`Output::Answer`].
 //!
 //! - **Sends** are checked as far as is cheap, and go to their home in batches. The leader checks
-//!   signatures and time, and gives the ids. A refusal that depends on the moment is passed on only if
+//!   signatures and time. A refusal that depends on the moment is passed on only if
 //!   no earlier attempt can have been saved; otherwise the client hears *outcome unknown*.
 //! - **Outcomes** come as notices for watched bundles. After a change of leader or a lost notice,
 //!   all of that group's are asked for again.

@@ -211,7 +211,7 @@ impl Gateway {
         slips.iter().for_each(|slip| group.saving.remove(slip.arrived_ms));
         group.probation.let_through -= slips.iter().filter(|slip| slip.pass == Pass::Unproven).count();
         match response {
-            Some(Response::Saved(verdicts)) if verdicts.len() == slips.len() => {
+            Some(Response::Saved(verdicts)) => {
                 group.saving.note_answers(slips.len());
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
                     if matches!(verdict, Err(Refusal::Overloaded { .. })) {

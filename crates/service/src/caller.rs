@@ -8,7 +8,7 @@ use std::{
 use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
-use crate::{Message, Pulse, Request, Response, Route, Stamp};
+use crate::{Message, Pulse, Request, Response, Route, Stamp, Trouble};
 
 /// Between pings to a leader.
 const PING_MS: u64 = 100;
@@ -37,7 +37,7 @@ pub enum CallEvent<T> {
         tag: T,
         /// What was asked.
         request: Arc<Request>,
-        /// The answer.
+        /// The answer, or [`Trouble::Unavailable`] in place of one that does not fit the request.
         response: Response,
         /// Whether an earlier attempt was sent, which may have taken effect.
         repeated: bool,
@@ -164,7 +164,7 @@ impl<T> Caller<T> {
         let now_ms = host.uptime_ms();
         let mut again = Vec::new();
         match message {
-            Message::Answer { serial, stamp, response } => {
+            Message::Answer { serial, stamp, mut response } => {
                 // Any attempt's answer will do. If only the last counted, pongs that overtook the
                 // answers could keep a call open for ever.
                 let Some(call) = group.calls.remove(&(serial - serial % SERIALS_PER_CALL)) else { return };
@@ -173,6 +173,10 @@ impl<T> Caller<T> {
                 // A notice that overtook this answer may have been about a bundle that it names.
                 group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
                 let repeated = attempts > 1;
+                if !response.fits(&request, &self.network, host.signature_code()) {
+                    tracing::warn!(%from, "an answer does not fit its question");
+                    response = Response::Trouble(Trouble::Unavailable);
+                }
                 self.events.push_back(CallEvent::Answer {
                     group: from.group,
                     tag,

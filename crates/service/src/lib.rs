@@ -22,6 +22,7 @@
 //! Final statuses, in stream 0 of the store, the group's time, and how many builder groups its
 //! leaders have known of. A core's streams start at [`FIRST_FREE_STREAM`].
 
+mod answers;
 mod caller;
 mod checker;
 mod context;
