@@ -49,8 +49,7 @@ fn judge(
     signed: &SignedBundle,
     outcomes: &mut Vec<(BundleId, Status)>,
 ) -> Result<(BundleId, Status), Refusal> {
-    let mut id = BundleId::default();
-    id.0[24..].copy_from_slice(&signed.bundle.salt.0);
+    let id = id_of(signed);
     if signed.bundle.salt.0[0] == Fate::LandedBefore as u8 {
         return Ok((id, APPLIED));
     }

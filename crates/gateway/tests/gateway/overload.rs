@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem, ops::Range};
 
 use sb_client::{ApiError, Item, api::SendBundles};
-use sb_protocol::{BundleId, Refusal};
+use sb_protocol::Refusal;
 use sb_service::Response;
 
 use crate::stage::*;
@@ -34,12 +34,13 @@ struct Second {
 fn play(leader: &Leader, rates_per_s: &[u64]) -> Vec<Vec<Second>> {
     let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
     let mut seconds = vec![vec![Second::default(); SECONDS as usize]; rates_per_s.len()];
-    let (mut saved, mut outcomes) = (0u64, Vec::new());
+    let (mut salts, mut outcomes) = (0.., Vec::new());
     stage.pass(900);
     for now_ms in (0..SECONDS * 1000 + 3000).step_by(TICK_MS as usize) {
         for (index, rate) in rates_per_s.iter().enumerate().filter(|_| now_ms < SECONDS * 1000) {
             stage.origin = client(index as u64, 1);
-            calls.push((index, now_ms, stage.send((0..rate * TICK_MS / 1000).map(payment), None)));
+            let bundles = salts.by_ref().take((rate * TICK_MS / 1000) as usize).map(payment);
+            calls.push((index, now_ms, stage.send(bundles, None)));
         }
         stage.pass(TICK_MS);
         if now_ms % 1000 == 0 {
@@ -52,10 +53,8 @@ fn play(leader: &Leader, rates_per_s: &[u64]) -> Vec<Vec<Second>> {
                 queue.pop_front_if(|(due_ms, asked)| *due_ms <= now_ms && asked.bundles().len() <= work)
             {
                 work -= asked.bundles().len();
-                let save = |_| {
-                    saved += 1;
-                    let mut id = BundleId::default();
-                    id.0[24..].copy_from_slice(&saved.to_be_bytes());
+                let save = |bundle| {
+                    let id = id_of(bundle);
                     outcomes.push((id, APPLIED));
                     Ok((id, PENDING))
                 };

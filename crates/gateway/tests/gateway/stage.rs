@@ -1,6 +1,10 @@
 //! A gateway on a clock that tests move, with leaders that answer pings and nothing else.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    net::Ipv4Addr,
+    sync::{Arc, LazyLock},
+};
 
 use sb_client::{
     ApiError, Item, Method, Report,
@@ -59,7 +63,8 @@ pub(crate) fn purchase(salt: u64) -> SignedBundle {
 }
 
 pub(crate) fn id_of(signed: &SignedBundle) -> BundleId {
-    signed.bundle.id(&network(1)).unwrap()
+    static NETWORK: LazyLock<Network> = LazyLock::new(|| network(1));
+    signed.bundle.id(&NETWORK).unwrap()
 }
 
 pub(crate) fn client(connection: u64, host: u8) -> Origin {
