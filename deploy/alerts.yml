@@ -25,6 +25,17 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has refused a certificate" }
 
+      - alert: ReplicaHasDiverged
+        expr: superbuilder_diverged == 1
+        labels: { severity: page }
+        annotations: { summary: "The state of {{ $labels.node }} differs from its group's, so it has stopped" }
+
+      - alert: ReplicasDisagree
+        expr: superbuilder_disputed_by > 0
+        for: 5s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} has no majority with the same state" }
+
       - alert: BundlesWaitForALedger
         expr: min_over_time(superbuilder_backlog[1m]) > 1000 and deriv(superbuilder_backlog[1m]) > 50
         labels: { severity: page }

@@ -74,8 +74,8 @@ that speed it uses more memory than simply holding every account. So state stays
 - A registry holds about 50 bytes for each id that has not expired. At 150,000 ids a second that all live the full ten minutes, that
   is 4.5 GB by arithmetic, and as much journal to read at a restart. Wallets that choose short lives cost little.
 - A shelf keeps the place of each late record in memory until it is pruned, so they must stay rare.
-- A checksum says that a frame is what some replica wrote there. Nothing compares replicas, so a state machine that is not
-  deterministic would go unnoticed here. The simulator and the audit look for that.
+- A checksum says that a frame is what some replica wrote there. That replicas wrote the same is checked by a digest:
+  see [divergence.md](divergence.md).
 
 ## How it is tested
 

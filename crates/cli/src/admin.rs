@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use sb_node::admin::Operation;
 use sb_node::deploy::{self, Deployment, Host, Role};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Name, NodeId};
@@ -131,6 +132,11 @@ enum Upkeep {
         /// The replica, such as payments-0/2.
         node: NodeId,
     },
+    /// Erase the state of a replica that has diverged, and have it fetch its peers'.
+    Rebuild {
+        /// The replica, such as payments-0/2.
+        node: NodeId,
+    },
     /// Have nodes read their `[policy]` and their host's network file again.
     Reload {
         /// Only the nodes of these groups.
@@ -190,6 +196,7 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
                 .for_each(|id| println!("{id} now leads."));
         }
         Upkeep::Lead { node } => deploy::make_leader(&admin, &file, node, patience).await?,
+        Upkeep::Rebuild { node } => admin.operate(node, Operation::Rebuild).await?,
         Upkeep::Reload { groups } => {
             for id in nodes_of(&file, &groups)? {
                 admin.reload(id).await?;

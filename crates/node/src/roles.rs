@@ -138,6 +138,7 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
         replica.members.iter().filter(|member| replica.leading && member.standing != Some(Standing::Good));
     let mut troubles: Vec<String> = unwell
         .map(|member| match member.standing {
+            Some(Standing::Diverged) => format!("the state of replica {} has diverged", member.number),
             Some(_) => format!("replica {} is not in good standing", member.number),
             None => format!("replica {} does not answer", member.number),
         })
@@ -155,6 +156,8 @@ fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
     let gauges = [
         ("voters", voters.count() as f64),
         ("good_voters", good_voters.count() as f64),
+        ("diverged", u8::from(replica.standing == Standing::Diverged).into()),
+        ("disputed_by", replica.disputed_by.len() as f64),
         ("commit_index", replica.commit_index as f64),
         ("applied_index", replica.applied_index as f64),
         ("checkpoint_index", replica.checkpoint_index as f64),

@@ -22,6 +22,7 @@ pub(crate) struct Started {
     pub(crate) log: Recovered,
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) is_checkpoint_damaged: bool,
+    pub(crate) has_diverged: bool,
 }
 
 /// The type by which a replica knows its own jobs from its role's.

@@ -7,7 +7,7 @@
 //! | module | what |
 //! | --- | --- |
 //! | `log`, `wal` | the log in memory and on disk, with one fsync for each batch |
-//! | `consensus` | timers, rule 9, members, handing over to a fitter replica |
+//! | `consensus` | timers, rule 9, members, handing over to a fitter replica, comparing states |
 //! | `keeper` | the machine and its store: loading, checkpoints, fetching from peers |
 //! | `peer`, `clock` | what pings tell of each peer, and the group's time (rule 8) |
 //!
@@ -26,6 +26,8 @@
 //! 5. **Only [`found`] founds a group.** Empty disks never do.
 //! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
 //!    once. A leader that is merely slow hands over.
+//! 7. **Replicas compare a digest of their states.** Raft does not pass between two that differ, and one
+//!    that differs from a majority gives up its state until an operator rebuilds it.
 //!
 //! # What it persists
 //!
@@ -34,6 +36,7 @@
 //! | `marker` | twice: the format's version, the network, the node, and the founders if it is one |
 //! | `log-NUMBER-SALT` | checksummed entries, and after each batch the term, the vote and where the log ends |
 //! | `store-*` | the machine's state, as `sb-store` keeps it, with each checkpoint's position and members |
+//! | `diverged` | nothing: it says that the store has been given up |
 
 mod clock;
 mod config;

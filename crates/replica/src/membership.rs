@@ -59,6 +59,8 @@ pub enum Operation {
     /// Rule 9's override: this replica trusts its disk, and retires every other member. Whatever
     /// only they held is lost, acknowledged or not. They must stay stopped.
     Override,
+    /// Erases the state of a replica that differs from its peers, and fetches theirs. Its log stays.
+    Rebuild,
 }
 
 /// Why an [`Operation`] was refused.
@@ -95,4 +97,7 @@ pub enum OperationError {
     /// The override is for a group that cannot go on without it.
     #[error("the group has a leader, so nothing needs overriding")]
     HasLeader,
+    /// A state is erased only if there is reason to doubt it.
+    #[error("this replica has neither diverged nor been stopped by a peer whose state differs")]
+    NotDiverged,
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Membership, Standing,
+    consensus::Digest,
     keeper::Transfer,
     log::{Entry, Payload, Position},
 };
@@ -28,6 +29,7 @@ pub(crate) enum Message {
         to: Incarnation,
         /// The sender's uptime.
         sent_ms: u64,
+        digest: Option<Digest>,
         message: RaftMessage,
     },
     /// Asks for the entry at this position and some before it.
@@ -68,6 +70,7 @@ pub(crate) struct Pong {
     /// The sender's steady clock.
     pub(crate) clock_ms: i64,
     pub(crate) report: Report,
+    pub(crate) digest: Option<Digest>,
     /// From a leader: this entry was committed after the asker's start, and without it.
     pub(crate) admitted_at: Option<Position>,
     /// From a leader: the asker needs entries up to this index, which the leader no longer has.

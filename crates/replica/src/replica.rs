@@ -109,7 +109,7 @@ impl<M: Machine> Replica<M> {
         self.is_stirred = true;
         match outcome? {
             Finished::Started(started) => {
-                let anchor = self.keeper.start(host, started.checkpoint, started.is_checkpoint_damaged);
+                let anchor = self.keeper.start(host, &started);
                 self.consensus.start(host, &anchor, self.keeper.local(), started.log);
                 self.has_started = true;
             }
@@ -243,6 +243,16 @@ impl<M: Machine> Replica<M> {
         self.consensus.standing()
     }
 
+    /// The index of the last entry that the machine has applied.
+    pub fn applied_index(&self) -> u64 {
+        self.keeper.local().applied
+    }
+
+    /// The index up to which a majority is known to have had the same state as this replica.
+    pub fn confirmed_index(&self) -> u64 {
+        self.consensus.confirmed_index()
+    }
+
     /// The Raft term.
     pub fn term(&self) -> u64 {
         self.consensus.term()
@@ -269,7 +279,7 @@ impl<M: Machine> Replica<M> {
 
     /// Begins a checkpoint if one is due. Call it at a quiet moment of each slot, on every replica.
     pub fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
-        self.keeper.checkpoint_if_due(host);
+        self.keeper.checkpoint_if_due(host, &self.consensus);
     }
 
     /// Takes the error of a read from the store. Damage is fetched again; any other stops the node.
@@ -296,6 +306,7 @@ impl<M: Machine> Replica<M> {
             id: self.config.id,
             standing: consensus.standing(),
             waiting_for: status::waiting_for(consensus, local, self.keeper.bytes_to_fetch()),
+            disputed_by: consensus.disputed_by(),
             leading: self.is_leading(),
             leader: self.leader(),
             term: self.term(),
@@ -315,7 +326,15 @@ impl<M: Machine> Replica<M> {
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
         self.is_stirred = true;
-        self.consensus.operate(host, operation)
+        if operation != Operation::Rebuild {
+            return self.consensus.operate(host, operation);
+        }
+        let is_stopped_by_dispute = !self.is_leading() && !self.consensus.disputed_by().is_empty();
+        if self.keeper.local().absence != Some(Standing::Diverged) && !is_stopped_by_dispute {
+            return Err(OperationError::NotDiverged);
+        }
+        self.keeper.rebuild(host);
+        Ok(())
     }
 }
 
@@ -327,5 +346,6 @@ fn read_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Outcome {
         Err(StoreError::DamagedManifest) => (None, true),
         Err(error) => return Err(keeper::fatal(error)),
     };
-    Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged })))
+    let has_diverged = keeper::has_diverged(disk)?;
+    Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged, has_diverged })))
 }

@@ -18,6 +18,8 @@ pub enum Standing {
     CatchingUp,
     /// It is a full member.
     Good,
+    /// Its state differs from that of a majority. It takes no part until an operator rebuilds it.
+    Diverged,
     /// It has been removed from the group, and can be stopped.
     Retired,
 }
@@ -31,6 +33,8 @@ pub struct ReplicaStatus {
     pub standing: Standing,
     /// What it waits for, in words. `None` in good standing under a leader.
     pub waiting_for: Option<String>,
+    /// The members whose state differs from its own, while no majority has shown who is right.
+    pub disputed_by: Vec<u16>,
     /// Whether it leads.
     pub leading: bool,
     /// The leader, as far as it knows.
@@ -87,8 +91,15 @@ pub(crate) fn members(consensus: &Consensus, me: u16, now_ms: u64) -> Vec<Member
 }
 
 pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u64) -> Option<String> {
-    let unanswered = consensus.unanswered();
+    let (unanswered, disputed_by) = (consensus.unanswered(), consensus.disputed_by());
     Some(match consensus.standing() {
+        Standing::Diverged => "an operator, since its state has diverged from its group's: give it the same \
+                               program as its peers, then run `superbuilder admin rebuild` on it"
+            .into(),
+        _ if !disputed_by.is_empty() => format!(
+            "a majority to agree, since its state differs from that of replicas {disputed_by:?}: start any \
+             that is down, or correct the wrong ones and run `superbuilder admin rebuild` on them"
+        ),
         Standing::Good if consensus.leader().is_some() => return None,
         Standing::Good => "a leader, which takes a majority in good standing".into(),
         Standing::Retired => "nothing: it has been removed from its group".into(),

@@ -1,6 +1,6 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Lead`].
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
 use sb_protocol::{BundleId, Name, Network, NodeId, wire};
@@ -16,6 +16,9 @@ use crate::{
     lobby::Lobby,
 };
 
+/// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
+const MAX_UNCONFIRMED_POLLS: usize = 64;
+
 /// One replica of a group whose leader is an `L`.
 pub struct Server<L: Leader> {
     group: Name,
@@ -25,6 +28,8 @@ pub struct Server<L: Leader> {
     lobby: Option<Lobby>,
     lead: Option<(Lead<L>, Office)>,
     recent_calls: RecentCalls,
+    /// Answers to gateways' polls, each with the index of the state that it was read from.
+    unconfirmed_polls: VecDeque<(u64, NodeId, Message)>,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
     log_ahead_ms: u64,
 }
@@ -47,6 +52,7 @@ impl<L: Leader> Server<L> {
             lobby: None,
             lead: None,
             recent_calls: RecentCalls::default(),
+            unconfirmed_polls: VecDeque::new(),
             log_ahead_ms: 0,
         })
     }
@@ -177,6 +183,7 @@ impl<L: Leader> Server<L> {
             }
         }
         self.tend_lobby(host);
+        self.send_confirmed_polls(host);
         Ok(any)
     }
 
@@ -204,7 +211,7 @@ impl<L: Leader> Server<L> {
             Message::Check { job, bundles } if from.group == self.group => {
                 return check_here(host, &self.network, (job, Some(from)), bundles);
             }
-            Message::Poll { ids } if from.is_gateway() => return self.answer_poll(host, from, &ids),
+            Message::Poll { ids } if from.is_gateway() => return self.answer_poll(from, &ids),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
             _ => {}
         }
@@ -214,7 +221,7 @@ impl<L: Leader> Server<L> {
         }
     }
 
-    fn answer_poll(&self, host: &mut dyn Host, gateway: NodeId, ids: &[BundleId]) {
+    fn answer_poll(&mut self, gateway: NodeId, ids: &[BundleId]) {
         let Some((machine, _)) = self.replica.machine().filter(|_| self.replica.standing() == Standing::Good)
         else {
             return;
@@ -224,8 +231,20 @@ impl<L: Leader> Server<L> {
         let outcomes: Vec<_> = own
             .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_final())?)))
             .collect();
-        if !outcomes.is_empty() {
-            Message::Polled { outcomes }.send(host, gateway);
+        if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
+            let index = self.replica.applied_index();
+            self.unconfirmed_polls.push_back((index, gateway, Message::Polled { outcomes }));
+        }
+    }
+
+    /// Any one replica's answer to a poll is believed, so it waits until a majority has had the same state.
+    fn send_confirmed_polls(&mut self, host: &mut dyn Host) {
+        if self.replica.machine().is_none() {
+            self.unconfirmed_polls.clear();
+        }
+        let confirmed = self.replica.confirmed_index();
+        while let Some((_, gateway, answer)) = self.unconfirmed_polls.pop_front_if(|it| it.0 <= confirmed) {
+            answer.send(host, gateway);
         }
     }
 

@@ -13,7 +13,8 @@
 //! Each structure appends to a few *streams* of a [`Store`]. A stream's bytes depend only on the
 //! calls made to its structure, never on when the replica wrote, checkpointed or restarted. So as
 //! long as every call, pruning included, follows from the Raft log, streams are identical on all
-//! replicas of a group, and any peer can supply any piece of them.
+//! replicas of a group, and any peer can supply any piece of them. Replicas check that it is so by
+//! comparing their [`Store::digest`].
 //!
 //! Appending is a memory operation. [`Store::take_writes`] hands out a job that writes what has
 //! gathered, without syncing. Only whole checksummed *frames* are written, each once, so a torn

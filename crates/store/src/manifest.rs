@@ -29,12 +29,14 @@ pub struct Manifest {
     pub(crate) streams: Vec<StreamSummary>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamSummary {
     pub(crate) start: u64,
     pub(crate) end: u64,
     /// The bytes after the last whole frame.
     pub(crate) tail: Bytes,
+    /// A CRC-32 of all that was ever appended.
+    pub(crate) checksum: u32,
     /// The bookkeeping of the structure that owns the stream.
     pub(crate) note: Bytes,
 }

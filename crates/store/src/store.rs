@@ -75,8 +75,8 @@ impl Store {
         Ok(!Segment::list(disk)?.is_empty())
     }
 
-    /// Removes all the store's files.
-    fn erase(disk: &dyn Disk) -> io::Result<()> {
+    /// Removes all the store's files. Blocks.
+    pub fn erase(disk: &dyn Disk) -> io::Result<()> {
         Manifest::remove(disk)?;
         Segment::list(disk)?.iter().try_for_each(|segment| disk.remove(&segment.file))?;
         disk.sync_directory()
@@ -95,7 +95,7 @@ impl Store {
             metadata: metadata.into(),
             head: head.into(),
             layout: self.config.layout,
-            streams: self.streams.iter().map(|stream| stream.summary(&self.disk)).collect(),
+            streams: self.streams.iter_mut().map(|stream| stream.summary(&self.disk)).collect(),
         };
         self.job(Some(manifest))
     }
@@ -106,6 +106,16 @@ impl Store {
             self.unfinished_jobs -= 1;
             self.streams.iter_mut().zip(&written.frames).for_each(|(stream, frames)| stream.release(*frames));
         }
+    }
+
+    /// Covers all that was ever appended, so it is the same on replicas that have applied the same log.
+    /// It costs only a checksum of what is new. It would reveal a fault, but not a forgery.
+    pub fn digest(&mut self) -> u64 {
+        // An odd multiplier loses no difference. An empty stream adds nothing, as it may not exist yet.
+        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+        self.streams.iter_mut().rfold(0, |digest: u64, stream| {
+            (digest ^ stream.end() << 32 ^ u64::from(stream.checksum())).wrapping_mul(MULTIPLIER)
+        })
     }
 
     /// How much waits in memory for the disk. The caller bounds it by refusing new work.

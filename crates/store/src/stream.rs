@@ -58,13 +58,16 @@ pub(crate) struct Stream {
     chunks: Arc<VecDeque<Chunk>>,
     newest: Vec<u8>,
     newest_offset: u64,
+    /// A CRC-32 of all that was ever appended, but for what `newest` holds from `unchecked_from` on.
+    checksum: u32,
+    unchecked_from: usize,
     /// The bookkeeping of the structure that owns the stream.
     pub(crate) note: Bytes,
 }
 
 impl Stream {
     pub(crate) fn new(id: StreamId, layout: Layout) -> Self {
-        Self::open(id, layout, &StreamSummary { start: 0, end: 0, tail: Bytes::new(), note: Bytes::new() })
+        Self::open(id, layout, &StreamSummary::default())
     }
 
     pub(crate) fn open(id: StreamId, layout: Layout, summary: &StreamSummary) -> Self {
@@ -76,12 +79,21 @@ impl Stream {
             chunks: Arc::default(),
             newest: summary.tail.to_vec(),
             newest_offset: summary.end - summary.tail.len() as u64,
+            checksum: summary.checksum,
+            unchecked_from: summary.tail.len(),
             note: summary.note.clone(),
         }
     }
 
     pub(crate) fn end(&self) -> u64 {
         self.newest_offset + self.newest.len() as u64
+    }
+
+    /// A CRC-32 of all that was ever appended. Each byte is read for it once.
+    pub(crate) fn checksum(&mut self) -> u32 {
+        self.checksum = extend_checksum(self.checksum, &self.newest[self.unchecked_from..]);
+        self.unchecked_from = self.newest.len();
+        self.checksum
     }
 
     /// The frames that are on disk and still wanted.
@@ -109,6 +121,7 @@ impl Stream {
             return self.append_with(|buffer| buffer.extend_from_slice(&bytes));
         }
         self.close_newest();
+        self.checksum = extend_checksum(self.checksum, &bytes);
         self.push_chunk(bytes);
     }
 
@@ -144,11 +157,17 @@ impl Stream {
         }
     }
 
-    pub(crate) fn summary(&self, disk: &Arc<dyn Disk>) -> StreamSummary {
+    pub(crate) fn summary(&mut self, disk: &Arc<dyn Disk>) -> StreamSummary {
         let end = self.end();
         let mut tail = Vec::new();
         self.reader(disk).read_memory(end - end % self.layout.payload_bytes()..end, &mut tail);
-        StreamSummary { start: self.start, end, tail: tail.into(), note: self.note.clone() }
+        StreamSummary {
+            start: self.start,
+            end,
+            tail: tail.into(),
+            checksum: self.checksum(),
+            note: self.note.clone(),
+        }
     }
 
     fn chunk_bytes(&self) -> usize {
@@ -156,6 +175,7 @@ impl Stream {
     }
 
     fn close_newest(&mut self) {
+        (self.checksum, self.unchecked_from) = (self.checksum(), 0);
         // The slack lets the append that fills a chunk do so without moving it.
         let empty = Vec::with_capacity(self.chunk_bytes() + self.chunk_bytes() / 16);
         let full = mem::replace(&mut self.newest, empty);
@@ -167,6 +187,15 @@ impl Stream {
         self.newest_offset = chunk.end();
         Arc::make_mut(&mut self.chunks).push_back(chunk);
     }
+}
+
+fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
+    if bytes.is_empty() {
+        return checksum;
+    }
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(bytes);
+    hasher.finalize()
 }
 
 /// A stream as it was at one moment.

@@ -8,9 +8,9 @@ use sb_host::Point;
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_lab::scenario::{Overrides, Scenario};
 use sb_node::admin::{Admin, AdminError};
-use sb_node::{Credentials, HostFolder, NodeConfig, OperatorFolder, Peers, Strike, Switches};
+use sb_node::{Credentials, HostFolder, NetworkFile, NodeConfig, OperatorFolder, Peers, Strike, Switches};
 use sb_protocol::action::kind;
-use sb_protocol::{NodeId, PartStatus, Reason, Status};
+use sb_protocol::{Genesis, NodeId, PartStatus, Reason, Status, wire};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -145,6 +145,53 @@ async fn a_full_disk_stops_a_node_and_loses_nothing() {
             "{last_words}"
         );
     }
+    load.flows().await;
+    load.check().await;
+}
+
+/// Another opening state stands in for a program with other rules.
+#[tokio::test]
+async fn a_replica_that_diverges_raises_an_alarm_until_it_is_rebuilt() {
+    let lab = Lab::start().await;
+    let (odd, host) = (id("payments-0/2"), lab.host());
+    let load = Load::start(lab.client.clone()).await;
+    lab.local.kill(odd).await;
+    let (other, folder) = (Genesis::default(), host.node_folder(odd));
+    let mut file = NetworkFile::load(&host.network_file()).unwrap();
+    file.genesis = NetworkFile::new(file.network.clone(), &other).genesis;
+    file.save(&folder.join("other.toml")).unwrap();
+    fs::write(folder.join("other.bin"), wire::encode(&other)).unwrap();
+    NodeConfig::edit(&host.config_file(odd), |config| {
+        (config.network, config.genesis) = ("other.toml".into(), Some("other.bin".into()));
+    })
+    .unwrap();
+    for file in fs::read_dir(lab.local.data_directory(odd)).unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("store-") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    lab.local.restart(odd).unwrap();
+
+    let run = async |arguments: &[&str]| {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(arguments).arg("--operator").arg(lab.directory.path().join("operator"));
+        let output = command.output().await.unwrap();
+        (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    };
+    let alarm = async || Some(run(&["status"]).await).filter(|(_, text)| text.contains("admin rebuild"));
+    assert!(!eventually("status tells", alarm).await.0);
+    let has_stopped = async || {
+        let alarm = format!("superbuilder_diverged{{group=\"payments-0\",node=\"{odd}\"}} 1\n");
+        lab.get(odd, "/metrics").await.1.contains(&alarm).then_some(())
+    };
+    eventually("it has stopped", has_stopped).await;
+    assert!(lab.await_health(odd, 503).await.contains("diverged"));
+    load.flows().await;
+
+    assert!(!run(&["admin", "rebuild", "payments-0/1"]).await.0);
+    assert!(run(&["admin", "rebuild", "payments-0/2"]).await.0);
+    lab.await_health(odd, 200).await;
+    assert!(run(&["admin", "lead", "payments-0/2"]).await.0);
     load.flows().await;
     load.check().await;
 }

@@ -82,7 +82,7 @@ impl Deployment {
         let chosen = statuses.remove(&survivor).with_context(|| format!("there is no node {survivor}"))??;
         let own = chosen.role.replica.with_context(|| format!("{survivor} is not a replica"))?;
         ensure!(
-            !matches!(own.standing, Standing::Loading | Standing::Fetching),
+            !matches!(own.standing, Standing::Loading | Standing::Fetching | Standing::Diverged),
             "{survivor} has no state to go on from"
         );
         for other in statuses.values().flatten().filter_map(|status| status.role.replica.as_ref()) {

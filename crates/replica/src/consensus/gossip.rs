@@ -74,6 +74,7 @@ impl Consensus {
             ping,
             clock_ms: now_ms as i64 + self.clock.offset_ms(now_ms),
             report: self.report(now_ms),
+            digest: self.digest_for(from),
             admitted_at: self.admission(from).filter(|entry| is_known && entry.index <= self.commit()),
             dropped_up_to: (is_known && self.has_stranded(from)).then(|| self.log().base().index),
         };
@@ -114,6 +115,7 @@ impl Consensus {
             self.is_retired = true;
             self.step_aside(0);
         }
+        self.hear_digest(from, pong.digest, now_ms);
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
         // There may be no leader to say so, as when one has just committed its own removal.
         if self.lead.is_none() && self.log().passes_through(pong.report.commit) {

@@ -73,6 +73,7 @@ impl Consensus {
         let now_ms = host.uptime_ms();
         match operation {
             Operation::Override => self.override_rule(now_ms),
+            Operation::Rebuild => unreachable!("the keeper takes this"),
             _ if self.opening().is_none() => Err(OperationError::NotLeading),
             Operation::AddMember(number) => self.add(number),
             Operation::RemoveMember(number) => self.remove(number, now_ms),

@@ -3,6 +3,7 @@
 //! `raft` is never ticked. Its timers are kept here in milliseconds, so it uses no randomness, a
 //! pause cannot turn into a burst of ticks, and an idle replica sleeps until its next deadline.
 
+mod divergence;
 mod election;
 mod fitness;
 mod gossip;
@@ -21,7 +22,10 @@ use raft::{
 use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
-use self::{election::Election, lead::Lead, mend::Mend, outbox::Outbox, rejoin::Floor};
+pub(crate) use self::divergence::Digest;
+use self::{
+    divergence::Comparisons, election::Election, lead::Lead, mend::Mend, outbox::Outbox, rejoin::Floor,
+};
 use crate::{
     Membership, ReplicaConfig, Standing,
     clock::Clock,
@@ -44,9 +48,11 @@ const MAX_BUSY_MS: u64 = 400;
 /// How the machine stands, as far as consensus cares.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Local {
-    /// `Loading` or `Fetching` while there is no machine.
+    /// `Loading`, `Fetching` or `Diverged` while there is no machine.
     pub(crate) absence: Option<Standing>,
     pub(crate) applied: u64,
+    /// That of the machine's store, if there is a machine.
+    pub(crate) digest: Option<u64>,
     pub(crate) checkpoint: u64,
 }
 
@@ -65,6 +71,7 @@ pub(crate) struct Consensus {
     /// `None` until the replica knows what it may have forgotten.
     floor: Option<Floor>,
     mend: Mend,
+    comparisons: Comparisons,
     election: Election,
     lead: Option<Lead>,
     /// Whether, since the machine was loaded, it has once applied all that was committed.
@@ -119,9 +126,10 @@ impl Consensus {
             members: Membership::default(),
             peers: BTreeMap::new(),
             clock: Clock::new(host),
-            local: Local { absence: Some(Standing::Loading), applied: 0, checkpoint: 0 },
+            local: Local { absence: Some(Standing::Loading), applied: 0, digest: None, checkpoint: 0 },
             floor: None,
             mend: Mend::default(),
+            comparisons: Comparisons::default(),
             election: Election::default(),
             lead: None,
             has_caught_up: false,
@@ -190,10 +198,13 @@ impl Consensus {
             _ if self.members.retired.contains(&from) => {}
             Message::Pong(pong) if !pong.is_sound() => {}
             Message::Pong(pong) => self.hear_pong(host, from, &pong),
-            Message::Raft { from: sender, to, sent_ms, message } => {
+            Message::Raft { from: sender, to, sent_ms, digest, message } => {
                 if self.recognizes(host, from, sender) && to == self.incarnation {
                     let is_news = self.peers.get_mut(&from).is_some_and(|peer| peer.is_newest(sent_ms));
-                    self.step(host, from, message, is_news);
+                    self.hear_digest(from, digest, host.uptime_ms());
+                    if self.may_work_with(from) {
+                        self.step(host, from, message, is_news);
+                    }
                 }
             }
             Message::WantEntries(wanted) => self.serve_entries(host, from, wanted),
@@ -278,6 +289,7 @@ impl Consensus {
     pub(crate) fn advance(&mut self, host: &mut dyn Host, local: Local) {
         let now_ms = host.uptime_ms();
         (self.local, self.turn_at_ms) = (local, now_ms);
+        self.note_own_digest(now_ms);
         self.has_caught_up = local.absence.is_none()
             && (self.has_caught_up || (self.has_floor_on_disk() && local.applied >= self.commit()));
         let late_ms = now_ms.saturating_sub(self.wake_at_ms);

@@ -99,8 +99,8 @@ impl Consensus {
             return;
         }
         let message = RaftMessage::from_raft(message);
-        let sent_ms = host.uptime_ms();
-        Message::Raft { from: self.incarnation, to: incarnation, sent_ms, message }.send(
+        let (sent_ms, digest) = (host.uptime_ms(), self.digest_for(to));
+        Message::Raft { from: self.incarnation, to: incarnation, sent_ms, digest, message }.send(
             host,
             self.config.id,
             to,

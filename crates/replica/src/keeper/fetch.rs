@@ -38,14 +38,7 @@ impl<M: Machine> Keeper<M> {
     /// Drops the machine, if there is one, and looks for a peer's checkpoint.
     pub(super) fn begin_fetch(&mut self, host: &mut dyn Host) {
         tracing::info!(node = %self.config.id, "fetching a checkpoint");
-        self.download = Download::default();
-        if let State::Running(running) = std::mem::replace(&mut self.state, fetching(Step::Asking)) {
-            // Freeing millions of entries takes long enough to miss a heartbeat.
-            spawn(host, Lane::Store, move || {
-                drop(running);
-                Ok(StoreNews::Dropped)
-            });
-        }
+        self.leave_for(host, fetching(Step::Asking));
     }
 
     /// Finds out what the disk lacks of `target`.

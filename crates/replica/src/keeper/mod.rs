@@ -3,6 +3,7 @@
 //! Every job that changes the store's files runs on `Lane::Store`, so none overtakes another.
 
 mod checkpoint;
+mod diverged;
 mod download;
 mod fetch;
 mod scrub;
@@ -12,6 +13,7 @@ use std::{any::Any, sync::Arc};
 
 use bytes::Bytes;
 pub(crate) use checkpoint::{Checkpoint, fatal};
+pub(crate) use diverged::has_diverged;
 use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
 use sb_protocol::{NodeId, wire};
 use sb_store::{FrameRange, Store, StoreError, StoreJob};
@@ -21,7 +23,7 @@ use self::{download::Download, fetch::Fetch, scrub::Scrub};
 use crate::{
     Machine, ReplicaConfig, Standing,
     consensus::{Consensus, Local},
-    job::{self, Finished},
+    job::{self, Finished, Started},
     log::{Anchor, Entry, Payload, Position},
 };
 
@@ -40,7 +42,8 @@ pub(crate) enum StoreNews {
     Loaded(Box<dyn Any + Send>, Checkpoint),
     LoadFoundDamage,
     Written(sb_store::Written),
-    Dropped,
+    Nothing,
+    Erased,
     Scrubbed(Vec<FrameRange>),
     Surveyed(Checkpoint, Vec<FrameRange>),
     /// Answers have been written, which left out these ranges.
@@ -77,12 +80,18 @@ enum State<M> {
     Loading,
     Running(Box<Running<M>>),
     Fetching(Fetch),
+    /// The store differs from the group's, and has been given up.
+    Diverged,
+    /// It is being erased, to be fetched anew.
+    Erasing,
 }
 
 struct Running<M> {
     machine: M,
     store: Store,
     applied: Anchor,
+    /// The store's, after that entry.
+    digest: u64,
     /// The log applied since the last checkpoint was begun, and when that was.
     fresh_bytes: u64,
     checkpointed_at_ms: u64,
@@ -99,7 +108,7 @@ impl<M: Machine> Running<M> {
         start: Result<Checkpoint, Anchor>,
     ) -> Result<(Self, Checkpoint), StoreError> {
         let scrub = start.as_ref().map(|checkpoint| Scrub::of(&checkpoint.manifest)).unwrap_or_default();
-        let (machine, store, checkpoint) = match start {
+        let (machine, mut store, checkpoint) = match start {
             Ok(checkpoint) => {
                 let mut store = Store::open(disk, config.store, &checkpoint.manifest)?;
                 (M::restore(setup, &mut store, &checkpoint.manifest.head)?, store, checkpoint)
@@ -116,6 +125,7 @@ impl<M: Machine> Running<M> {
         let applied = checkpoint.anchor.clone();
         let running = Self {
             machine,
+            digest: store.digest(),
             store,
             applied,
             fresh_bytes: 0,
@@ -126,8 +136,9 @@ impl<M: Machine> Running<M> {
         Ok((running, checkpoint))
     }
 
-    fn checkpoint(&mut self, host: &mut dyn Host) {
-        if !self.is_checkpointing {
+    /// A state that is in dispute is not kept, so that a corrected program can apply the log again.
+    fn checkpoint(&mut self, host: &mut dyn Host, consensus: &Consensus) {
+        if !self.is_checkpointing && consensus.disputed_by().is_empty() {
             (self.is_checkpointing, self.fresh_bytes, self.checkpointed_at_ms) = (true, 0, host.uptime_ms());
             write(host, self.store.checkpoint(wire::encode(&self.applied), self.machine.head()));
         }
@@ -160,22 +171,20 @@ impl<M: Machine> Keeper<M> {
     }
 
     /// Begins with the checkpoint that the disk holds. Returns where it puts the log's start.
-    pub(crate) fn start(
-        &mut self,
-        host: &mut dyn Host,
-        checkpoint: Option<Checkpoint>,
-        was_lost: bool,
-    ) -> Anchor {
-        self.checkpoint = checkpoint;
+    pub(crate) fn start(&mut self, host: &mut dyn Host, started: &Started) -> Anchor {
+        let was_lost = started.is_checkpoint_damaged;
+        self.checkpoint = started.checkpoint.clone().filter(|_| !started.has_diverged);
         if was_lost {
             host.reach(Point::DamageFound);
         }
-        if self.checkpoint.is_some() || (self.founding.position == Position::FOUNDED && !was_lost) {
+        if started.has_diverged {
+            self.state = State::Diverged;
+        } else if self.checkpoint.is_some() || (self.founding.position == Position::FOUNDED && !was_lost) {
             self.load(host);
         } else {
             self.begin_fetch(host);
         }
-        self.checkpoint.as_ref().map_or(&self.founding, |checkpoint| &checkpoint.anchor).clone()
+        started.checkpoint.as_ref().map_or(&self.founding, |checkpoint| &checkpoint.anchor).clone()
     }
 
     fn load(&mut self, host: &mut dyn Host) {
@@ -190,6 +199,18 @@ impl<M: Machine> Keeper<M> {
             }
             Err(error) => Err(fatal(error)),
         });
+    }
+
+    /// Drops the machine, if there is one, and all that was being fetched.
+    fn leave_for(&mut self, host: &mut dyn Host, state: State<M>) {
+        self.download = Download::default();
+        if let State::Running(running) = std::mem::replace(&mut self.state, state) {
+            // Freeing millions of entries takes long enough to miss a heartbeat.
+            spawn(host, Lane::Store, move || {
+                drop(running);
+                Ok(StoreNews::Nothing)
+            });
+        }
     }
 
     pub(crate) fn hear(&mut self, host: &mut dyn Host, consensus: &mut Consensus, news: StoreNews) {
@@ -208,7 +229,8 @@ impl<M: Machine> Keeper<M> {
                 }
             }
             StoreNews::Written(written) => self.written(host, &written),
-            StoreNews::Dropped => {}
+            StoreNews::Nothing => {}
+            StoreNews::Erased => self.begin_fetch(host),
             StoreNews::Scrubbed(damage) => {
                 if let State::Running(running) = &mut self.state {
                     running.scrub.rest(host.uptime_ms());
@@ -227,9 +249,13 @@ impl<M: Machine> Keeper<M> {
     }
 
     fn written(&mut self, host: &mut dyn Host, written: &sb_store::Written) {
-        if let State::Running(running) = &mut self.state {
-            running.store.finish(written);
-            running.is_checkpointing &= written.manifest().is_none();
+        match &mut self.state {
+            State::Running(running) => {
+                running.store.finish(written);
+                running.is_checkpointing &= written.manifest().is_none();
+            }
+            State::Diverged | State::Erasing => return,
+            State::Loading | State::Fetching(_) => {}
         }
         if let Some(manifest) = written.manifest() {
             self.checkpoint = Some(Checkpoint::new(manifest.clone()).expect("this replica made it"));
@@ -250,9 +276,12 @@ impl<M: Machine> Keeper<M> {
 
     /// Does all that is due. The machine is dropped only if `may_drop`.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, consensus: &mut Consensus, may_drop: bool) {
+        if may_drop && self.machine().is_some() && consensus.is_outvoted() {
+            self.give_up_state(host);
+        }
         if let State::Running(running) = &mut self.state {
             if running.fresh_bytes >= self.config.checkpoint_after_bytes.saturating_mul(MAX_OVERDUE) {
-                running.checkpoint(host);
+                running.checkpoint(host, consensus);
             }
             if let Some(job) = running.store.take_writes() {
                 write(host, job);
@@ -279,7 +308,7 @@ impl<M: Machine> Keeper<M> {
             State::Running(running) if self.download.ranges_left() < SCRUB_PAUSES_AT => {
                 running.scrub.wake_at_ms()
             }
-            State::Running(_) | State::Loading => u64::MAX,
+            _ => u64::MAX,
         };
         state_at_ms.min(self.download.wake_at_ms())
     }
@@ -299,16 +328,20 @@ impl<M: Machine> Keeper<M> {
         match &entry.payload {
             Payload::Blank => {}
             Payload::Members(members) => running.applied.members = members.clone(),
-            Payload::Command(command) => return Some(running.machine.apply(&mut running.store, command)),
+            Payload::Command(command) => {
+                let applied = running.machine.apply(&mut running.store, command);
+                running.digest = running.store.digest();
+                return Some(applied);
+            }
         }
         None
     }
 
-    pub(crate) fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
+    pub(crate) fn checkpoint_if_due(&mut self, host: &mut dyn Host, consensus: &Consensus) {
         let State::Running(running) = &mut self.state else { return };
         let is_old = host.uptime_ms() - running.checkpointed_at_ms >= self.config.checkpoint_after_ms;
         if running.fresh_bytes >= self.config.checkpoint_after_bytes || (is_old && running.fresh_bytes > 0) {
-            running.checkpoint(host);
+            running.checkpoint(host, consensus);
         }
     }
 
@@ -319,12 +352,16 @@ impl<M: Machine> Keeper<M> {
 
     pub(crate) fn local(&self) -> Local {
         let checkpoint = self.checkpoint_index();
-        let (absence, applied) = match &self.state {
-            State::Loading => (Some(Standing::Loading), checkpoint),
-            State::Fetching(_) => (Some(Standing::Fetching), checkpoint),
-            State::Running(running) => (None, running.applied.position.index),
-        };
-        Local { absence, applied, checkpoint }
+        let absent = |why| Local { absence: Some(why), applied: checkpoint, digest: None, checkpoint };
+        match &self.state {
+            State::Loading => absent(Standing::Loading),
+            State::Fetching(_) | State::Erasing => absent(Standing::Fetching),
+            State::Diverged => absent(Standing::Diverged),
+            State::Running(running) => {
+                let (applied, digest) = (running.applied.position.index, Some(running.digest));
+                Local { absence: None, applied, digest, checkpoint }
+            }
+        }
     }
 
     pub(crate) fn bytes_to_fetch(&self) -> u64 {

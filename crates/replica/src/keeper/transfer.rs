@@ -5,7 +5,7 @@ use sb_host::{Host, Lane};
 use sb_store::{FrameRange, Manifest, StoreError, fetch};
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Keeper, StoreNews, fatal, spawn};
+use super::{Checkpoint, Keeper, State, StoreNews, fatal, spawn};
 use crate::{Machine, consensus::Consensus, message::Message};
 
 /// The most ranges being read for peers. Further requests are dropped, and will be repeated.
@@ -28,7 +28,10 @@ impl<M: Machine> Keeper<M> {
         from: u16,
         message: Transfer,
     ) {
+        let is_in_doubt =
+            matches!(self.state, State::Diverged | State::Erasing) || !consensus.disputed_by().is_empty();
         match message {
+            Transfer::WantManifest | Transfer::WantRange(_) if is_in_doubt => {}
             Transfer::WantManifest => {
                 if let Some(checkpoint) = &self.checkpoint {
                     let manifest = Transfer::Manifest(checkpoint.manifest.encode().into());

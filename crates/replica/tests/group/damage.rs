@@ -152,7 +152,7 @@ fn the_disk_of_another_node_or_network_is_refused() {
     assert!(matches!(sb_replica::found(&*disk, &config(0, 3)), Err(Fatal::Mismatch(_))));
     let elsewhere = ReplicaConfig { network: Name::new("other"), ..config(0, 3) };
     for config in [config(1, 3), elsewhere] {
-        let refusal = Replica::<Tally>::new(config, disk.clone(), Arc::new(()), &mut world.host).err();
+        let refusal = Replica::<Tally>::new(config, disk.clone(), Arc::default(), &mut world.host).err();
         assert!(matches!(refusal, Some(Fatal::Mismatch(why)) if why.contains("tally/0 of the network test")));
     }
 }

@@ -4,6 +4,7 @@
 //! lead's commands have no gaps, that no term has two leaders, and that no read is stale.
 
 mod damage;
+mod divergence;
 mod elections;
 mod members;
 mod node;

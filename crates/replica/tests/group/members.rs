@@ -124,7 +124,7 @@ fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
 
     let disk = world.node(0).disk.clone();
     let mut is_refused_as_new = || {
-        let replica = Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::new(()), &mut world.host);
+        let replica = Replica::<Tally>::new(config(3, 3), disk.clone(), Arc::default(), &mut world.host);
         matches!(replica, Err(Fatal::Mismatch(_)))
     };
     assert!(is_refused_as_new());

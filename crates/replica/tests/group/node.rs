@@ -11,7 +11,7 @@ use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point};
 use sb_protocol::NodeId;
 use sb_replica::{Barrier, Event, Replica, Ticket};
 
-use crate::tally::Tally;
+use crate::tally::{Build, Tally};
 
 /// The true time when a run begins.
 pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -23,6 +23,8 @@ pub(crate) struct Node {
     pub(crate) process: Option<Process>,
     /// Why the last process stopped by itself.
     pub(crate) fatal: Option<Fatal>,
+    /// What its next process will run.
+    pub(crate) build: Build,
     pub(crate) skew_ms: i64,
     pub(crate) slow_disk_ms: u64,
     /// Added to, and lost of, what it sends.
@@ -33,6 +35,7 @@ pub(crate) struct Node {
 
 pub(crate) struct Process {
     pub(crate) replica: Replica<Tally>,
+    build: Build,
     pub(crate) started_ms: u64,
     pub(crate) inbox: VecDeque<(NodeId, Bytes)>,
     /// By the time that each is done.
@@ -55,9 +58,9 @@ pub(crate) struct History {
 }
 
 impl Process {
-    pub(crate) fn new(replica: Replica<Tally>, started_ms: u64) -> Self {
+    pub(crate) fn new(replica: Replica<Tally>, build: Build, started_ms: u64) -> Self {
         let (inbox, jobs, proposals, barriers) = Default::default();
-        Self { replica, started_ms, inbox, jobs, proposals, barriers }
+        Self { replica, build, started_ms, inbox, jobs, proposals, barriers }
     }
 
     pub(crate) fn propose(&mut self, command: Vec<u8>, now_ms: u64) {
@@ -96,6 +99,7 @@ impl Process {
                     history.acknowledged_ms.push((proposed_ms, now_ms));
                 }
                 match history.applied.get(sequence as usize) {
+                    _ if self.build != Build::default() => {}
                     Some(first) => {
                         assert!(*first == (command, digest), "replicas differ at command {sequence}")
                     }

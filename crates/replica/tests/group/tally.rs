@@ -8,11 +8,19 @@ use sb_store::{Found, Key, Shelf, Store, StoreError, StreamId, Table};
 
 const KEYS: u64 = 40;
 
+/// The one command on which builds may differ.
+pub(crate) const RARE_COMMAND: &[u8] = b"rare";
+
+/// The program that a replica runs. The right one is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Build(pub(crate) u64);
+
 pub(crate) struct Tally {
     /// How many commands have been applied.
     pub(crate) count: u64,
     /// A digest of them all, which passes through the table.
     pub(crate) digest: u64,
+    build: Build,
     table: Table<u64>,
     commands: Shelf,
 }
@@ -22,9 +30,9 @@ fn key(number: u64) -> Key {
 }
 
 impl Tally {
-    fn open(store: &mut Store, count: u64, digest: u64) -> Result<Self, StoreError> {
+    fn open(build: Build, store: &mut Store, count: u64, digest: u64) -> Result<Self, StoreError> {
         let (table, commands) = (Table::open(store, StreamId(0))?, Shelf::open(store, StreamId(4))?);
-        Ok(Self { count, digest, table, commands })
+        Ok(Self { count, digest, build, table, commands })
     }
 
     /// Reads a command back from the history.
@@ -37,25 +45,25 @@ impl Tally {
 }
 
 impl Machine for Tally {
-    type Setup = ();
+    type Setup = Build;
     /// The command's place in the order, the command, and the digest after it.
     type Applied = (u64, Vec<u8>, u64);
 
-    fn genesis((): &(), store: &mut Store) -> Result<Self, StoreError> {
-        let mut tally = Self::open(store, 0, 0)?;
+    fn genesis(build: &Build, store: &mut Store) -> Result<Self, StoreError> {
+        let mut tally = Self::open(*build, store, 0, 0)?;
         tally.table.load(store, (0..KEYS).map(|number| (key(number), number)));
         Ok(tally)
     }
 
-    fn restore((): &(), store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
+    fn restore(build: &Build, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let (count, digest) = sb_protocol::wire::decode(head).unwrap();
-        Self::open(store, count, digest)
+        Self::open(*build, store, count, digest)
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
         let mut hasher = DefaultHasher::new();
         (self.digest, command, self.table.get(&key(self.digest))).hash(&mut hasher);
-        self.digest = hasher.finish();
+        self.digest = hasher.finish() ^ if command == RARE_COMMAND { self.build.0 } else { 0 };
         self.table.set(store, key(self.count), self.digest);
         self.table.tidy(store);
         self.commands.put(store, self.count, Bytes::copy_from_slice(command));

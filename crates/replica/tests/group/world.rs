@@ -145,10 +145,10 @@ impl World {
     pub(crate) fn start(&mut self, number: u16) {
         assert!(self.replica(number).is_none());
         self.enter(number);
-        let disk = self.node(number).disk.clone();
+        let (disk, build) = (self.node(number).disk.clone(), self.node(number).build);
         let replica =
-            Replica::new(config(number, self.founders), disk, Arc::new(()), &mut self.host).unwrap();
-        self.node(number).process = Some(Process::new(replica, self.host.now_ms));
+            Replica::new(config(number, self.founders), disk, Arc::new(build), &mut self.host).unwrap();
+        self.node(number).process = Some(Process::new(replica, build, self.host.now_ms));
         self.carry_out(number);
     }
 

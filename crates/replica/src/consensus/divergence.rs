@@ -1,0 +1,166 @@
+//! Replicas compare their states, in case one runs other rules or has a fault of its own.
+//!
+//! Every Raft message and every pong carries the sender's [`Digest`]. Raft does not pass between two
+//! replicas that differ, so a leader can commit only with followers that agree with it, and nothing is
+//! committed if no majority agrees. A replica that differs from a majority has *diverged*, and stops.
+//!
+//! Nobody waits for a comparison: a leader acts on an entry before its followers have applied it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use crate::{Standing, message::Incarnation};
+
+/// The digests of this many entries are kept, to compare with peers that are behind.
+const MAX_KEPT: usize = 1 << 16;
+/// The most digests of a peer that is ahead which wait for this replica to get as far.
+const MAX_WAITING: usize = 64;
+
+/// What a replica says of its state. A digest is running, so states that differ once always will.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    /// An entry that the sender has applied, usually its last.
+    index: u64,
+    /// The store's digest after it.
+    value: u64,
+    /// The sender knows that a majority had the same state as itself up to this index.
+    confirmed: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Comparisons {
+    /// This replica's digests, up to that of the last entry applied. Empty while it has no machine.
+    own: VecDeque<u64>,
+    applied: u64,
+    peers: BTreeMap<u16, Comparison>,
+    /// A majority has had the same state as this replica up to this index.
+    confirmed: u64,
+}
+
+/// How one incarnation of a peer compares with this replica.
+#[derive(Debug, Default)]
+struct Comparison {
+    incarnation: Incarnation,
+    agrees_up_to: u64,
+    differs_at: Option<u64>,
+    /// The peer's own [`Digest::confirmed`].
+    confirmed: u64,
+    waiting: VecDeque<Digest>,
+}
+
+impl Comparison {
+    /// Compares the digests that wait with `own`, which ends at the index `applied`.
+    fn catch_up(&mut self, own: &VecDeque<u64>, applied: u64) {
+        while let Some(theirs) = self.waiting.pop_front_if(|theirs| theirs.index <= applied) {
+            match own.iter().nth_back((applied - theirs.index) as usize) {
+                Some(&value) if value == theirs.value => {
+                    self.agrees_up_to = self.agrees_up_to.max(theirs.index);
+                    self.differs_at.take_if(|index| *index <= theirs.index);
+                }
+                Some(_) => self.differs_at = Some(self.differs_at.unwrap_or(u64::MAX).min(theirs.index)),
+                // The peer will compare when it has come as far as this replica.
+                None => {}
+            }
+        }
+    }
+}
+
+impl Consensus {
+    /// What to tell the peer `number`, if this replica has a machine. One that differs is told of the
+    /// entry at which it does, since it is sent no more and may never get as far as this replica.
+    pub(super) fn digest_for(&self, number: u16) -> Option<Digest> {
+        let Comparisons { ref own, applied, ref peers, confirmed } = self.comparisons;
+        let at = |index: u64| {
+            Some(Digest { index, value: *own.iter().nth_back((applied - index) as usize)?, confirmed })
+        };
+        peers.get(&number).and_then(|comparison| at(comparison.differs_at?)).or_else(|| at(applied))
+    }
+
+    /// Notes the machine's state. It must be called after each entry that is applied.
+    pub(super) fn note_own_digest(&mut self, now_ms: u64) {
+        let (comparisons, local) = (&mut self.comparisons, self.local);
+        let Some(value) = local.digest else { return *comparisons = Comparisons::default() };
+        if comparisons.own.is_empty() || local.applied != comparisons.applied {
+            assert!(
+                comparisons.own.is_empty() || local.applied == comparisons.applied + 1,
+                "none is skipped"
+            );
+            if comparisons.own.len() == MAX_KEPT {
+                comparisons.own.pop_front();
+            }
+            comparisons.own.push_back(value);
+            comparisons.applied = local.applied;
+            self.compare(now_ms);
+        }
+    }
+
+    /// Takes what the present incarnation of the peer `number` says of its state.
+    pub(super) fn hear_digest(&mut self, number: u16, digest: Option<Digest>, now_ms: u64) {
+        let incarnation = self.peers.get(&number).map_or(0, |peer| peer.incarnation);
+        let comparison = self.comparisons.peers.entry(number).or_default();
+        if digest.is_none() || comparison.incarnation != incarnation {
+            *comparison = Comparison { incarnation, ..Comparison::default() };
+        }
+        let Some(digest) = digest else { return };
+        comparison.confirmed = comparison.confirmed.max(digest.confirmed);
+        if digest.index <= self.comparisons.applied && !self.comparisons.own.is_empty() {
+            comparison.waiting.push_front(digest);
+        } else if comparison.waiting.back().is_none_or(|last| last.index < digest.index) {
+            comparison.waiting.truncate(MAX_WAITING - 1);
+            comparison.waiting.push_back(digest);
+        }
+        self.compare(now_ms);
+    }
+
+    fn compare(&mut self, now_ms: u64) {
+        let Comparisons { own, applied, peers, .. } = &mut self.comparisons;
+        for (number, comparison) in peers {
+            let has_differed = comparison.differs_at.is_some();
+            comparison.catch_up(own, *applied);
+            if let Some(index) = comparison.differs_at.filter(|_| !has_differed) {
+                tracing::error!(node = %self.config.id, peer = number, index, "a peer's state differs");
+                self.ping_at_ms = now_ms;
+            }
+        }
+        let Comparisons { applied, ref peers, confirmed, .. } = self.comparisons;
+        // A learner's word is not one of the majority's.
+        let own = self.members.voters.contains(&self.me()).then_some(applied);
+        let agreed = self.other_voters().filter_map(|voter| Some(peers.get(&voter)?.agrees_up_to));
+        let mut agreed: Vec<u64> = agreed.chain(own).collect();
+        agreed.sort_unstable();
+        let by_majority = agreed.into_iter().nth_back(self.members.majority() - 1);
+        self.comparisons.confirmed = confirmed.max(by_majority.unwrap_or(0));
+        if self.is_outvoted() {
+            self.step_aside(0);
+        }
+    }
+
+    /// The members whose state differs from this replica's, each with an index at which it does.
+    fn differing(&self) -> impl Iterator<Item = (u16, u64, &Comparison)> {
+        let members = self.comparisons.peers.iter().filter(|(number, _)| self.members.contains(**number));
+        members.filter_map(|(&number, comparison)| Some((number, comparison.differs_at?, comparison)))
+    }
+
+    /// Whether Raft may pass from the peer `number` to this replica.
+    pub(super) fn may_work_with(&self, number: u16) -> bool {
+        self.local.absence != Some(Standing::Diverged) && self.differing().all(|(other, ..)| other != number)
+    }
+
+    /// Whether a majority is known to have another state than this replica.
+    pub(crate) fn is_outvoted(&self) -> bool {
+        self.differing().any(|(_, index, comparison)| comparison.confirmed >= index)
+    }
+
+    /// The members that differ from this replica where no majority has borne it out.
+    pub(crate) fn disputed_by(&self) -> Vec<u16> {
+        let unsettled = self.differing().filter(|&(_, index, _)| index > self.comparisons.confirmed);
+        unsettled.map(|(number, ..)| number).collect()
+    }
+
+    /// The index up to which a majority has had the same state as this replica.
+    pub(crate) fn confirmed_index(&self) -> u64 {
+        self.comparisons.confirmed
+    }
+}
