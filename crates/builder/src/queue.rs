@@ -78,8 +78,9 @@ pub struct Queue {
     pub(crate) setup: QueueSetup,
     head: Head,
     turns: HashMap<BundleId, u64>,
-    /// How many bundles are undecided in a link.
-    linked: usize,
+    /// The weight of the pending bundles, and of those of them that are undecided in a link.
+    weight: usize,
+    linked_weight: usize,
     /// The last link on the shelf, whose certificates are the ones usually wanted.
     last_decided: Option<Link>,
     decided: Shelf,
@@ -93,9 +94,10 @@ impl Core for Queue {
     fn open(setup: &QueueSetup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError> {
         let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
         let turns = head.line.iter().map(|(&turn, pending)| (pending.bundle.id, turn)).collect();
-        let linked = head.line.values().filter(|pending| pending.linked).count();
+        let weight = head.line.values().map(Pending::weight).sum();
+        let linked_weight = head.line.values().map(Pending::linked_weight).sum();
         let decided = Shelf::open(store, StreamId(FIRST_FREE_STREAM))?;
-        Ok(Self { setup: setup.clone(), head, turns, linked, last_decided: None, decided })
+        Ok(Self { setup: setup.clone(), head, turns, weight, linked_weight, last_decided: None, decided })
     }
 
     fn head(&self) -> Vec<u8> {
@@ -107,6 +109,7 @@ impl Core for Queue {
     }
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, _: u64) {
+        self.weight += bundle.bundle.weight();
         self.turns.insert(bundle.id, self.head.next_turn);
         self.head.line.insert(self.head.next_turn, Pending { bundle, linked: false });
         self.head.next_turn += 1;
@@ -155,7 +158,10 @@ impl Core for Queue {
 
 impl Queue {
     fn take(&mut self, id: &BundleId) -> Option<Arc<CheckedBundle>> {
-        Some(self.head.line.remove(&self.turns.remove(id)?)?.bundle)
+        let pending = self.head.line.remove(&self.turns.remove(id)?)?;
+        self.weight -= pending.weight();
+        self.linked_weight -= pending.linked_weight();
+        Some(pending.bundle)
     }
 
     /// A bundle that was cancelled since the simulation is left out, which rule 2 makes harmless.
@@ -166,11 +172,11 @@ impl Queue {
         let mut bundles = Vec::with_capacity(turns.len());
         for turn in turns {
             if let Some(pending) = self.head.line.get_mut(turn).filter(|pending| pending.is_free()) {
+                self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
                 bundles.push(pending.bundle.clone());
             }
         }
-        self.linked += bundles.len();
         if !bundles.is_empty() {
             let id = LinkId { slot, group: self.setup.group };
             self.head.open.insert(slot, Link::new(id, bases, bundles.iter().map(Arc::as_ref)));
@@ -188,7 +194,6 @@ impl Queue {
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
-            self.linked -= 1;
             any_missed |= fate == Fate::Missed;
             self.meet_fate(change, slot, id, fate);
         }
@@ -208,7 +213,9 @@ impl Queue {
             return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
         };
         if fate == Fate::Missed {
-            self.head.line.get_mut(turn).expect("a turn is in the line").linked = false;
+            let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
+            self.linked_weight -= pending.linked_weight();
+            pending.linked = false;
             return;
         }
         let bundle = self.take(&id).expect("it is pending");
@@ -232,9 +239,14 @@ impl Queue {
         self.turns.is_empty()
     }
 
-    /// How many of them are undecided in a link.
-    pub fn linked_count(&self) -> usize {
-        self.linked
+    /// Their weight.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// The weight of those that are undecided in a link.
+    pub fn linked_weight(&self) -> usize {
+        self.linked_weight
     }
 
     /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
@@ -275,6 +287,14 @@ impl Queue {
 }
 
 impl Pending {
+    fn weight(&self) -> usize {
+        self.bundle.bundle.weight()
+    }
+
+    fn linked_weight(&self) -> usize {
+        if self.linked { self.weight() } else { 0 }
+    }
+
     fn is_free(&self) -> bool {
         !self.linked || Bug::LinkOpenBundle.is_planted()
     }

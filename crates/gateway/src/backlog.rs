@@ -1,7 +1,7 @@
 //! One group's unanswered bundles, and whether there is time for one more.
 //!
 //! A leader sees only its own queues. Here the whole way is timed: probation, the leader's socket,
-//! its thread, its checks and its log.
+//! its thread, its checks and its log. All amounts are weights.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -9,7 +9,9 @@ use std::{
     ops::Range,
 };
 
-use sb_protocol::NodeId;
+use sb_protocol::{Load, NodeId};
+
+use crate::sends::Slip;
 
 /// Answers are counted in periods of this length...
 const PERIOD_MS: u64 = 100;
@@ -29,8 +31,8 @@ const RECOVERY_PERCENT: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    count: usize,
-    /// How many of them arrived in each millisecond.
+    load: Load,
+    /// How many bundles arrived in each millisecond.
     arrivals: BTreeMap<u64, usize>,
     period: Period,
     /// The second before it, newest first.
@@ -53,17 +55,17 @@ struct Period {
 }
 
 impl Backlog {
-    pub(crate) fn len(&self) -> usize {
-        self.count
+    pub(crate) fn load(&self) -> Load {
+        self.load
     }
 
-    pub(crate) fn add(&mut self, arrived_ms: u64) {
-        self.count += 1;
+    pub(crate) fn add(&mut self, &Slip { arrived_ms, weight, .. }: &Slip) {
+        self.load.insert(weight);
         *self.arrivals.entry(arrived_ms).or_default() += 1;
     }
 
-    pub(crate) fn remove(&mut self, arrived_ms: u64) {
-        self.count -= 1;
+    pub(crate) fn remove(&mut self, &Slip { arrived_ms, weight, .. }: &Slip) {
+        self.load.remove(weight);
         let alike = self.arrivals.get_mut(&arrived_ms).expect("it was added");
         *alike -= 1;
         if *alike == 0 {
@@ -71,10 +73,11 @@ impl Backlog {
         }
     }
 
-    pub(crate) fn note_answers(&mut self, count: usize) {
-        self.period.answered += count as u64;
+    pub(crate) fn note_answer(&mut self, slip: &Slip) {
+        self.period.answered += slip.weight as u64;
     }
 
+    /// A heavy bundle is refused long before there is overload, so each refusal counts as one.
     pub(crate) fn note_refusal(&mut self) {
         self.period.refused += 1;
     }
@@ -116,7 +119,7 @@ impl Backlog {
         wait_ms * (100 - self.shortfall_percent) / 100
     }
 
-    /// How many the leader has lately answered in such a time.
+    /// How much the leader has lately answered in such a time.
     pub(crate) fn answered_in(&self, time_ms: u64) -> usize {
         (self.pace_per_s * time_ms / 1000) as usize
     }
@@ -127,7 +130,7 @@ impl Backlog {
         self.leader.map_or(0, |(_, led_since_ms)| now_ms.saturating_sub(arrived_ms.max(led_since_ms)))
     }
 
-    /// Whether a bundle with so many `ahead` of it would wait longer than `max_wait_ms`.
+    /// Whether a bundle with so much `ahead` of it would wait longer than `max_wait_ms`.
     ///
     /// The pace says little of a leader that keeps up, so the oldest must also have waited for most
     /// of that time, or for more than a pause.

@@ -8,8 +8,8 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
-use sb_protocol::{Name, Network, NodeId, eip712, wire};
-use sb_service::{CallEvent, Caller, Response, Route};
+use sb_protocol::{Name, Network, NodeId, eip712};
+use sb_service::{CallEvent, Caller, Message, Response, Route};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
@@ -235,7 +235,7 @@ impl Gateway {
 impl Process for Gateway {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         if channel == Channel::Service
-            && let Ok(message) = wire::decode(&message)
+            && let Ok(message) = Message::decode(&message, from)
             && let Some((route, message)) = Route::receive(host, NodeId::GATEWAYS, from, message)
         {
             self.caller.receive(host, route, message);

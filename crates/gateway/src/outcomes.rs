@@ -14,7 +14,7 @@ use crate::{
     CallId, FeedId, Gateway,
     gateway::Purpose,
     plans,
-    watches::{Question, Watcher},
+    watches::{Question, Sent, Watcher},
 };
 
 /// The most calls that wait for one ledger's next block.
@@ -90,9 +90,9 @@ impl Gateway {
         let Some(home) = self.config.network.home(&id) else { return };
         let Some(watch) = self.group(home).watches.remove(&id) else { return };
         self.counts.end(&status);
-        if let Some((sender, arrived_ms)) = watch.sender {
+        if let Some(Sent { origin, arrived_ms, weight }) = watch.sender {
             self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
-            self.senders.note_outcome(sender, &status);
+            self.senders.note_outcome(origin, weight, &status);
         }
         for watcher in watch.watchers {
             match watcher {

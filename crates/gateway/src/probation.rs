@@ -12,18 +12,26 @@ use crate::{
     sends::{CROWDED, Slip},
 };
 
-/// How many unproven bundles a leader may always have at a time: 80 ms of one core's signature checks.
+/// How much unproven weight a leader may always have at a time: 80 ms of one core's signature checks.
 const LEAST_LET_THROUGH: usize = 2_048;
-/// Beyond those, as many as it has lately answered in this time. A fixed number would hold a sudden
+/// Beyond that, as much as it has lately answered in this time. A fixed number would hold a sudden
 /// crowd to less than the leader can do.
 const LET_THROUGH_MS: u64 = 200;
 
 /// One group's unproven bundles. They count towards its bound on unacknowledged ones.
 #[derive(Default)]
 pub(crate) struct Probation {
-    pub(crate) waiting: VecDeque<Unproven>,
-    /// How many have been let through and are not yet answered.
+    waiting: VecDeque<Unproven>,
+    pub(crate) waiting_weight: usize,
+    /// The weight that has been let through and is not yet answered.
     pub(crate) let_through: usize,
+}
+
+impl Probation {
+    pub(crate) fn add(&mut self, unproven: Unproven) {
+        self.waiting_weight += unproven.slip.weight;
+        self.waiting.push_back(unproven);
+    }
 }
 
 pub(crate) struct Unproven {
@@ -38,17 +46,19 @@ pub(crate) struct Unproven {
 impl Group {
     /// The next to leave probation, and whether it is overdue.
     fn next_unproven(&mut self, now_ms: u64) -> Option<(Unproven, bool)> {
-        let Probation { waiting, let_through } = &mut self.probation;
+        let Probation { waiting, waiting_weight, let_through } = &mut self.probation;
         let has_room = *let_through < self.saving.answered_in(LET_THROUGH_MS).max(LEAST_LET_THROUGH);
         let Unproven { slip, deadline_ms, max_wait_ms, .. } = waiting.front()?;
         let patience_ms = self.saving.shorten(max_wait_ms - LET_THROUGH_MS);
         let left_ms = patience_ms.saturating_sub(self.saving.waited_ms(slip.arrived_ms, now_ms));
         // Bundles that were paid for have gone ahead meanwhile.
-        let paid = self.saving.len() - waiting.len() - *let_through;
+        let paid = self.saving.load().total() - *waiting_weight - *let_through;
         let is_overdue = *deadline_ms <= now_ms
             || left_ms == 0
             || (paid > LEAST_LET_THROUGH && self.saving.is_too_long(paid, left_ms, now_ms));
-        Some((waiting.pop_front_if(|_| has_room || is_overdue)?, is_overdue))
+        let next = waiting.pop_front_if(|_| has_room || is_overdue)?;
+        *waiting_weight -= next.slip.weight;
+        Some((next, is_overdue))
     }
 }
 
@@ -68,10 +78,10 @@ impl Gateway {
                         CROWDED.into()
                     });
                     self.turn_back(home, &slip, error);
-                } else if let Err(refusal) = self.senders.confirm(slip.origin) {
+                } else if let Err(refusal) = self.senders.confirm(slip.origin, slip.weight) {
                     self.turn_back(home, &slip, refusal.into());
                 } else {
-                    self.group(home).probation.let_through += 1;
+                    self.group(home).probation.let_through += slip.weight;
                     self.add_to_batch(host, home, signed, slip);
                 }
             }
@@ -82,7 +92,7 @@ impl Gateway {
         if let ApiError::Refused(refusal) = &error {
             self.counts.refuse(refusal);
         }
-        self.group(home).saving.remove(slip.arrived_ms);
+        self.group(home).saving.remove(slip);
         self.fill(slip, Err(error));
     }
 }

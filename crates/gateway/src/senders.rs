@@ -7,7 +7,7 @@
 //! has *credit* of its own, which is spent first and which grows with each bundle that lands.
 //!
 //! An unfunded flood shows only a slot after it starts. Until then its bundles are merely *unproven*,
-//! and a leader is given only a few of those at a time.
+//! and a leader is given only a few of those at a time. All amounts are weights.
 
 use std::net::IpAddr;
 
@@ -15,16 +15,16 @@ use sb_protocol::{Reason, Refusal, Status};
 
 use crate::{Map, Origin, Seed};
 
-/// The bundles a second that all suspects together may send.
-const SUSPECTS_PER_S: u64 = 4_000;
+/// What all suspects together may send in a second.
+const SUSPECTS_PER_S: usize = 4_000;
 /// A record with less waste than this is too short to judge.
-const LEAST_WASTE: u32 = 64;
+const LEAST_WASTE: usize = 64;
 /// What a new connection may send, whatever its address has done.
-const OPENING_CREDIT: u32 = 16;
+const OPENING_CREDIT: usize = 16;
 /// Enough for a few seconds of a busy client.
-const MAX_CREDIT: u32 = 1 << 18;
-/// A connection with no more unacknowledged bundles than this is the last to be refused.
-const LIGHT_SAVING: u32 = 1_024;
+const MAX_CREDIT: usize = 1 << 18;
+/// A connection with less than this unacknowledged is the last to be refused.
+const LIGHT_SAVING: usize = 1_024;
 /// Records lose an eighth of their weight this often.
 const FADE_EVERY_MS: u64 = 1_000;
 const THROTTLED: Refusal = Refusal::Overloaded { retry_after_ms: 1_000 };
@@ -42,15 +42,15 @@ pub(crate) struct Senders {
     connections: Map<u64, Connection>,
     addresses: Map<IpAddr, Record>,
     /// What suspects may still send.
-    allowance: u64,
+    allowance: usize,
     refilled_ms: u64,
     faded_ms: u64,
 }
 
 struct Connection {
     record: Record,
-    credit: u32,
-    saving: u32,
+    credit: usize,
+    saving: usize,
 }
 
 /// Signatures are judged at once and funds a slot later, so each is counted against its own total.
@@ -62,8 +62,8 @@ struct Record {
 
 #[derive(Default, Clone, Copy)]
 struct Tally {
-    useful: u32,
-    wasted: u32,
+    useful: usize,
+    wasted: usize,
 }
 
 impl Senders {
@@ -73,23 +73,23 @@ impl Senders {
     }
 
     /// Takes one bundle from `origin`, or says when to send it again.
-    pub(crate) fn admit(&mut self, origin: Origin) -> Result<Pass, Refusal> {
-        let pass = if let Some(credit) = self.connection(origin).credit.checked_sub(1) {
+    pub(crate) fn admit(&mut self, origin: Origin, weight: usize) -> Result<Pass, Refusal> {
+        let pass = if let Some(credit) = self.connection(origin).credit.checked_sub(weight) {
             self.connection(origin).credit = credit;
             Pass::Paid
         } else if self.is_suspect(origin) {
-            self.spend_allowance()?;
+            self.spend_allowance(weight)?;
             Pass::Paid
         } else {
             Pass::Unproven
         };
-        self.connection(origin).saving += 1;
+        self.connection(origin).saving += weight;
         Ok(pass)
     }
 
     /// Looks again at the sender of an unproven bundle that has waited, as more may be known by now.
-    pub(crate) fn confirm(&mut self, origin: Origin) -> Result<(), Refusal> {
-        if self.is_suspect(origin) { self.spend_allowance() } else { Ok(()) }
+    pub(crate) fn confirm(&mut self, origin: Origin, weight: usize) -> Result<(), Refusal> {
+        if self.is_suspect(origin) { self.spend_allowance(weight) } else { Ok(()) }
     }
 
     fn is_suspect(&self, origin: Origin) -> bool {
@@ -97,8 +97,8 @@ impl Senders {
             || self.addresses.get(&origin.address).is_some_and(Record::is_suspect)
     }
 
-    fn spend_allowance(&mut self) -> Result<(), Refusal> {
-        self.allowance = self.allowance.checked_sub(1).ok_or(THROTTLED)?;
+    fn spend_allowance(&mut self, weight: usize) -> Result<(), Refusal> {
+        self.allowance = self.allowance.checked_sub(weight).ok_or(THROTTLED)?;
         Ok(())
     }
 
@@ -109,9 +109,9 @@ impl Senders {
 
     /// A cancellation costs a signature check too, and nobody needs many.
     pub(crate) fn admit_cancellation(&mut self, origin: Origin) -> Result<(), Refusal> {
-        self.admit(origin)?;
-        self.note_answered(origin);
-        self.note_verdict(origin, false);
+        self.admit(origin, 1)?;
+        self.note_answered(origin, 1);
+        self.note_verdict(origin, 1, false);
         Ok(())
     }
 
@@ -120,31 +120,33 @@ impl Senders {
     }
 
     /// Notes that an admitted bundle has its answer, whatever that is.
-    pub(crate) fn note_answered(&mut self, origin: Origin) {
+    pub(crate) fn note_answered(&mut self, origin: Origin, weight: usize) {
         if let Some(connection) = self.connections.get_mut(&origin.connection) {
-            connection.saving -= 1;
+            connection.saving -= weight;
         }
     }
 
     /// Notes whether a leader's check of a bundle was of use: it was not if the bundle was refused, or
     /// was a repeat. Honest clients repeat few, and a flood can repeat one for ever.
-    pub(crate) fn note_verdict(&mut self, origin: Origin, is_useful: bool) {
-        self.update(origin, |record| record.verdicts.add(is_useful));
+    pub(crate) fn note_verdict(&mut self, origin: Origin, weight: usize, is_useful: bool) {
+        self.update(origin, |record| record.verdicts.add(weight, is_useful));
     }
 
     /// Notes how a bundle ended.
-    pub(crate) fn note_outcome(&mut self, origin: Origin, status: &Status) {
-        use Reason::{Cancelled, Expired, Held, SeatTaken, SoldOut, Vetoed};
-        // Losing a race for a seat is what honest buyers do.
+    pub(crate) fn note_outcome(&mut self, origin: Origin, weight: usize, status: &Status) {
         let is_useful = match status {
-            Status::Failed(it) => {
-                matches!(it.reason, SoldOut | SeatTaken | Held | Expired | Vetoed | Cancelled)
-            }
+            Status::Failed(failure) => match failure.reason {
+                // Losing a race for a seat is what honest buyers do.
+                Reason::SoldOut | Reason::SeatTaken => true,
+                // A ledger's outage or policy says nothing of the sender, and nor does a change of mind.
+                Reason::Expired | Reason::Vetoed | Reason::Cancelled => return,
+                _ => false,
+            },
             _ => true,
         };
-        self.update(origin, |record| record.outcomes.add(is_useful));
+        self.update(origin, |record| record.outcomes.add(weight, is_useful));
         if is_useful && let Some(connection) = self.connections.get_mut(&origin.connection) {
-            connection.credit = (connection.credit + 3).min(MAX_CREDIT);
+            connection.credit = (connection.credit + 3 * weight).min(MAX_CREDIT);
         }
     }
 
@@ -164,7 +166,7 @@ impl Senders {
     }
 
     pub(crate) fn advance(&mut self, now_ms: u64) {
-        let earned = (now_ms - self.refilled_ms) * SUSPECTS_PER_S / 1_000;
+        let earned = (now_ms - self.refilled_ms) as usize * SUSPECTS_PER_S / 1_000;
         (self.allowance, self.refilled_ms) = ((self.allowance + earned).min(SUSPECTS_PER_S), now_ms);
         if now_ms >= self.faded_ms + FADE_EVERY_MS {
             self.faded_ms = now_ms;
@@ -193,15 +195,15 @@ impl Record {
 }
 
 impl Tally {
-    fn add(&mut self, is_useful: bool) {
-        *(if is_useful { &mut self.useful } else { &mut self.wasted }) += 1;
+    fn add(&mut self, weight: usize, is_useful: bool) {
+        *(if is_useful { &mut self.useful } else { &mut self.wasted }) += weight;
     }
 
-    fn total(self) -> u32 {
+    fn total(self) -> usize {
         self.useful + self.wasted
     }
 
     fn useful_share(self) -> f64 {
-        if self.wasted == 0 { 1.0 } else { f64::from(self.useful) / f64::from(self.total()) }
+        if self.wasted == 0 { 1.0 } else { self.useful as f64 / self.total() as f64 }
     }
 }

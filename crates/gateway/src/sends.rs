@@ -8,8 +8,12 @@ use sb_protocol::{Bundle, BundleId, Name, Network, Refusal, SignedBundle, Status
 use sb_service::{Request, Response};
 
 use crate::{
-    CallId, FeedId, Gateway, Origin, gateway::Purpose, group::Group, probation::Unproven, senders::Pass,
-    watches::Watcher,
+    CallId, FeedId, Gateway, Origin,
+    gateway::Purpose,
+    group::Group,
+    probation::Unproven,
+    senders::Pass,
+    watches::{Sent, Watcher},
 };
 
 /// The least time between two batches for a group.
@@ -18,8 +22,8 @@ const MIN_BATCH_GAP_MS: u64 = 2;
 const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 /// A batch of this many has little to gain by waiting.
 const AMPLE_BATCH_BUNDLES: usize = 64;
-/// The most unacknowledged bundles for one group.
-const MAX_SAVING: u64 = 65_536;
+/// The most unacknowledged weight for one group.
+const MAX_SAVING: usize = 1 << 17;
 /// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
 /// on busy machines, that makes the promised 2 s.
 const CUT_WITHIN_MS: u64 = 1_700;
@@ -29,7 +33,7 @@ const SINGLE_WAIT_MS: RangeInclusive<u64> = 700..=900;
 const BUNDLE_WAIT_MS: u64 = 1_100;
 /// Heavy senders get only this much of each of these bounds.
 const HEAVY_PERCENT: u64 = 75;
-/// While all gateways together have fewer for a group, a long wait tells of a fault and not of overload.
+/// While all gateways together have less weight than this for a group, a long wait tells of a fault and not of overload.
 const LEAST_OVERLOAD: usize = 4_096;
 pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 
@@ -65,6 +69,7 @@ pub(crate) struct Slip {
     pub(crate) origin: Origin,
     feed: Option<FeedId>,
     pub(crate) arrived_ms: u64,
+    pub(crate) weight: usize,
     pass: Pass,
 }
 
@@ -73,6 +78,7 @@ pub(crate) struct Slip {
 pub(crate) struct Batch {
     bundles: Vec<SignedBundle>,
     slips: Vec<Slip>,
+    weight: usize,
     /// When the batch before it left.
     last_sent_ms: u64,
 }
@@ -89,7 +95,8 @@ impl Gateway {
         sending.items.reserve_exact(submissions.len());
         let arrived_ms = host.uptime_ms();
         for (index, submission) in submissions.into_iter().enumerate() {
-            let slip = Slip { call: sending.call, index, origin, feed, arrived_ms, pass: Pass::Paid };
+            let slip =
+                Slip { call: sending.call, index, origin, feed, arrived_ms, weight: 0, pass: Pass::Paid };
             let error = match self.enqueue(host, submission, slip) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -117,20 +124,21 @@ impl Gateway {
     ) -> Result<(), Refusal> {
         let signed = submission.parse()?;
         let home = self.check(&signed)?;
+        slip.weight = signed.bundle.weight();
         let max_wait_ms = max_wait_ms(&self.config.network, home, host.wall_ms());
         let has_room = self.has_room(home, &slip, max_wait_ms);
         let group = self.groups.get_mut(&home).expect("a group of the network");
         if !has_room {
             group.saving.note_refusal();
         }
-        let admitted = if has_room { self.senders.admit(slip.origin) } else { Err(CROWDED) };
+        let admitted = if has_room { self.senders.admit(slip.origin, slip.weight) } else { Err(CROWDED) };
         slip.pass = admitted.inspect_err(|_| host.reach(Point::Overloaded))?;
-        group.saving.add(slip.arrived_ms);
+        group.saving.add(&slip);
         match slip.pass {
             Pass::Paid => self.add_to_batch(host, home, signed, slip),
             Pass::Unproven => {
                 let deadline_ms = group.deadline_ms(slip.arrived_ms, &self.config.network);
-                group.probation.waiting.push_back(Unproven { signed, slip, deadline_ms, max_wait_ms });
+                group.probation.add(Unproven { signed, slip, deadline_ms, max_wait_ms });
             }
         }
         Ok(())
@@ -141,21 +149,22 @@ impl Gateway {
         let is_light = self.senders.is_light(slip.origin);
         let percent = if is_light { 100 } else { HEAVY_PERCENT };
         // A light sender mostly has credit, and goes past those on probation.
-        let ahead = saving.len() - if is_light { probation.waiting.len() } else { 0 };
+        let ahead = saving.load().total() - if is_light { probation.waiting_weight } else { 0 };
         let is_loaded =
             saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
-        (saving.len() as u64) < MAX_SAVING * percent / 100
+        saving.load().has_room(slip.weight, MAX_SAVING * percent as usize / 100)
             && !(is_loaded
                 && saving.is_too_long(ahead, saving.shorten(max_wait_ms * percent / 100), slip.arrived_ms))
     }
 
     pub(crate) fn add_to_batch(&mut self, host: &mut dyn Host, home: Name, signed: SignedBundle, slip: Slip) {
-        let batch = &mut self.group(home).batch;
-        batch.bundles.push(signed);
-        batch.slips.push(slip);
-        if batch.bundles.len() == Request::MAX_BUNDLES {
+        if self.group(home).batch.weight + slip.weight > Request::MAX_BATCH_WEIGHT {
             self.send_batch(host, home);
         }
+        let batch = &mut self.group(home).batch;
+        batch.weight += slip.weight;
+        batch.bundles.push(signed);
+        batch.slips.push(slip);
     }
 
     /// Makes the checks that are cheap, and returns the bundle's home. Expiry is not one of them:
@@ -208,17 +217,18 @@ impl Gateway {
     /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.
     pub(crate) fn saved(&mut self, home: Name, slips: Vec<Slip>, response: Option<Response>, unsure: bool) {
         let group = self.groups.get_mut(&home).expect("a group of the network");
-        slips.iter().for_each(|slip| group.saving.remove(slip.arrived_ms));
-        group.probation.let_through -= slips.iter().filter(|slip| slip.pass == Pass::Unproven).count();
+        slips.iter().for_each(|slip| group.saving.remove(slip));
+        group.probation.let_through -=
+            slips.iter().filter(|slip| slip.pass == Pass::Unproven).map(|slip| slip.weight).sum::<usize>();
         match response {
             Some(Response::Saved(verdicts)) => {
-                group.saving.note_answers(slips.len());
+                slips.iter().for_each(|slip| group.saving.note_answer(slip));
                 for (slip, verdict) in slips.into_iter().zip(verdicts) {
                     if matches!(verdict, Err(Refusal::Overloaded { .. })) {
                         self.group(home).saving.note_refusal();
                     } else {
                         let is_new = matches!(verdict, Ok((id, Status::Pending(_))) if !self.groups[&home].watches.was_sent(&id));
-                        self.senders.note_verdict(slip.origin, is_new);
+                        self.senders.note_verdict(slip.origin, slip.weight, is_new);
                     }
                     let item = match verdict {
                         Ok((id, status)) => Ok(self.follow(home, &slip, Report { id, status })),
@@ -243,8 +253,8 @@ impl Gateway {
         self.counts.saved += 1;
         if let Status::Pending(_) = report.status {
             let watches = &mut self.groups.get_mut(&home).expect("a group of the network").watches;
-            let is_new =
-                watches.add_saved(report.id, (slip.origin, slip.arrived_ms), slip.feed.map(Watcher::Feed));
+            let sent = Sent { origin: slip.origin, arrived_ms: slip.arrived_ms, weight: slip.weight };
+            let is_new = watches.add_saved(report.id, sent, slip.feed.map(Watcher::Feed));
             slip.feed.filter(|_| is_new).inspect(|&feed| self.feeds.expect(feed));
         } else if let Some(feed) = slip.feed {
             self.feeds.expect(feed);
@@ -254,7 +264,7 @@ impl Gateway {
     }
 
     pub(crate) fn fill(&mut self, slip: &Slip, item: Result<BundleId, ApiError>) {
-        self.senders.note_answered(slip.origin);
+        self.senders.note_answered(slip.origin, slip.weight);
         let sending = self.sendings.get_mut(&slip.call).expect("a call waits for all its bundles");
         sending.items[slip.index] = Item(item);
         sending.missing -= 1;

@@ -49,7 +49,7 @@ pub struct GatewayStatus {
     pub leaderless: Vec<Name>,
     /// What it has done.
     pub counts: Counts,
-    /// Bundles that are not yet acknowledged.
+    /// The weight of the bundles that are not yet acknowledged.
     pub saving: usize,
     /// Bundles whose outcomes it waits for.
     pub watched: usize,
@@ -67,7 +67,7 @@ impl Gateway {
             groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
             counts: self.counts,
-            saving: self.groups.values().map(|group| group.saving.len()).sum(),
+            saving: self.groups.values().map(|group| group.saving.load().total()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),
             suspect_connections: self.senders.suspect_connections(),

@@ -20,11 +20,18 @@ pub(crate) enum Watcher {
     Call(CallId),
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    pub(crate) origin: Origin,
+    pub(crate) arrived_ms: u64,
+    pub(crate) weight: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Watch {
     pub(crate) watchers: SmallVec<[Watcher; 1]>,
-    /// Who first sent it through this gateway, and at what uptime.
-    pub(crate) sender: Option<(Origin, u64)>,
+    /// How it first came through this gateway.
+    pub(crate) sender: Option<Sent>,
     /// The last round that had begun when it was last added to.
     round: u64,
 }
@@ -76,12 +83,7 @@ impl Watches {
     }
 
     /// Adds a bundle that the leader has just saved, and so watches. Returns whether `watcher` is new.
-    pub(crate) fn add_saved(
-        &mut self,
-        id: BundleId,
-        sender: (Origin, u64),
-        watcher: Option<Watcher>,
-    ) -> bool {
+    pub(crate) fn add_saved(&mut self, id: BundleId, sender: Sent, watcher: Option<Watcher>) -> bool {
         let watch = self.by_id.entry(id).or_default();
         watch.sender.get_or_insert(sender);
         watch.round = self.round;

@@ -30,7 +30,8 @@ macro_rules! reasons {
 reasons! {
     /// Its expiry passed before it could land.
     Expired = "expired",
-    /// A single needed what an undecided bundle held, and could wait no longer.
+    /// It needed what an undecided bundle held, and could wait no longer: a single for its 2 s, a bundle
+    /// because too many were waiting.
     Held = "held",
     /// A ledger's policy said *never*.
     Vetoed = "vetoed",

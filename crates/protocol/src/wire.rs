@@ -1,5 +1,6 @@
 //! The binary encoding of everything that nodes send each other or keep on disk: `postcard`.
 
+use postcard::de_flavors::{Flavor, Slice};
 use serde::{Deserialize, Serialize};
 
 /// The version of every message between nodes. Connections between different versions are refused.
@@ -20,6 +21,59 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
     match postcard::take_from_bytes(bytes).map_err(Undecodable)? {
         (value, []) => Ok(value),
         _ => Err(Undecodable(postcard::Error::DeserializeBadEncoding)),
+    }
+}
+
+/// As [`decode`], but gives up after `max_pieces`: each byte of a number is one, and each string of bytes.
+///
+/// Time and memory follow the pieces, and not the length. A block's 100 MB are one piece, but as a list of
+/// empty names they would take a second to decode, and 2 GB to hold.
+pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], max_pieces: usize) -> Result<T, Undecodable> {
+    if bytes.len() <= max_pieces / 2 {
+        return decode(bytes);
+    }
+    let mut reader =
+        postcard::Deserializer::from_flavor(Metered { bytes: Slice::new(bytes), pieces_left: max_pieces });
+    let value = T::deserialize(&mut reader).map_err(Undecodable)?;
+    match reader.finalize().map_err(Undecodable)? {
+        [] => Ok(value),
+        _ => Err(Undecodable(postcard::Error::DeserializeBadEncoding)),
+    }
+}
+
+struct Metered<'a> {
+    bytes: Slice<'a>,
+    pieces_left: usize,
+}
+
+impl Metered<'_> {
+    fn count(&mut self) -> postcard::Result<()> {
+        self.pieces_left =
+            self.pieces_left.checked_sub(1).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        Ok(())
+    }
+}
+
+impl<'a> Flavor<'a> for Metered<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.count()?;
+        self.bytes.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    fn try_take_n(&mut self, length: usize) -> postcard::Result<&'a [u8]> {
+        self.count()?;
+        self.bytes.try_take_n(length)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.bytes.finalize()
     }
 }
 

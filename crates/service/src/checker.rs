@@ -10,8 +10,8 @@ use crate::Message;
 
 /// Bundles in one job: about 3 ms of work.
 const JOB_BUNDLES: usize = 64;
-/// Even an overloaded machine checks this many.
-const SLOWEST_BUNDLES_PER_MS: usize = 4;
+/// Even an overloaded machine checks this much weight.
+const SLOWEST_WEIGHT_PER_MS: usize = 4;
 /// The leader shares out jobs once its own have waited for this long.
 const SHARE_AFTER_MS: u64 = 15;
 /// The most jobs that one follower has at a time.
@@ -53,6 +53,7 @@ pub(crate) fn check_here(
 
 struct Batch<T> {
     tag: T,
+    weight: usize,
     /// One for each of its jobs, whose numbers run on from the batch's own.
     results: Vec<Option<Verdicts>>,
 }
@@ -76,6 +77,8 @@ pub(crate) struct Checker<T> {
     local: BTreeMap<u64, Local>,
     /// How many bundles those jobs have.
     local_bundles: usize,
+    /// The weight of all the batches.
+    weight: usize,
     shared: BTreeMap<u64, Shared>,
     /// Jobs from this one on have not been hedged.
     unhedged: u64,
@@ -90,6 +93,7 @@ impl<T> Checker<T> {
             batches: BTreeMap::new(),
             local: BTreeMap::new(),
             local_bundles: 0,
+            weight: 0,
             shared: BTreeMap::new(),
             unhedged: next_job,
         }
@@ -102,12 +106,17 @@ impl<T> Checker<T> {
 
     /// For how long a new job would wait. A few old jobs show a pause, and are no sign of overload.
     pub(crate) fn behind_ms(&self, host: &dyn Host) -> u64 {
-        self.delay_ms(host).min((self.local_bundles / SLOWEST_BUNDLES_PER_MS) as u64)
+        self.delay_ms(host).min((self.weight / SLOWEST_WEIGHT_PER_MS) as u64)
     }
 
-    /// At least as many as there are bundles being checked.
+    /// The weight that is being checked.
     pub(crate) fn backlog(&self) -> usize {
-        (self.local.len() + self.shared.len()) * JOB_BUNDLES
+        self.weight
+    }
+
+    /// The same, of the batches whose tags are `wanted`.
+    pub(crate) fn backlog_of(&self, wanted: impl Fn(&T) -> bool) -> usize {
+        self.batches.values().filter(|batch| wanted(&batch.tag)).map(|batch| batch.weight).sum()
     }
 
     pub(crate) fn submit(
@@ -120,7 +129,9 @@ impl<T> Checker<T> {
         let has_backlog = self.local_bundles > FEW_BUNDLES && self.delay_ms(host) >= SHARE_AFTER_MS;
         let followers = if has_backlog { followers() } else { Vec::new() };
         let jobs = bundles.len().div_ceil(JOB_BUNDLES).max(1);
-        self.batches.insert(self.next_job, Batch { tag, results: vec![None; jobs] });
+        let weight = bundles.iter().map(|signed| signed.bundle.weight()).sum();
+        self.weight += weight;
+        self.batches.insert(self.next_job, Batch { tag, weight, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
             let bundles = bundles.by_ref().take(JOB_BUNDLES).collect();
@@ -222,7 +233,8 @@ impl<T> Checker<T> {
         if batch.results.iter().any(Option::is_none) {
             return None;
         }
-        let Batch { tag, results } = self.batches.remove(&first)?;
+        let Batch { tag, weight, results } = self.batches.remove(&first)?;
+        self.weight -= weight;
         Some((tag, results.into_iter().flatten().flatten().collect()))
     }
 }

@@ -31,7 +31,7 @@ pub trait Leader: Sized {
     /// Whether there is room for `bundle`, which has not been checked yet.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
 
-    /// How much of the next slot is spoken for, with so many bundles that it is still `saving`. Near 100
+    /// How much of the next slot is spoken for, with the weight that it is still `saving`. Near 100
     /// the heaviest senders are refused, and there all are.
     fn fullness_percent(&self, cx: &Context<Self>, saving: usize) -> u64 {
         0
@@ -216,6 +216,13 @@ impl<L: Leader> Context<'_, L> {
     /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].
     pub fn check(&mut self, call: Call, bundles: Vec<SignedBundle>) {
         self.check_for(Checking::ForRole(call), bundles);
+    }
+
+    /// The weight that [`Context::check`] is still checking for the calls of `group`.
+    pub fn checking_for(&self, group: Name) -> usize {
+        self.office
+            .checker
+            .backlog_of(|purpose| matches!(purpose, Checking::ForRole(call) if call.from.group == group))
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {

@@ -1,8 +1,9 @@
 //! Which bundles a leader takes when it cannot take them all, and when it writes them to the log.
 
-use std::{hash::BuildHasher, sync::Arc};
+use std::{hash::BuildHasher, mem, sync::Arc};
 
-use sb_protocol::{Address, BundleId, CheckedBundle, Network, Refusal};
+use hashbrown::HashSet;
+use sb_protocol::{Address, Bundle, BundleId, CheckedBundle, Network, Refusal};
 
 use crate::Call;
 
@@ -14,8 +15,8 @@ const SHED_ALL_MS: u64 = 440;
 const HALVING_MS: u64 = 25;
 const SENDER_BUCKETS: usize = 1 << 16;
 
-/// The most bundles in one entry.
-const MAX_ENTRY_BUNDLES: usize = 4096;
+/// An entry is written once its bundles weigh this much.
+pub const FULL_ENTRY_WEIGHT: usize = 8192;
 
 /// The delay that calls for as much shedding as a slot that is so full: the heaviest senders are
 /// refused from 85% on.
@@ -24,34 +25,59 @@ pub(crate) fn like_delay_ms(fullness_percent: u64) -> u64 {
         .saturating_sub(100u64.saturating_sub(fullness_percent) * (SHED_ALL_MS - SHED_HEAVIEST_MS) / 15)
 }
 
-/// Roughly how much each account has sent in this second.
+/// Roughly how much weight each account has sent in this second.
+///
+/// Anyone can name an account in a forged bundle, or send its bundles again. So only a bundle that is
+/// new and well signed counts against its sender.
 pub(crate) struct Senders {
-    counts: Vec<u8>,
+    weights: Vec<u8>,
+    counted: HashSet<BundleId>,
     second: u64,
+    /// For how long new work would wait, as last seen.
+    delay_ms: u64,
     hasher: foldhash::fast::FixedState,
 }
 
 impl Senders {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { counts: Vec::new(), second: 0, hasher: foldhash::fast::FixedState::with_seed(seed) }
+        let hasher = foldhash::fast::FixedState::with_seed(seed);
+        Self { weights: vec![0; SENDER_BUCKETS], counted: HashSet::new(), second: 0, delay_ms: 0, hasher }
     }
 
-    /// Whether to take one more bundle from `sender`, while new work waits for `delay_ms`.
-    pub(crate) fn admits(&mut self, sender: Address, now_ms: u64, delay_ms: u64) -> bool {
-        // Counting starts well before shedding, and costs nothing while there is no queue.
-        if delay_ms < SHED_HEAVIEST_MS / 4 {
-            return true;
+    /// Learns that new work would now wait for `delay_ms`.
+    pub(crate) fn advance(&mut self, now_ms: u64, delay_ms: u64) {
+        if mem::replace(&mut self.second, now_ms / 1000) != self.second && !self.counted.is_empty() {
+            self.weights.fill(0);
+            self.counted.clear();
         }
-        if self.second != now_ms / 1000 || self.counts.is_empty() {
-            (self.second, self.counts) = (now_ms / 1000, vec![0; SENDER_BUCKETS]);
-        }
-        let count = &mut self.counts[self.hasher.hash_one(sender) as usize % SENDER_BUCKETS];
-        *count = count.saturating_add(1);
-        match delay_ms {
+        self.delay_ms = delay_ms;
+    }
+
+    /// Whether to check one more bundle that names this sender.
+    pub(crate) fn admits(&self, bundle: &Bundle) -> bool {
+        match self.delay_ms {
             ..SHED_HEAVIEST_MS => true,
             SHED_ALL_MS.. => false,
-            _ => u64::from(*count) <= 1 << ((SHED_ALL_MS - 1 - delay_ms) / HALVING_MS),
+            delay_ms => self.weights[self.bucket(bundle)] < 1 << ((SHED_ALL_MS - 1 - delay_ms) / HALVING_MS),
         }
+    }
+
+    /// Counting starts well before shedding, and costs nothing while there is no queue.
+    pub(crate) fn is_counting(&self) -> bool {
+        self.delay_ms >= SHED_HEAVIEST_MS / 4
+    }
+
+    /// Counts a bundle that the group has not saved before.
+    pub(crate) fn count(&mut self, CheckedBundle { id, bundle, .. }: &CheckedBundle) {
+        if self.counted.insert(*id) {
+            let bucket = self.bucket(bundle);
+            self.weights[bucket] = self.weights[bucket].saturating_add(bundle.weight() as u8);
+        }
+    }
+
+    fn bucket(&self, bundle: &Bundle) -> usize {
+        let sender: Option<Address> = bundle.steps.first().map(|step| step.from);
+        self.hasher.hash_one(sender) as usize % SENDER_BUCKETS
     }
 }
 
@@ -59,7 +85,7 @@ impl Senders {
 pub(crate) struct Saving {
     pub(crate) call: Call,
     pub(crate) watch: bool,
-    /// How many of its bundles were taken in to be checked.
+    /// The weight of those of its bundles that were taken in to be checked.
     pub(crate) taken: usize,
     pub(crate) verdicts: Vec<Result<BundleId, Refusal>>,
 }
@@ -68,12 +94,13 @@ pub(crate) struct Saving {
 #[derive(Default)]
 pub(crate) struct Gathered {
     pub(crate) bundles: Vec<Arc<CheckedBundle>>,
+    pub(crate) weight: usize,
     pub(crate) calls: Vec<Saving>,
 }
 
 impl Gathered {
     pub(crate) fn is_full(&self) -> bool {
-        self.bundles.len() >= MAX_ENTRY_BUNDLES
+        self.weight >= FULL_ENTRY_WEIGHT
     }
 }
 

@@ -15,8 +15,8 @@ use crate::{
 };
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
-/// The most bundles that may be waiting for their signatures to be checked.
-const MAX_UNCHECKED: usize = 1 << 17;
+/// The most weight that may be waiting for its signatures to be checked.
+const MAX_UNCHECKED_WEIGHT: usize = 1 << 18;
 /// The most reads that may be waiting for the group to confirm its leader.
 const MAX_UNCONFIRMED: usize = 1 << 14;
 /// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
@@ -30,11 +30,12 @@ const TIDY_OFFSET_MS: u64 = 650;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
-    /// For a call to save; `refused` has a place for each of its bundles.
+    /// For a call to save; `refused` has a place for each of its bundles, and the others weigh `taken`.
     ToSave {
         call: Call,
         watch: bool,
         refused: Vec<Option<Refusal>>,
+        taken: usize,
     },
     ForRole(Call),
 }
@@ -49,7 +50,7 @@ pub(crate) struct Lead<L> {
     pub(crate) role: L,
     senders: Senders,
     gathered: Gathered,
-    /// How many bundles have been taken in, and are not yet in the core.
+    /// The weight that has been taken in, and is not yet in the core.
     saving: usize,
     flushed_ms: u64,
     awaited: VecDeque<(Ticket, Awaited)>,
@@ -110,13 +111,13 @@ impl<L: Leader> Lead<L> {
             .checker
             .behind_ms(cx.host)
             .max(like_delay_ms(self.role.fullness_percent(cx, self.saving)));
-        let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED;
+        let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED_WEIGHT;
+        self.senders.advance(now_ms, delay_ms);
         let mut refused = Vec::with_capacity(bundles.len());
         let mut taken = bundles;
         taken.retain(|SignedBundle { bundle, .. }| {
-            let sender = bundle.steps.first().map(|step| step.from).unwrap_or_default();
             let refusal = if self.role.has_room(cx, bundle) {
-                (full || !self.senders.admits(sender, now_ms, delay_ms)).then_some(OVERLOADED)
+                (full || !self.senders.admits(bundle)).then_some(OVERLOADED)
             } else {
                 Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
             };
@@ -130,17 +131,17 @@ impl<L: Leader> Lead<L> {
         if taken.is_empty() {
             return cx.answer(call, Response::Saved(refused.into_iter().flatten().map(Err).collect()));
         }
-        self.saving += taken.len();
-        cx.check_for(Checking::ToSave { call, watch, refused }, taken);
+        let weight = taken.iter().map(|signed| signed.bundle.weight()).sum();
+        self.saving += weight;
+        cx.check_for(Checking::ToSave { call, watch, refused, taken: weight }, taken);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
-        let (call, watch, refused) = match purpose {
-            Checking::ToSave { call, watch, refused } => (call, watch, refused),
+        let (call, watch, refused, taken) = match purpose {
+            Checking::ToSave { call, watch, refused, taken } => (call, watch, refused, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
         let latest_expiry_s = cx.latest_expiry_s();
-        let taken = verdicts.len();
         let mut checked = verdicts.into_iter();
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
@@ -153,6 +154,10 @@ impl<L: Leader> Lead<L> {
             }
             self.role.admit(cx, &bundle)?;
             let id = bundle.id;
+            if self.senders.is_counting() && is_new(cx, &id) {
+                self.senders.count(&bundle);
+            }
+            self.gathered.weight += bundle.bundle.weight();
             self.gathered.bundles.push(bundle);
             Ok(id)
         };
@@ -165,7 +170,7 @@ impl<L: Leader> Lead<L> {
 
     fn flush(&mut self, cx: &mut Context<L>) {
         self.flushed_ms = cx.host.uptime_ms();
-        let Gathered { bundles, calls } = mem::take(&mut self.gathered);
+        let Gathered { bundles, calls, .. } = mem::take(&mut self.gathered);
         self.role.flush(cx, &bundles);
         if !calls.is_empty() {
             let ticket = cx.propose_any(&Command::Save(bundles));
@@ -325,4 +330,11 @@ impl<L: Leader> Lead<L> {
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
+}
+
+/// Whether saving the bundle `id` would add to what is pending.
+fn is_new<L: Leader>(cx: &Context<L>, id: &BundleId) -> bool {
+    !id.is_expired_at(cx.time_ms())
+        && cx.core().pending(id).is_none()
+        && cx.statuses().in_memory(id) == Some(Status::Unknown)
 }

@@ -23,6 +23,7 @@
 //! leaders have known of. A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod answers;
+mod bounds;
 mod caller;
 mod checker;
 mod context;
@@ -42,6 +43,7 @@ pub use checker::Verdicts;
 pub use context::{Context, Leader};
 pub use desk::Call;
 pub use health::{Gauge, ServerStatus};
+pub use intake::FULL_ENTRY_WEIGHT;
 pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
 pub use message::{BlockAt, CancelOutcome, Message, Request, Response, Stamp, Trouble};
 pub use route::Route;

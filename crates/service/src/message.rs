@@ -6,8 +6,8 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Name, Network,
-    NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Name, NodeId,
+    PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -114,34 +114,6 @@ pub enum Request {
 }
 
 impl Request {
-    /// The most bundles in one [`Request::Save`] or [`Request::Stage`].
-    pub const MAX_BUNDLES: usize = 2048;
-    /// The most that the bundles of one [`Request::Offer`] may weigh.
-    pub const MAX_LINK_WEIGHT: usize = 1 << 18;
-    /// The most ids in one [`Request::Status`] or [`Request::Recall`].
-    pub const MAX_IDS: usize = 16_384;
-    /// The most bundles that a ledger keeps staged, for all builder groups together.
-    const MAX_STAGED: usize = 600_000;
-
-    /// How many bundles a ledger keeps staged for each builder group, so that none crowds out another.
-    pub fn staged_share(network: &Network) -> usize {
-        Self::MAX_STAGED / network.builders.len().max(1)
-    }
-
-    /// Whether `caller`'s role may ask this, and the request is within its bounds.
-    pub(crate) fn is_allowed_from(&self, caller: NodeId, network: &Network) -> bool {
-        let is_builder = network.builder(caller.group).is_some();
-        match self {
-            Self::Save { bundles, .. } => caller.is_gateway() && bundles.len() <= Self::MAX_BUNDLES,
-            Self::Status { ids, .. } => caller.is_gateway() && ids.len() <= Self::MAX_IDS,
-            Self::Look { .. } => caller.is_gateway() || is_builder,
-            Self::Stage { bundles, .. } => is_builder && bundles.len() <= Self::MAX_BUNDLES,
-            Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
-            Self::Read { .. } | Self::Offer { .. } | Self::Pass { .. } | Self::Settle(_) => is_builder,
-            _ => caller.is_gateway(),
-        }
-    }
-
     /// Whether its answer is about the present, so that the leader must first make sure that it
     /// still leads. The other answers are about what the log has committed, which stays true.
     pub(crate) fn reads(&self) -> bool {

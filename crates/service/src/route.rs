@@ -65,7 +65,7 @@ impl Route {
         behind.push(from);
         if ahead.is_empty() {
             let relays = behind[1..].iter().rev().copied().collect();
-            return Some((Self { peer: origin, relays }, wire::decode(&message).ok()?));
+            return Some((Self { peer: origin, relays }, Message::decode(&message, origin).ok()?));
         }
         let next = ahead.remove(0);
         if group != NodeId::GATEWAYS && [origin.group, next.group].contains(&group) {

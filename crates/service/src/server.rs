@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
-use sb_protocol::{BundleId, Name, Network, NodeId, wire};
+use sb_protocol::{BundleId, Name, Network, NodeId};
 use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
@@ -276,7 +276,7 @@ impl<L: Leader> Process for Server<L> {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         match channel {
             Channel::Replication => self.replica.receive(host, from, message),
-            Channel::Service => match wire::decode(&message) {
+            Channel::Service => match Message::decode(&message, from) {
                 Ok(message) => self.serve(host, from, message),
                 Err(error) => tracing::warn!(%from, %error, "dropped a message"),
             },

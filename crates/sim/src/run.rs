@@ -150,6 +150,7 @@ impl Run {
         let Self { mut world, mut clients, operator, monitor, bundle_waits } = self;
         let plan = &world.plan;
         let allowances = Allowances {
+            crowded_builders: false,
             group_clocks_ms: CLOCK_SLACK_MS
                 + u64::from(plan.faults.contains(&FaultKind::ClockJump)) * MAX_SKEW_MS,
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),

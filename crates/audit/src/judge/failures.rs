@@ -38,7 +38,9 @@ impl Judge<'_> {
             }
             // Its admission is reported, and the model runs only what is well formed.
             _ if known.is_invalid => return Ok(()),
-            (Reason::Held, Some(body)) => self.was_held(known, &audit.record.sent.get(body)?.signed.bundle),
+            (Reason::Held, Some(body)) => {
+                self.was_held(known, &audit.record.sent.get(body)?.signed.bundle, failure)
+            }
             (_, Some(body)) => self.did_fail(known, &audit.record.sent.get(body)?.signed.bundle, failure),
         };
         match is_true {
@@ -100,15 +102,16 @@ impl Judge<'_> {
         Some(std::iter::successors(Some(*window.positions.end()), earlier).any(fails_at))
     }
 
-    /// Whether it is a single, and a part that touches one of its keys may have been open in the window.
-    fn was_held(&self, known: &Transaction, bundle: &Bundle) -> Option<bool> {
-        let Some(ledger) = bundle.only_ledger() else { return Some(false) };
+    /// Whether a part that touches one of its keys on the blamed ledger may have been open in the window.
+    fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
+        let crowded_on = failure.ledger.filter(|_| self.audit.setting.allowances.crowded_builders);
+        let Some(ledger) = bundle.only_ledger().or(crowded_on) else { return Some(false) };
         let Window { place, opens, positions } = self.window(known, ledger)?;
         let trace = &self.traces[place];
         // The ledger's own time, at the last seal that is known to have come before the single was sent.
         let last_sealed = trace.block(opens.height.saturating_sub((!opens.sealed).into()));
         let opens_at_ms = last_sealed.map_or(0, |block| block.sealed_at_ms);
-        let keys = bundle.steps.iter().flat_map(|step| model::keys(bundle, step));
+        let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step));
         let mut holders =
             keys.filter_map(|(key, _)| trace.holds.get(&key)).flatten().map(|&at| &trace.blocks[at]);
         let found =

@@ -1,38 +1,47 @@
-//! How many bundles to take, so that those taken land in the next slot, and in good time.
+//! How much weight to take, so that what is taken lands in the next slot, and in good time.
 //!
 //! One slow slot tells of a fault or a stall, and the line that it leaves soon drains. Only what
 //! goes on for slot after slot is overload.
 
 use hashbrown::HashMap;
-use sb_protocol::Name;
+use sb_protocol::{Load, Name};
 
 /// A link of all the bundles taken in one slot should be decided within this much of the next.
 const DECIDED_BY_PERCENT: u64 = 80;
-const MIN_QUOTA: usize = 4096;
-const MAX_QUOTA: usize = 140_000;
-/// New bundles are refused for a ledger that kept this many from landing in the last slot...
+const MIN_QUOTA: usize = 8192;
+const MAX_QUOTA: usize = 280_000;
+/// New bundles are refused for a ledger whose parts kept this much from landing in the last slot...
 const MAX_LEFT_OVER: usize = 48_000;
-/// ...or this many in each of the last [`STANDING_SLOTS`].
+/// ...or this much in each of the last [`STANDING_SLOTS`].
 const MAX_STANDING_LEFT_OVER: usize = 4096;
 const STANDING_SLOTS: usize = 3;
 
 pub(super) struct Admission {
-    /// How many bundles may be in line for the next link.
+    /// How much may be in line for the next link.
     quota: usize,
-    /// If the last link was late, how many bundles would have been in time.
+    /// What has been taken in this slot.
+    taken: Load,
+    /// If the last link was late, how much would have been in time.
     would_have_fit: Option<usize>,
-    /// How many bundles each ledger kept from landing, in this slot and in those before.
+    /// How much each ledger kept from landing, in this slot and in those before.
     left_over: HashMap<Name, [usize; STANDING_SLOTS]>,
-    /// How many more depended on others in this slot, by the ledger on which they did.
-    held: HashMap<Name, usize>,
 }
 
 impl Admission {
     pub(super) fn new() -> Self {
-        Self { quota: MAX_QUOTA, would_have_fit: None, left_over: HashMap::new(), held: HashMap::new() }
+        Self { quota: MAX_QUOTA, taken: Load::default(), would_have_fit: None, left_over: HashMap::new() }
     }
 
-    /// With so many `in_line`, and a `cap` on the next link.
+    /// Whether heavy bundles have had their share of this slot, as far as one of this `weight` goes.
+    pub(super) fn is_too_heavy(&self, weight: usize) -> bool {
+        self.taken.is_too_heavy(weight, self.quota)
+    }
+
+    pub(super) fn take(&mut self, weight: usize) {
+        self.taken.insert(weight);
+    }
+
+    /// With so much `in_line`, and a `cap` on the next link.
     pub(super) fn fullness_percent(&self, in_line: usize, cap: usize) -> u64 {
         // Faults shrink the cap too, so some may be beyond it while nothing tells of overload.
         let cap = if self.quota < MAX_QUOTA { cap } else { cap * 3 / 2 };
@@ -41,27 +50,20 @@ impl Admission {
 
     pub(super) fn has_room(&self, ledger: Name) -> bool {
         let slots = self.left_over.get(&ledger).copied().unwrap_or_default();
-        slots[0] + self.held.get(&ledger).copied().unwrap_or(0) < MAX_LEFT_OVER
-            && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
+        slots[0] < MAX_LEFT_OVER && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
     }
 
     pub(super) fn begin_slot(&mut self) {
-        self.held.clear();
+        self.taken = Load::default();
         for slots in self.left_over.values_mut() {
             slots.rotate_right(1);
             slots[0] = 0;
         }
     }
 
-    /// `ledger` has kept so many more `bundles` from landing in this slot.
-    pub(super) fn left_over(&mut self, ledger: Name, bundles: usize) {
-        self.left_over.entry(ledger).or_default()[0] += bundles;
-    }
-
-    /// So many `bundles` depended on others on `ledger`. That is no sign that it is behind: one sender
-    /// can keep thousands waiting for each other, at no cost, until they expire.
-    pub(super) fn held(&mut self, ledger: Name, bundles: usize) {
-        self.held.insert(ledger, bundles);
+    /// `ledger` has kept parts of this `weight` from landing in this slot.
+    pub(super) fn left_over(&mut self, ledger: Name, weight: usize) {
+        self.left_over.entry(ledger).or_default()[0] += weight;
     }
 
     /// A slot was read in time, and has no link. Only links would otherwise raise the quota, and
@@ -70,10 +72,10 @@ impl Admission {
         (self.quota, self.would_have_fit) = ((self.quota * 3 / 2).min(MAX_QUOTA), None);
     }
 
-    /// A link of so many `bundles` had all its votes when `percent` of its slot had passed, and so many
-    /// were `in_line` then.
-    pub(super) fn decided(&mut self, bundles: usize, percent: u64, in_line: usize) {
-        let would_fit = bundles * DECIDED_BY_PERCENT as usize / percent.max(1) as usize;
+    /// A link of this `weight` had all its votes when `percent` of its slot had passed, and so much
+    /// was `in_line` then.
+    pub(super) fn decided(&mut self, weight: usize, percent: u64, in_line: usize) {
+        let would_fit = weight * DECIDED_BY_PERCENT as usize / percent.max(1) as usize;
         let is_late = percent > DECIDED_BY_PERCENT;
         let quota = match self.would_have_fit {
             Some(before) if is_late => self.quota.min(would_fit.max(before)),

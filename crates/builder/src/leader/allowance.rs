@@ -3,8 +3,8 @@
 
 use sb_protocol::Network;
 
-/// A millisecond for this many bundles...
-const BUNDLES_PER_MS: usize = 125;
+/// A millisecond for this much weight...
+const WEIGHT_PER_MS: usize = 250;
 /// ...and for this many singles on the busiest of their ledgers, which must cut them before it can be read.
 const SINGLES_PER_MS: u64 = 250;
 /// That is too little for a slow machine, or a ledger that many groups read. So after a slot whose
@@ -23,14 +23,14 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    /// The least extra time that so many `bundles` get.
-    pub(super) fn least_ms(bundles: usize) -> u64 {
-        (bundles / BUNDLES_PER_MS) as u64
+    /// The least extra time that a link of this `weight` gets.
+    pub(super) fn least_ms(weight: usize) -> u64 {
+        (weight / WEIGHT_PER_MS) as u64
     }
 
     /// The extra time for a slot that begins now.
-    pub(super) fn grant_ms(&mut self, network: &Network, bundles: usize, singles: u64) -> u64 {
-        let usual_ms = Self::least_ms(bundles) + singles / SINGLES_PER_MS;
+    pub(super) fn grant_ms(&mut self, network: &Network, weight: usize, singles: u64) -> u64 {
+        let usual_ms = Self::least_ms(weight) + singles / SINGLES_PER_MS;
         self.slow_from_ms = network.timing_with(usual_ms).read_ms * SLOW_PERCENT / 100;
         if self.were_slow { usual_ms.max(MAX_SLOW_MS.min(SLOW_FACTOR * usual_ms)) } else { usual_ms }
     }

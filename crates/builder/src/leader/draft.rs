@@ -7,19 +7,25 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_execution::{Footprint, PartKeys, Rules};
-use sb_protocol::{BundleId, CheckedBundle, Name};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name};
 use smallvec::SmallVec;
 
-use super::{Context, caps::Caps, staging::Staging};
+use super::{
+    Context,
+    caps::Caps,
+    held::{Held, Prospect},
+    staging::Staging,
+};
 
 /// One ledger's side of a draft.
 pub(super) struct Sheet {
     pub(super) ledger: Name,
     pub(super) rules: Arc<dyn Rules>,
     pub(super) footprint: Footprint,
-    pub(super) parts: usize,
+    /// The weight of its parts, but for those that are tried again.
+    pub(super) weight: usize,
     cap: usize,
-    /// The bundles that were left out because this candidate was full.
+    /// The weight of the parts that were left out because this candidate was full.
     pub(super) left_over: usize,
 }
 
@@ -35,10 +41,10 @@ pub(super) struct Drafted {
 pub(super) struct Draft {
     pub(super) bundles: Vec<Drafted>,
     pub(super) sheets: Vec<Sheet>,
-    /// How many were left out because a ledger was down, or its candidate full.
+    /// The weight of its bundles, but for those that are tried again: they have a bound of their own.
+    pub(super) weight: usize,
+    /// The weight that was left out because a ledger was down, or its candidate full.
     pub(super) passed_over: usize,
-    /// Whether one was left out because the link was full, so that none behind it may get in.
-    is_full: bool,
     places: HashMap<Name, u16>,
     /// The ledgers that were down, and whose bundles were therefore passed over.
     down: BTreeSet<Name>,
@@ -47,11 +53,12 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    /// Looks at up to `most` more bundles of the line, and says whether that was all of them.
+    /// Looks at more bundles of the line, of about `most` weight, and says whether that was all of them.
     pub(super) fn extend(
         &mut self,
         cx: &Context,
-        (is_up, caps, staging): (&dyn Fn(Name) -> bool, &Caps, &mut Staging),
+        (is_up, caps, held): (&dyn Fn(Name) -> bool, &Caps, &Held),
+        staging: &mut Staging,
         most: usize,
     ) -> bool {
         if self.down.iter().any(|&ledger| is_up(ledger)) {
@@ -59,21 +66,30 @@ impl Draft {
             *self = Self::default();
         }
         let now_ms = cx.host.uptime_ms();
-        let mut line = cx.core().free_from(self.next_turn);
-        for (turn, bundle) in line.by_ref().take(most) {
+        let mut weight_seen = 0;
+        for (turn, bundle) in cx.core().free_from(self.next_turn) {
+            if weight_seen >= most {
+                return false;
+            }
+            let weight = bundle.bundle.weight();
+            weight_seen += weight;
             self.next_turn = turn + 1;
             let sheet_of = |ledger| self.sheet_of(cx, is_up, caps, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
-            self.is_full |= self.bundles.len() >= caps.bundles;
-            match places {
-                Some(_) if self.is_full => {}
-                Some(places) => self.add(turn, bundle, &places),
-                None => self.passed_over += 1,
+            match (held.prospect(&bundle.id), places) {
+                (Some(Prospect::Retry), Some(places)) => self.add(turn, bundle, &places),
+                (Some(_), _) => {}
+                // The link is full. None behind this one may get in either.
+                (None, Some(_)) if self.weight >= caps.link => {}
+                (None, Some(places)) if self.take_room(&bundle.bundle, &places) => {
+                    self.add(turn, bundle, &places)
+                }
+                (None, _) => self.passed_over += weight,
             }
         }
-        line.next().is_none()
+        true
     }
 
     /// The place of the ledger's sheet, unless the ledger is down.
@@ -93,23 +109,26 @@ impl Draft {
         }
         let (rules, place) = (cx.settings.of(cx.network, ledger)?.clone(), self.sheets.len() as u16);
         let (footprint, cap) = (Footprint::default(), caps.of(ledger));
-        self.sheets.push(Sheet { ledger, rules, footprint, parts: 0, cap, left_over: 0 });
+        self.sheets.push(Sheet { ledger, rules, footprint, weight: 0, cap, left_over: 0 });
         self.places.insert(ledger, place);
         Some(place)
     }
 
-    fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
-        let is_full = |sheet: &Sheet| sheet.parts >= sheet.cap;
-        if let Some(full) =
-            places.iter().map(|&place| usize::from(place)).find(|&at| is_full(&self.sheets[at]))
-        {
-            self.sheets[full].left_over += 1;
-            self.passed_over += 1;
-            return;
+    /// Counts the bundle against the caps, unless one of its ledgers' candidates is full.
+    fn take_room(&mut self, bundle: &Bundle, places: &[u16]) -> bool {
+        let places = || places.iter().map(|&place| usize::from(place));
+        if let Some(full) = places().find(|&at| self.sheets[at].weight >= self.sheets[at].cap) {
+            self.sheets[full].left_over += bundle.weight_on(self.sheets[full].ledger);
+            return false;
         }
+        places().for_each(|at| self.sheets[at].weight += bundle.weight_on(self.sheets[at].ledger));
+        self.weight += bundle.weight();
+        true
+    }
+
+    fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>, places: &[u16]) {
         let parts = places.iter().map(|&place| {
             let sheet = &mut self.sheets[usize::from(place)];
-            sheet.parts += 1;
             (place, sheet.footprint.add(&*sheet.rules, &bundle.bundle, sheet.ledger))
         });
         let parts = parts.collect();

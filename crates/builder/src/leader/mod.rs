@@ -5,6 +5,7 @@ mod allowance;
 mod caps;
 mod certificates;
 mod draft;
+mod held;
 mod lookout;
 mod pace;
 mod round;
@@ -25,13 +26,13 @@ use crate::{Queue, QueueEvent};
 type Context<'a> = sb_service::Context<'a, BuilderLeader>;
 type Ledgers = Caller<Asked>;
 
-/// The most bundles that may be pending, whatever the reason.
-const MAX_PENDING: usize = 600_000;
+/// The most weight that may be pending, whatever the reason.
+const MAX_PENDING_WEIGHT: usize = 1_200_000;
 
 /// Why a ledger was called.
 enum Asked {
-    /// To stage these bundles.
-    Stage(Vec<BundleId>),
+    /// To stage these bundles, of this weight.
+    Stage(Vec<BundleId>, usize),
     /// Whether it has these already.
     Recall(Vec<Arc<CheckedBundle>>),
     /// For the keys of the sheet at this place in the draft.
@@ -74,7 +75,9 @@ impl Leader for BuilderLeader {
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
         let has_room = |ledger| self.staging.has_room(cx, ledger) && self.round.admission.has_room(ledger);
-        cx.core().len() < MAX_PENDING && bundle.ledgers().into_iter().all(has_room)
+        cx.core().weight() < MAX_PENDING_WEIGHT
+            && !self.round.admission.is_too_heavy(bundle.weight())
+            && bundle.ledgers().into_iter().all(has_room)
     }
 
     fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
@@ -82,7 +85,12 @@ impl Leader for BuilderLeader {
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
-        cx.settings.check(cx.network, &bundle.bundle)
+        cx.settings.check(cx.network, &bundle.bundle)?;
+        if self.round.admission.is_too_heavy(bundle.bundle.weight()) {
+            return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
+        }
+        self.round.admission.take(bundle.bundle.weight());
+        Ok(())
     }
 
     fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
@@ -130,6 +138,7 @@ impl Leader for BuilderLeader {
 
     fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
         self.staging.finished(outcomes);
+        outcomes.iter().for_each(|(id, _)| self.round.held.finished(id));
     }
 
     fn advance(&mut self, cx: &mut Context) -> u64 {
@@ -149,7 +158,7 @@ impl Leader for BuilderLeader {
         let ledgers = cx.core().pending(id).map(|pending| pending.bundle.ledgers()).unwrap_or_default();
         match ledgers.into_iter().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
             Some(ledger) => WaitingFor::Ledger(ledger),
-            None if self.round.is_held(id) => WaitingFor::Hold,
+            None if self.round.held.prospect(id).is_some() => WaitingFor::Hold,
             None => WaitingFor::Slot,
         }
     }
@@ -162,8 +171,10 @@ impl Leader for BuilderLeader {
     fn gauges(&self, _: &Queue, gauges: &mut Vec<Gauge>) {
         let backlogs = self.staging.backlogs();
         gauges.extend(
-            backlogs
-                .map(|(ledger, count)| Gauge { ledger: Some(ledger), ..Gauge::new("backlog", count as u64) }),
+            backlogs.map(|(ledger, weight)| Gauge {
+                ledger: Some(ledger),
+                ..Gauge::new("backlog", weight as u64)
+            }),
         );
     }
 }
@@ -193,7 +204,7 @@ impl BuilderLeader {
         response: Response,
     ) {
         match (asked, request) {
-            (Asked::Stage(ids), _) => self.staging.answered(ledger, &ids, response),
+            (Asked::Stage(ids, weight), _) => self.staging.answered(ledger, (&ids, weight), response),
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
             (Asked::Offer, Request::Offer { base, parts }) => {

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, mem};
 
-use hashbrown::HashSet;
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, CallId, Request, Response};
@@ -13,14 +12,15 @@ use super::{
     allowance::Allowance,
     caps::Caps,
     draft::{Draft, Drafted, Sheet},
+    held::Held,
     lookout::Lookout,
     simulation::{Doubtful, LedgerCopy, Simulated, simulate},
     staging::Staging,
 };
 use crate::{CheckedVote, QueueCommand};
 
-/// How many bundles are drafted between two looks at what has arrived.
-const DRAFT_STEP: usize = 4096;
+/// How much weight is drafted between two looks at what has arrived.
+const DRAFT_STEP: usize = 8192;
 /// The same once their slot is due.
 const DUE_DRAFT_STEP: usize = 4 * DRAFT_STEP;
 
@@ -51,19 +51,19 @@ pub(super) struct Round {
     timing: Timing,
     /// Its bundles. They are kept until the link is decided, so that freeing them is not in its way.
     bundles: Vec<Drafted>,
+    /// Their weight, but for those that are tried again.
+    weight: usize,
     reading: Option<Reading>,
     /// Whether a link is on its way through the log.
     opening: bool,
     voting: Option<Voting>,
     /// This slot's other calls, which lose their point when the next begins.
     calls: Vec<CallId>,
-    /// The bundles that depended on others, by the ledger on which they did.
-    held: BTreeMap<Name, Vec<BundleId>>,
-    all_held: HashSet<BundleId>,
+    pub(super) held: Held,
     allowance: Allowance,
     /// Whether a ledger has missed this slot's link.
     was_missed: bool,
-    /// How many bundles the last whole draft left out because of one ledger. Each has its own bound.
+    /// How much weight the last whole draft left out because of one ledger. Each has its own bound.
     passed_over: usize,
     pub(super) admission: Admission,
     pub(super) lookout: Lookout,
@@ -77,12 +77,12 @@ impl Round {
             slot: cx.core().last_slot(),
             timing: cx.network.timing(),
             bundles: Vec::new(),
+            weight: 0,
             reading: None,
             opening: false,
             voting: None,
             calls: Vec::new(),
-            held: BTreeMap::new(),
-            all_held: HashSet::new(),
+            held: Held::default(),
             allowance: Allowance::default(),
             was_missed: false,
             passed_over: 0,
@@ -93,20 +93,16 @@ impl Round {
         }
     }
 
-    pub(super) fn is_held(&self, id: &BundleId) -> bool {
-        self.all_held.contains(id)
-    }
-
-    /// How much of the next link is spoken for, with so many bundles that are still `saving`.
+    /// How much of the next link is spoken for, with the weight that is still `saving`.
     pub(super) fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
-        self.admission.fullness_percent(self.in_line(cx) + saving, self.caps.bundles)
+        self.admission.fullness_percent(self.in_line(cx) + saving, self.caps.link)
     }
 
-    /// How many bundles are in line for the next link.
+    /// The weight in line for the next link.
     fn in_line(&self, cx: &Context) -> usize {
         let is_forming = self.reading.is_some() || self.opening;
-        let in_link = if is_forming { self.bundles.len() } else { cx.core().linked_count() };
-        cx.core().len().saturating_sub(in_link + self.passed_over)
+        let in_link = if is_forming { self.weight } else { cx.core().linked_weight() };
+        cx.core().weight().saturating_sub(in_link + self.passed_over + self.held.weight())
     }
 
     /// Some bundles of the open link are void, and keep their turns: ahead of all drafted since.
@@ -117,10 +113,10 @@ impl Round {
     pub(super) fn decided(&mut self, cx: &mut Context, slot: u64) {
         let decided_ms = cx.since_ms(slot);
         let percent = decided_ms * 100 / cx.network.slot_ms;
-        self.caps.decided(self.bundles.len(), percent);
+        self.caps.decided(self.weight, percent);
         // A link that one ledger held up, or that another leader opened, says nothing of what fits.
         if !mem::take(&mut self.was_missed) && !self.bundles.is_empty() {
-            self.admission.decided(self.bundles.len(), percent, self.in_line(cx));
+            self.admission.decided(self.weight, percent, self.in_line(cx));
         }
         if self.next.sheets.iter().any(|sheet| sheet.left_over > 0) {
             // The votes have raised the ledgers' caps.
@@ -175,7 +171,7 @@ impl Round {
     /// open link for the first half of its slot. Any longer, and a late link would cost the next its slot.
     fn draft(&mut self, cx: &Context, ledgers: &Ledgers, staging: &mut Staging, wake_ms: &mut u64) -> bool {
         match cx.core().undecided() {
-            None => self.bundles.clear(),
+            None => (self.bundles, self.weight) = (Vec::new(), 0),
             Some(link) if cx.since_ms(link.id.slot) < cx.network.slot_ms / 2 => {
                 *wake_ms = cx.uptime_at(link.id.slot, cx.network.slot_ms / 2).min(*wake_ms);
                 return false;
@@ -184,7 +180,7 @@ impl Round {
         }
         let is_up = |ledger| self.lookout.expects(cx, ledgers, ledger);
         let step = if cx.slot() > self.slot { DUE_DRAFT_STEP } else { DRAFT_STEP };
-        let is_drafted = self.next.extend(cx, (&is_up, &self.caps, staging), step);
+        let is_drafted = self.next.extend(cx, (&is_up, &self.caps, &self.held), staging, step);
         if is_drafted {
             self.passed_over = self.next.passed_over;
         } else {
@@ -200,8 +196,10 @@ impl Round {
         let is_patient = self.lookout.has_just_met(cx);
         let last_moment_ms = timing.reads_end_ms(is_patient);
         // A busy leader's turn comes a little after that moment, and a large draft still has time then.
-        let read_ms =
-            cx.network.timing_with(Allowance::least_ms(self.next.bundles.len())).reads_end_ms(is_patient);
+        let read_ms = cx
+            .network
+            .timing_with(Allowance::least_ms(self.next.weight + self.held.weight()))
+            .reads_end_ms(is_patient);
         let may_begin = cx.core().may_open() && since_ms < read_ms.min(timing.grace_ms).max(last_moment_ms);
         if may_begin && (is_drafted || since_ms >= last_moment_ms) {
             let draft = mem::take(&mut self.next);
@@ -216,15 +214,22 @@ impl Round {
 
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
     fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, draft: Draft) {
-        let Draft { bundles, sheets, .. } = draft;
+        let Draft { bundles, sheets, weight, .. } = draft;
+        let surplus = self.held.take_surplus();
+        if !surplus.is_empty() {
+            cx.propose(QueueCommand::Fail(surplus));
+        }
         let up = sheets.iter().filter(|sheet| ledgers.leader(cx.host, sheet.ledger).is_some());
         let singles = up.filter_map(|sheet| Some(ledgers.pulse(sheet.ledger)?.pending)).max().unwrap_or(0);
-        let extra_ms = self.allowance.grant_ms(cx.network, bundles.len(), singles);
-        (self.slot, self.timing, self.bundles) = (slot, cx.network.timing_with(extra_ms), bundles);
+        let extra_ms = self.allowance.grant_ms(cx.network, weight + self.held.weight(), singles);
+        (self.slot, self.timing) = (slot, cx.network.timing_with(extra_ms));
+        (self.bundles, self.weight) = (bundles, weight);
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
 
         let copies = sheets.iter().map(|_| None).collect();
-        let is_wanted = |sheet: &Sheet| sheet.parts > 0 && self.lookout.expects(cx, ledgers, sheet.ledger);
+        let is_wanted = |sheet: &Sheet| {
+            !sheet.footprint.keys().is_empty() && self.lookout.expects(cx, ledgers, sheet.ledger)
+        };
         let awaited: BTreeMap<_, _> =
             sheets.into_iter().enumerate().filter(|(_, it)| is_wanted(it)).collect();
         for (&place, sheet) in &awaited {
@@ -247,7 +252,7 @@ impl Round {
             self.lookout.read_in_time(ledger);
         }
         let Some(reading) = &mut self.reading else { return };
-        let Some(Sheet { rules, footprint, parts, .. }) = reading.awaited.remove(&place) else { return };
+        let Some(Sheet { rules, footprint, weight, .. }) = reading.awaited.remove(&place) else { return };
         if let Response::Base { base, views } = response
             && base.slot == self.slot
         {
@@ -255,23 +260,23 @@ impl Round {
                 footprint.fill(views).map(|state| LedgerCopy { ledger, rules, base, state });
         } else {
             // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
-            self.caps.missed(ledger, parts);
-            self.admission.left_over(ledger, parts);
+            self.caps.missed(ledger, weight);
+            self.admission.left_over(ledger, weight);
         }
     }
 
     fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
         let Reading { awaited, mut copies, asked, .. } = reading;
         for late in awaited.values() {
-            self.caps.missed(late.ledger, late.parts);
+            self.caps.missed(late.ledger, late.weight);
             self.lookout.left_out(late.ledger);
-            self.admission.left_over(late.ledger, late.parts);
+            self.admission.left_over(late.ledger, late.weight);
         }
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
         self.allowance.note_reads(read_ms);
         let may_link =
             |id: &BundleId| !id.is_expired_at(slot * cx.network.slot_ms) && staging.is_staged(id, now_ms);
-        let Simulated { linked, bases, failed, held } = simulate(&self.bundles, &mut copies, may_link);
+        let Simulated { linked, bases, failed, blocked } = simulate(&self.bundles, &mut copies, may_link);
         if !self.bundles.is_empty() {
             let simulated_ms = cx.since_ms(slot);
             cx.host.observe("read_ms", read_ms);
@@ -288,7 +293,7 @@ impl Round {
             cx.propose(QueueCommand::Open { slot, turns: linked, bases });
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
-            self.caps.decided(self.bundles.len(), cx.since_ms(slot) * 100 / cx.network.slot_ms);
+            self.caps.decided(self.weight, cx.since_ms(slot) * 100 / cx.network.slot_ms);
             if read_ms < self.timing.read_ms {
                 self.admission.had_nothing_to_link();
             }
@@ -297,9 +302,7 @@ impl Round {
             cx.propose(QueueCommand::Fail(failed));
         }
         unused.into_iter().for_each(|ledger| self.pass(cx, ledgers, ledger));
-        held.iter().for_each(|(&ledger, ids)| self.admission.held(ledger, ids.len()));
-        self.all_held = held.values().flatten().copied().collect();
-        self.held = held;
+        self.held = Held::new(&blocked);
     }
 
     pub(super) fn opened(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
@@ -347,7 +350,7 @@ impl Round {
         self.caps.kept_up(ledger);
         self.admission.left_over(ledger, vote.vetoes().len());
         // What another group's bundles got first may be gone for good, too.
-        let mut ids = self.held.remove(&ledger).unwrap_or_default();
+        let mut ids = self.held.take_blocked_on(ledger);
         for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {
             tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, ?veto, "vetoed");
             ids.push(id);

@@ -7,7 +7,7 @@ use sb_host::Point;
 use sb_protocol::{Base, BundleId, Failure, Name, sabotage::Bug};
 use sb_service::{Core, Request, Response};
 
-use super::{Context, draft::Drafted};
+use super::{Context, draft::Drafted, held::Blocked};
 use crate::QueueCommand;
 
 /// One ledger's base, as far as the slot's bundles touch it.
@@ -27,8 +27,8 @@ pub(super) struct Simulated {
     pub(super) bases: BTreeMap<Name, Base>,
     /// Those that surely fail.
     pub(super) failed: Vec<(BundleId, Failure)>,
-    /// Those that depend on another, by the ledger on which they do.
-    pub(super) held: BTreeMap<Name, Vec<BundleId>>,
+    /// Those that depend on another.
+    pub(super) blocked: Vec<Blocked>,
 }
 
 /// Runs `bundles` in order, on a copy for each sheet of their draft whose ledger answered. Each that
@@ -49,15 +49,16 @@ pub(super) fn simulate(
             match copy.state.run(&*copy.rules, &bundle.bundle, copy.ledger, keys) {
                 _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
                 Verdict::Yes(effects) => admitted.push(effects),
-                Verdict::Depends(_) => held_on = held_on.or(Some(copy.ledger)),
+                Verdict::Depends(step) => held_on = held_on.or(Some((step, copy.ledger))),
                 Verdict::No(failure) => {
                     result.failed.push((*id, failure));
                     continue 'bundles;
                 }
             }
         }
-        if let Some(ledger) = held_on {
-            result.held.entry(ledger).or_default().push(*id);
+        if let Some((step, ledger)) = held_on {
+            let (weight, signer) = (bundle.bundle.weight(), bundle.bundle.steps[usize::from(step) - 1].from);
+            result.blocked.push(Blocked { id: *id, weight, signer, ledger, step });
         } else if admitted.len() == parts.len() && may_link(id) {
             for (&(place, keys), effects) in parts.iter().zip(&admitted) {
                 copies[usize::from(place)].as_mut().expect("it answered").state.hold(keys, effects);

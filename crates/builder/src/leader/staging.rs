@@ -14,17 +14,15 @@ use std::{
 };
 
 use hashbrown::{HashMap, hash_map::Entry};
-use sb_protocol::{BundleId, CheckedBundle, Name, Network, Reason, Status};
+use sb_protocol::{BundleId, CheckedBundle, Name, Network, Reason, SignedBundle, Status};
 use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
 use super::{Asked, Context, Ledgers};
 
-/// The most bundles that one ledger has been sent and has not yet answered for.
-const MAX_IN_FLIGHT: usize = 8192;
-/// The most bundles that may be pending on a ledger that is down. Each ledger has its own bound, so
+/// The most weight that may be pending on a ledger that is down. Each ledger has its own bound, so
 /// that one in trouble never crowds out the rest.
-const MAX_BACKLOG: usize = 100_000;
+const MAX_BACKLOG: usize = 200_000;
 /// Bundles that wait for ledgers that are down may take one part in this many of the room that the
 /// other ledgers keep for this group. Any more are sent only when they can land.
 const STRANDED_PART: usize = 4;
@@ -40,6 +38,7 @@ const SWEEP_OFFSET_MS: u64 = 750;
 /// One pending bundle. Bit `n` of a mask stands for `ledgers[n]`.
 struct Tracked {
     ledgers: SmallVec<[Name; 2]>,
+    weight: u16,
     on_the_way: u16,
     staged: u16,
     renew_at_ms: u64,
@@ -60,8 +59,9 @@ struct Outbox {
     /// Those that an earlier leader may have staged.
     to_recall: Vec<Arc<CheckedBundle>>,
     forget: Vec<BundleId>,
+    /// The weight that has been sent, and not yet answered for.
     in_flight: usize,
-    /// The pending bundles that touch the ledger.
+    /// The weight of the pending bundles that touch the ledger.
     backlog: usize,
     up_since_ms: Option<u64>,
 }
@@ -113,13 +113,16 @@ impl Staging {
     /// Counts a new bundle, and queues it unless too many like it wait for ledgers that are down.
     fn track(&mut self, network: &Network, bundle: &Arc<CheckedBundle>, now_ms: u64, way: Way) {
         let ledgers: SmallVec<_> = bundle.bundle.ledgers().into_iter().collect();
-        let mut is_stranded = false;
+        let (weight, mut is_stranded) = (bundle.bundle.weight(), false);
         for &ledger in &ledgers {
             let outbox = self.outboxes.entry(ledger).or_default();
-            outbox.backlog += 1;
+            outbox.backlog += weight;
             is_stranded |= outbox.up_since_ms.is_none();
         }
-        self.tracked.insert(bundle.id, Tracked { ledgers, on_the_way: 0, staged: 0, renew_at_ms: 0 });
+        self.tracked.insert(
+            bundle.id,
+            Tracked { ledgers, weight: weight as u16, on_the_way: 0, staged: 0, renew_at_ms: 0 },
+        );
         if !is_stranded || self.stranded() <= Request::staged_share(network) / STRANDED_PART {
             self.enqueue(bundle, now_ms, way);
         }
@@ -194,9 +197,10 @@ impl Staging {
 
     fn untrack(&mut self, id: BundleId, tell_ledgers: bool) {
         let Entry::Occupied(tracked) = self.tracked.entry(id) else { return };
-        for ledger in tracked.remove().ledgers {
+        let Tracked { ledgers, weight, .. } = tracked.remove();
+        for ledger in ledgers {
             let outbox = self.outboxes.get_mut(&ledger).expect("a tracked bundle is counted");
-            outbox.backlog -= 1;
+            outbox.backlog -= usize::from(weight);
             if tell_ledgers && outbox.up_since_ms.is_some() {
                 outbox.forget.push(id);
             }
@@ -215,21 +219,19 @@ impl Staging {
                 ledgers.call(cx.host, ledger, request, Asked::Recall(bundles));
             }
             while is_up
-                && outbox.in_flight < MAX_IN_FLIGHT
+                && outbox.in_flight < Request::MAX_STAGING_WEIGHT
                 && !(outbox.bundles.is_empty() && outbox.forget.is_empty())
             {
-                let batch = outbox.bundles.drain(..outbox.bundles.len().min(Request::MAX_BUNDLES));
-                let (ids, bundles): (Vec<_>, _) =
-                    batch.map(|(_, id, bundle)| (id, bundle.to_signed())).unzip();
-                outbox.in_flight += ids.len();
-                let request = Request::Stage { bundles, forget: mem::take(&mut outbox.forget) };
-                ledgers.call(cx.host, ledger, request, Asked::Stage(ids));
+                let (ids, bundles, weight) = outbox.take_batch();
+                outbox.in_flight += weight;
+                let forget = outbox.forget.split_off(outbox.forget.len().saturating_sub(Request::MAX_IDS));
+                ledgers.call(cx.host, ledger, Request::Stage { bundles, forget }, Asked::Stage(ids, weight));
             }
         }
     }
 
-    pub(super) fn answered(&mut self, ledger: Name, ids: &[BundleId], response: Response) {
-        self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= ids.len();
+    pub(super) fn answered(&mut self, ledger: Name, (ids, weight): (&[BundleId], usize), response: Response) {
+        self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= weight;
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, id) in ids.iter().enumerate() {
             if let Some(tracked) = self.tracked.get_mut(id) {
@@ -255,6 +257,21 @@ impl Staging {
                 None => {}
             }
         }
+    }
+}
+
+impl Outbox {
+    /// As many of its first bundles as one call takes, with their ids and their weight.
+    fn take_batch(&mut self) -> (Vec<BundleId>, Vec<SignedBundle>, usize) {
+        let (mut ids, mut bundles, mut weight) = (Vec::new(), Vec::new(), 0);
+        while let Some((_, id, next)) =
+            self.bundles.pop_front_if(|(.., next)| weight + next.bundle.weight() <= Request::MAX_BATCH_WEIGHT)
+        {
+            weight += next.bundle.weight();
+            ids.push(id);
+            bundles.push(next.to_signed());
+        }
+        (ids, bundles, weight)
     }
 }
 

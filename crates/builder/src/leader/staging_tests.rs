@@ -38,7 +38,8 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
     let sent_to_hub =
         |staging: &Staging| staging.outboxes[&hub].bundles.len() + staging.outboxes[&hub].to_recall.len();
 
-    let share = Request::staged_share(&network);
+    // Each bundle weighs 2.
+    let share = Request::staged_share(&network) / 2;
     let backlog: Vec<_> =
         (0..share).map(|salt| bundle(&network, [hub, down[salt % 2]], salt as u64)).collect();
     backlog.iter().chain(&backlog).for_each(|bundle| staging.keep(&network, bundle, 0, false));

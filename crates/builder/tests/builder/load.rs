@@ -1,5 +1,7 @@
 //! More load makes a slot take longer, and must not make it fail.
 
+use sb_protocol::{Address, Step, Wallet};
+
 use crate::stage::{LEDGERS, Stage};
 
 /// Has `count` bundles wait for the next slot behind a late link, on a builder with few turns to draft
@@ -89,4 +91,26 @@ fn held_bundles_do_not_fill_a_small_quota_for_good() {
     stage.wait_ms(3000);
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
+}
+
+#[test]
+fn nobody_is_taken_for_a_heavy_sender_for_what_others_forge_or_send_again() {
+    let ([a, b, _], victim) = (LEDGERS, Wallet::derive(0, "victim", 0));
+    let payments = |payer, _| [a, b].map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1));
+    for is_forged in [true, false] {
+        let mut stage = after_a_stall();
+        let mut bundles = stage.sign(&victim, 301, payments);
+        let own = bundles.split_off(300);
+        if is_forged {
+            bundles.iter_mut().for_each(|bundle| bundle.signatures = own[0].signatures.clone());
+        } else {
+            bundles = vec![bundles.remove(0); 300];
+        }
+        for count in [4_600, 700] {
+            assert!(stage.save_many([a, b], count).iter().all(Result::is_ok));
+        }
+        assert!(stage.save([a, b]).is_err(), "the line is so full that a heavy sender is refused");
+        stage.save_signed(&bundles);
+        assert!(stage.save_signed(&own)[0].is_ok());
+    }
 }

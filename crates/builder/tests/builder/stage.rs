@@ -9,8 +9,8 @@ use sb_builder::{Builder, BuilderConfig};
 use sb_execution::Rulebook;
 use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_protocol::{
-    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt, Step,
-    Wallet, action::kind, wire,
+    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
+    SignedBundle, Step, Wallet, action::kind, wire,
 };
 use sb_replica::ReplicaConfig;
 use sb_service::{Core, Message, Request, Response};
@@ -177,19 +177,34 @@ impl Stage {
         count: usize,
         steps: impl Fn(Address, u64) -> [Step; 2],
     ) -> Vec<Result<BundleId, Refusal>> {
-        let (payer, expires_at) = (Wallet::derive(0, "user", 0), (START_MS / 1000) as u32 + 500);
-        for sent in (0..count).step_by(Request::MAX_BUNDLES) {
-            let sign = |_| {
-                self.serial += 1;
-                let salt = Salt(self.serial.to_be_bytes());
-                let steps = steps(payer.address(), self.serial).to_vec();
-                payer.sign(Bundle { network: self.network.name, steps, expires_at, salt })
-            };
-            let bundles = (sent..count.min(sent + Request::MAX_BUNDLES)).map(sign).collect();
-            let request = Request::Save { bundles, watch: false }.into();
+        let bundles = self.sign(&Wallet::derive(0, "user", 0), count, steps);
+        self.save_signed(&bundles)
+    }
+
+    /// Makes `count` bundles as [`Stage::save_steps`] does, for any sender.
+    pub(crate) fn sign(
+        &mut self,
+        sender: &Wallet,
+        count: usize,
+        steps: impl Fn(Address, u64) -> [Step; 2],
+    ) -> Vec<SignedBundle> {
+        let sign = |_| {
+            self.serial += 1;
+            let (salt, expires_at) = (Salt(self.serial.to_be_bytes()), (START_MS / 1000) as u32 + 500);
+            let steps = steps(sender.address(), self.serial).to_vec();
+            sender.sign(Bundle { network: self.network.name, steps, expires_at, salt })
+        };
+        (0..count).map(sign).collect()
+    }
+
+    /// Sends `bundles`, which all weigh the same.
+    pub(crate) fn save_signed(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
+        for batch in bundles.chunks(Request::MAX_BATCH_WEIGHT / bundles[0].bundle.weight()) {
+            self.serial += 1;
+            let request = Request::Save { bundles: batch.to_vec(), watch: false }.into();
             self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
         }
-        while self.verdicts.len() < count {
+        while self.verdicts.len() < bundles.len() {
             self.wait_ms(TICK_MS);
         }
         std::mem::take(&mut self.verdicts)

@@ -1,6 +1,6 @@
 //! Bundles that cannot land never keep out those that can, however many they are.
 
-use sb_protocol::{Address, Step, action};
+use sb_protocol::{Address, BundleId, Step, Wallet, action};
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -37,39 +37,73 @@ fn held_bundles_do_not_fill_the_draft_for_good() {
 
 #[test]
 fn a_ledger_takes_bundles_again_once_its_backlog_waits_for_another() {
-    let ([down, held, other], mut stage) = (LEDGERS, Stage::start());
-    stage.ledger(held).is_held = true;
-    assert!(stage.save_many([down, held], 48_000).iter().all(Result::is_ok));
+    let ([down, slow, other], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(slow).ahead_ms = 900;
+    assert!(stage.save_many([down, slow], 48_000).iter().all(Result::is_ok));
     stage.wait_ms(2000);
-    assert!(stage.save([held, other]).is_err(), "so many are left over that it takes no more");
+    assert!(stage.save([slow, other]).is_err(), "so many are left over that it takes no more");
 
     // They are left over once more, and from then on every draft is empty.
     stage.wait_until(600);
     stage.ledger(down).is_up = false;
     stage.wait_ms(3000);
-    stage.ledger(held).is_held = false;
-    let id = stage.save([held, other]).unwrap();
+    stage.ledger(slow).ahead_ms = 0;
+    let id = stage.save([slow, other]).unwrap();
     assert!(stage.waits_ms(id) < 1000);
 }
 
-#[test]
-fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
-    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
-    // They cost nothing and cannot fail. Each gives one cell another value, so one lands in a slot.
-    let rivals = stage.save_steps(5_000, |owner, amount| {
+/// Bundles that cost nothing and cannot fail. Each gives one cell another value, so one lands in a slot.
+fn rivals(stage: &mut Stage, sender: u64, count: usize) -> Vec<BundleId> {
+    let [a, b, _] = LEDGERS;
+    let bundles = stage.sign(&Wallet::derive(0, "rival", sender), count, |owner, amount| {
         let programme = Step::new(a, action::RUN_PROGRAMME, owner);
         [
             Step { amount, price: 1, accepts: vec![a], ..programme },
             Step::transfer(b, owner, Address([7; 20]), 1),
         ]
     });
-    assert!(rivals.iter().all(Result::is_ok));
+    stage.save_signed(&bundles).into_iter().flatten().collect()
+}
+
+#[test]
+fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
+    let ([a, _, c], mut stage) = (LEDGERS, Stage::start());
+    assert_eq!(rivals(&mut stage, 0, 5_000).len(), 5_000);
     for _ in 0..8 {
         stage.wait_ms(1000);
         let id = stage.save([a, c]).unwrap();
         assert!(stage.waits_ms(id) < 1200);
     }
     assert!(stage.pending() > 4_900);
+}
+
+#[test]
+fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out() {
+    let ([a, _, c], mut stage) = (LEDGERS, Stage::start());
+    let short_line = rivals(&mut stage, 100, 8);
+    for wave in 0..3 {
+        (0..10).for_each(|sender| drop(rivals(&mut stage, 10 * wave + sender, 4_500)));
+        let id = stage.save([a, c]).unwrap();
+        assert!(stage.waits_ms(id) < 1200);
+        stage.wait_until(500);
+    }
+    stage.wait_ms(1000);
+    assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
+    assert!(stage.is_pending(short_line[7]), "the last of a short line still waits for its turn");
+}
+
+#[test]
+fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let heavy = |owner, amount| {
+        let programme =
+            Step { amount, price: 1, accepts: vec![a; 8], ..Step::new(a, action::RUN_PROGRAMME, owner) };
+        [programme.clone(), Step { ledger: b, ..programme }]
+    };
+    let taken = stage.save_steps(15_000, heavy).iter().flatten().count();
+    assert!((10_000..12_000).contains(&taken), "{taken} were taken");
+    let id = stage.save([a, b]).unwrap();
+    assert!(stage.waits_ms(id) < 1200);
 }
 
 #[test]

@@ -14,6 +14,8 @@ enum Fate {
     WronglySigned,
     Unfunded,
     SoldOut,
+    Held,
+    Expired,
     LandedBefore,
 }
 
@@ -59,6 +61,8 @@ fn judge(
         Err(Refusal::BadSignature),
         Ok(failed(Reason::InsufficientFunds)),
         Ok(failed(Reason::SoldOut)),
+        Ok(failed(Reason::Held)),
+        Ok(failed(Reason::Expired)),
     ];
     outcomes.push((id, fates[usize::from(signed.bundle.salt.0[0])].clone()?));
     Ok((id, PENDING))
@@ -66,7 +70,8 @@ fn judge(
 
 #[test]
 fn a_flood_is_cut_to_a_trickle_and_an_honest_client_at_its_address_loses_nothing() {
-    let floods: [fn(u64) -> Fate; 3] = [|_| Fate::LandedBefore, |_| Fate::WronglySigned, |_| Fate::Unfunded];
+    let floods: [fn(u64) -> Fate; 4] =
+        [|_| Fate::Held, |_| Fate::LandedBefore, |_| Fate::WronglySigned, |_| Fate::Unfunded];
     for fate in floods {
         let admitted = play(&[
             (client(1, 1), 500, |_| Fate::Lands),
@@ -76,6 +81,14 @@ fn a_flood_is_cut_to_a_trickle_and_an_honest_client_at_its_address_loses_nothing
         assert_eq!(admitted[0][2..], [500; 4]);
         assert!((2..6).all(|second| admitted[1][second] + admitted[2][second] <= 4_100), "{admitted:?}");
     }
+}
+
+#[test]
+fn bundles_that_expire_earn_a_flood_nothing() {
+    let fate: fn(u64) -> Fate = |number| if number % 2 == 0 { Fate::Expired } else { Fate::Unfunded };
+    let admitted = play(&[(client(1, 1), 20_000, fate), (client(2, 2), 20_000, |_| Fate::Expired)]);
+    assert!(admitted[0][2..].iter().all(|&count| count <= 4_100), "{admitted:?}");
+    assert_eq!(admitted[1], [20_000; 6], "nor do they count against a client whose ledger is down");
 }
 
 #[test]

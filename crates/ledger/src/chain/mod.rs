@@ -5,6 +5,7 @@ mod history;
 mod recent;
 mod seal;
 mod settle;
+mod staged;
 mod state;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -25,6 +26,7 @@ pub use settle::BadCertificate;
 use self::{
     history::History,
     recent::Recent,
+    staged::Staged,
     state::{HeldState, Values},
 };
 use crate::GenesisSource;
@@ -39,9 +41,6 @@ const _: () = assert!(
 );
 /// Running a part mostly waits for memory, so the keys of this many are fetched together first.
 const WARM_BATCH: usize = 64;
-/// A staged bundle is dropped after this long. Builders count on less, and then send it again.
-const STAGED_FOR_MS: u64 = 30_000;
-const FRESHLY_STAGED_MS: u64 = 5000;
 
 /// Keeps its order, which follows from the log alone, whatever the hasher's seed.
 type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
@@ -162,7 +161,7 @@ struct Head {
     /// In order of arrival.
     singles: IndexMap<BundleId, Waiting>,
     /// By builder group. A group may link only its own bundles, or two logs would decide one bundle.
-    staged: BTreeMap<Name, IndexMap<BundleId, Waiting>>,
+    staged: BTreeMap<Name, Staged>,
     /// The slot of each builder group's last sealed link, and the vote on it.
     votes: BTreeMap<Name, (u64, Vote)>,
     /// The digests of the certificates settled since the tip.
@@ -239,10 +238,7 @@ impl Core for Chain {
     }
 
     fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
-        let time_ms = change.time_ms;
-        for staged in self.head.staged.values_mut() {
-            staged.retain(|id, it| time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms));
-        }
+        self.head.staged.values_mut().for_each(|staged| staged.tidy(change.time_ms));
         self.spent.clear();
         self.state.values.tidy(change.store);
 
@@ -256,12 +252,10 @@ impl Core for Chain {
     fn apply(&mut self, change: &mut Change, command: ChainCommand) -> ChainEvent {
         let event = match command {
             ChainCommand::Stage(deliveries) => {
-                let since_ms = change.time_ms;
                 for (group, Delivery { bundles, forget }) in deliveries {
                     let staged = self.head.staged.entry(group).or_default();
-                    staged
-                        .extend(bundles.into_iter().map(|bundle| (bundle.id, Waiting { bundle, since_ms })));
-                    forget.iter().for_each(|id| drop(staged.swap_remove(id)));
+                    bundles.into_iter().for_each(|bundle| staged.insert(bundle, change.time_ms));
+                    forget.iter().for_each(|id| staged.remove(id));
                 }
                 ChainEvent::Staged
             }
@@ -362,21 +356,19 @@ impl Chain {
     }
 
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
-        self.head.staged.get(&group)?.get(id).map(|staged| &staged.bundle)
+        self.head.staged.get(&group)?.get(id)
     }
 
-    /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.
     pub(crate) fn is_freshly_staged(&self, group: Name, id: &BundleId, time_ms: u64) -> bool {
-        let staged = self.head.staged.get(&group).and_then(|staged| staged.get(id));
-        staged.is_some_and(|it| time_ms < it.since_ms + FRESHLY_STAGED_MS)
+        self.head.staged.get(&group).is_some_and(|staged| staged.is_fresh(id, time_ms))
     }
 
-    pub(crate) fn staged_by(&self, group: Name) -> usize {
-        self.head.staged.get(&group).map_or(0, IndexMap::len)
+    pub(crate) fn weight_staged_by(&self, group: Name) -> usize {
+        self.head.staged.get(&group).map_or(0, Staged::weight)
     }
 
     pub(crate) fn staged_count(&self) -> usize {
-        self.head.staged.values().map(IndexMap::len).sum()
+        self.head.staged.values().map(Staged::len).sum()
     }
 
     /// Whether the block is cut, and not yet sealed.

@@ -95,7 +95,7 @@ impl Chain {
                         settled.committed += 1;
                         settled.first += u32::from(part.bundle.bundle.steps[0].ledger == self.ledger);
                         self.state.values.apply(change.store, &part.effects);
-                        self.head.staged.entry(link.group).or_default().swap_remove(&id);
+                        self.head.staged.entry(link.group).or_default().remove(&id);
                         change.remember(id, Status::Applied { slot: link.slot });
                     }
                 }

@@ -26,8 +26,6 @@ const NEW_LEADER_GRACE_MS: u64 = 60;
 /// The most reads of one builder group that wait for a cut. They may be attempts at the same call, and
 /// the first answer to any of them ends it.
 const MAX_EARLY_READS: usize = 4;
-/// The most parts in one candidate.
-const MAX_CANDIDATE_PARTS: usize = 1 << 18;
 
 /// What is known of one builder group.
 #[derive(Default)]
@@ -131,7 +129,7 @@ impl Slot {
         if let Some(vote) = cx.core().vote(link) {
             return cx.answer(call, Response::Vote(vote.clone()));
         }
-        if cx.core().base() != Some(base) || parts.len() > MAX_CANDIDATE_PARTS {
+        if cx.core().base() != Some(base) {
             cx.host.reach(Point::StaleBase);
             return cx.answer(call, Response::Missed);
         }

@@ -8,7 +8,7 @@ use std::{
 
 use sb_protocol::{BundleId, CheckedBundle, Name, SignedBundle};
 use sb_replica::Ticket;
-use sb_service::{BUNDLE_LOG, Call, Request, Response, Verdicts};
+use sb_service::{BUNDLE_LOG, Call, FULL_ENTRY_WEIGHT, Request, Response, Trouble, Verdicts};
 
 use super::Context;
 use crate::{ChainCommand, Delivery};
@@ -24,6 +24,8 @@ type Answers = Vec<(Call, Vec<bool>)>;
 pub(super) struct Staging {
     /// By builder group.
     deliveries: BTreeMap<Name, Delivery>,
+    /// Their weight, with one for each id to forget.
+    weight: usize,
     answers: Answers,
     /// The answers that wait for their entry of the log.
     logging: VecDeque<(Ticket, Answers)>,
@@ -38,7 +40,13 @@ impl Staging {
         forget: Vec<BundleId>,
     ) {
         let group = call.from.group;
+        // Singles wait in the same queue for their signatures to be checked. Twice what a builder
+        // may have unanswered leaves room for the calls that it repeats.
+        if cx.checking_for(group) >= 2 * Request::MAX_STAGING_WEIGHT {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
         if !forget.is_empty() {
+            self.weight += forget.len();
             self.deliveries.entry(group).or_default().forget.extend(forget);
         }
         if bundles.is_empty() {
@@ -46,12 +54,13 @@ impl Staging {
         } else {
             cx.check(call, bundles);
         }
+        self.flush_if_full(cx);
     }
 
     pub(super) fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
         let latest_expiry_s = cx.latest_expiry_s() + CLOCK_SLACK_S;
         // A group whose share is full may still renew what is kept, or it could never drain it.
-        let is_full = cx.core().staged_by(call.from.group) >= Request::staged_share(cx.network);
+        let is_full = cx.core().weight_staged_by(call.from.group) >= Request::staged_share(cx.network);
         let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
             cx.network.home(id) == Some(call.from.group)
                 && (!is_full || cx.core().staged(call.from.group, id).is_some())
@@ -63,9 +72,17 @@ impl Staging {
         let kept = verdicts.into_iter().map(|verdict| {
             let kept = verdict.ok().filter(|bundle| belongs(bundle));
             kept.as_ref().inspect(|bundle| tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, "staging"));
+            self.weight += kept.as_ref().map_or(0, |bundle| bundle.bundle.weight());
             kept.map(|bundle| bundles.push(bundle)).is_some()
         });
         self.answers.push((call, kept.collect()));
+        self.flush_if_full(cx);
+    }
+
+    fn flush_if_full(&mut self, cx: &mut Context) {
+        if self.weight >= FULL_ENTRY_WEIGHT {
+            self.flush(cx);
+        }
     }
 
     pub(super) fn has_gathered(&self) -> bool {
@@ -75,6 +92,7 @@ impl Staging {
     pub(super) fn flush(&mut self, cx: &mut Context) {
         if self.has_gathered() {
             let (deliveries, answers) = (mem::take(&mut self.deliveries), mem::take(&mut self.answers));
+            self.weight = 0;
             self.logging.extend(cx.propose(ChainCommand::Stage(deliveries)).map(|ticket| (ticket, answers)));
         }
     }

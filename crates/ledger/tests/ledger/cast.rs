@@ -64,6 +64,8 @@ pub(crate) fn pay(payer: &Wallet, amount: u64) -> Vec<Step> {
     vec![Step::transfer(CASH, payer.address(), SHOP, amount)]
 }
 
+pub(crate) const CHECKOUT_WEIGHT: usize = 2;
+
 pub(crate) fn checkout(buyer: &Wallet, seats: u64) -> Vec<Step> {
     [pay(buyer, 30 * seats), vec![Step::buy_ticket(TICKETS, buyer.address(), GIG, seats, 1)]].concat()
 }

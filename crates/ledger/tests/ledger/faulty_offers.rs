@@ -186,7 +186,7 @@ fn a_flood_of_staged_bundles_leaves_room_for_other_groups() {
     };
     crowded.builders.extend((0..2000).map(idle));
     crowded.revision += 1;
-    let share = Request::staged_share(&crowded);
+    let share = Request::staged_share(&crowded).div_ceil(CHECKOUT_WEIGHT);
     net.node(CASH).ledger.set_network(crowded.into());
 
     let mut rival_stages = |count| {

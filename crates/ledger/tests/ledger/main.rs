@@ -8,6 +8,7 @@ mod holds;
 mod link;
 mod net;
 mod node;
+mod oversized;
 mod policy;
 mod pruning;
 mod revisions;

@@ -143,7 +143,12 @@ impl Transport {
     }
 
     pub(crate) fn send(&mut self, Envelope { peer, channel, message }: Envelope) {
-        assert!(message.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes is too long", message.len());
+        if message.len() > MAX_MESSAGE_BYTES {
+            // The roles' bounds rule this out. If they were wrong, a panic would stop each new leader in turn.
+            tracing::error!(%peer, bytes = message.len(), "dropped a message that is too long to send");
+            self.traffic.dropped_messages += 1;
+            return;
+        }
         self.traffic.sent_messages += 1;
         self.traffic.sent_bytes += message.len() as u64;
         let place = self.place(peer, channel);

@@ -133,6 +133,17 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn a_message_that_is_too_long_is_dropped_and_its_sender_goes_on() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    for length in [MAX_MESSAGE_BYTES + 1, 1] {
+        sender.send(letter("payments-0/1", Channel::Replication, vec![0; length]));
+    }
+    pump_until(&mut sender, &mut receiver, |_, receiver| !receiver.arrived.is_empty());
+    assert_eq!((receiver.receive().unwrap().message.len(), sender.traffic().dropped_messages), (1, 1));
+}
+
+#[test]
 fn a_peer_is_reached_again_after_it_restarts() {
     let mut bench = Bench::new();
     let mut sender = bench.start("builder-0/0");

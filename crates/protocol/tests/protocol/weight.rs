@@ -48,3 +48,13 @@ fn no_mix_of_heavy_transactions_fills_a_queue_for_ordinary_ones() {
     assert!((80_000..80_005).contains(&load.total()));
     assert!(load.has_room(4, bound));
 }
+
+#[test]
+fn decoding_is_bounded_by_pieces_and_not_by_bytes() {
+    let names = |count| wire::encode(&vec![Name::default(); count]);
+    assert!(wire::decode_within::<Vec<Name>>(&names(4_900), 10_000).is_ok());
+    assert!(wire::decode_within::<Vec<Name>>(&names(5_100), 10_000).is_err());
+    let text = wire::encode(&"x".repeat(1 << 20));
+    assert!(wire::decode_within::<String>(&text, 10_000).is_ok());
+    assert!(wire::decode_within::<String>(&[&text[..], &[0]].concat(), 10_000).is_err());
+}

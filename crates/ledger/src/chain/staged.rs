@@ -1,0 +1,57 @@
+//! The bundles that one builder group has sent ahead.
+
+use std::sync::Arc;
+
+use sb_protocol::{BundleId, CheckedBundle};
+use serde::{Deserialize, Serialize};
+
+use super::{IndexMap, Waiting};
+
+/// A staged bundle is dropped after this long. Builders count on less, and then send it again.
+const STAGED_FOR_MS: u64 = 30_000;
+const FRESHLY_STAGED_MS: u64 = 5000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Staged {
+    bundles: IndexMap<BundleId, Waiting>,
+    weight: usize,
+}
+
+impl Staged {
+    pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
+        let weight = bundle.bundle.weight();
+        if self.bundles.insert(bundle.id, Waiting { bundle, since_ms }).is_none() {
+            self.weight += weight;
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: &BundleId) {
+        self.weight -= self.bundles.swap_remove(id).map_or(0, |it| it.bundle.bundle.weight());
+    }
+
+    /// Drops those that have expired, or have been kept for long enough.
+    pub(super) fn tidy(&mut self, time_ms: u64) {
+        self.bundles.retain(|id, it| {
+            let is_kept = time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms);
+            self.weight -= if is_kept { 0 } else { it.bundle.bundle.weight() };
+            is_kept
+        });
+    }
+
+    pub(super) fn get(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
+        self.bundles.get(id).map(|it| &it.bundle)
+    }
+
+    /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.
+    pub(super) fn is_fresh(&self, id: &BundleId, time_ms: u64) -> bool {
+        self.bundles.get(id).is_some_and(|it| time_ms < it.since_ms + FRESHLY_STAGED_MS)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.bundles.len()
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        self.weight
+    }
+}
