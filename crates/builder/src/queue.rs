@@ -59,12 +59,14 @@ struct Pending {
     bundle: Arc<CheckedBundle>,
     /// Rule 4: while it is undecided in a link, nothing else may happen to it.
     linked: bool,
+    /// Whether a ledger has missed a link with it since it took this turn.
+    was_missed: bool,
 }
 
 /// The state that checkpoints hold whole.
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
-    /// By turn: the order of arrival, but that a *not now* sends a bundle to the back.
+    /// By turn: the order of arrival, but that a *not now* or a second miss sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
     next_turn: u64,
     /// The links that are not wholly decided, by slot. Rule 4 allows one.
@@ -111,7 +113,7 @@ impl Core for Queue {
     fn save(&mut self, bundle: Arc<CheckedBundle>, _: u64) {
         self.weight += bundle.bundle.weight();
         self.turns.insert(bundle.id, self.head.next_turn);
-        self.head.line.insert(self.head.next_turn, Pending { bundle, linked: false });
+        self.head.line.insert(self.head.next_turn, Pending { bundle, linked: false, was_missed: false });
         self.head.next_turn += 1;
     }
 
@@ -212,20 +214,21 @@ impl Queue {
         let Some(turn) = self.turns.get(&id) else {
             return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
         };
-        if fate == Fate::Missed {
-            let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
+        // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
+        let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
+        if fate == Fate::Missed && !pending.was_missed {
             self.linked_weight -= pending.linked_weight();
-            pending.linked = false;
+            (pending.linked, pending.was_missed) = (false, true);
             return;
         }
         let bundle = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Vetoed(_, Veto::NotNow) => self.save(bundle, change.time_ms),
+            Fate::Missed | Fate::Vetoed(_, Veto::NotNow) => self.save(bundle, change.time_ms),
             Fate::Vetoed(ledger, Veto::Never) => {
                 let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 change.finish(id, Status::Failed(Failure::at(step, ledger, Reason::Vetoed)));
             }
-            _ => change.finish(id, Status::Applied { slot }),
+            Fate::Committed => change.finish(id, Status::Applied { slot }),
         }
     }
 

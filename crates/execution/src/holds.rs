@@ -5,7 +5,7 @@ use hashbrown::HashMap;
 use sb_protocol::sabotage::Bug;
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Effects, Key};
+use crate::{Effect, Effects, Key, MAX_CELL_BYTES};
 
 /// The values that a counter may turn out to have.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,17 @@ pub enum View {
 }
 
 impl View {
+    /// Whether it can be the state of `key`.
+    pub fn fits(&self, key: &Key) -> bool {
+        match self {
+            Self::Counter(range) => !key.is_cell() && range.low <= range.high,
+            Self::Cell(cell) => {
+                key.is_cell()
+                    && cell.open_write.iter().chain([&cell.value]).all(|it| it.len() <= MAX_CELL_BYTES)
+            }
+        }
+    }
+
     /// Whether no open part can change it.
     pub fn is_certain(&self) -> bool {
         match self {

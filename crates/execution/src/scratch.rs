@@ -53,9 +53,8 @@ impl Footprint {
 
     /// The copy that the ledger's answer makes, unless that does not fit the keys.
     pub fn fill(self, views: Vec<View>) -> Option<Scratch> {
-        let fits = self.keys.len() == views.len()
-            && iter::zip(&self.keys, &views)
-                .all(|(key, view)| key.is_cell() == matches!(view, View::Cell(_)));
+        let fits =
+            self.keys.len() == views.len() && iter::zip(&self.keys, &views).all(|(key, view)| view.fits(key));
         fits.then_some(Scratch { footprint: self, views })
     }
 

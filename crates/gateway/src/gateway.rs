@@ -236,7 +236,8 @@ impl Process for Gateway {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         if channel == Channel::Service
             && let Ok(message) = Message::decode(&message, from)
-            && let Some((route, message)) = Route::receive(host, NodeId::GATEWAYS, from, message)
+            && let Some((route, message)) =
+                Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
         {
             self.caller.receive(host, route, message);
         }

@@ -24,6 +24,8 @@ const LEADERLESS_BATCH_GAP_MS: u64 = 50;
 const AMPLE_BATCH_BUNDLES: usize = 64;
 /// The most unacknowledged weight for one group.
 const MAX_SAVING: usize = 1 << 17;
+/// The most acknowledged bundles whose outcomes are awaited. An hbundlest group keeps fewer pending.
+const MAX_UNDECIDED: usize = 1 << 20;
 /// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
 /// on busy machines, that makes the promised 2 s.
 const CUT_WITHIN_MS: u64 = 1_700;
@@ -145,7 +147,7 @@ impl Gateway {
     }
 
     fn has_room(&self, home: Name, slip: &Slip, max_wait_ms: u64) -> bool {
-        let Group { saving, probation, .. } = &self.groups[&home];
+        let Group { saving, probation, watches, .. } = &self.groups[&home];
         let is_light = self.senders.is_light(slip.origin);
         let percent = if is_light { 100 } else { HEAVY_PERCENT };
         // A light sender mostly has credit, and goes past those on probation.
@@ -153,6 +155,7 @@ impl Gateway {
         let is_loaded =
             saving.is_overloaded() || ahead * self.config.network.gateways.len() >= LEAST_OVERLOAD;
         saving.load().has_room(slip.weight, MAX_SAVING * percent as usize / 100)
+            && watches.len() < MAX_UNDECIDED
             && !(is_loaded
                 && saving.is_too_long(ahead, saving.shorten(max_wait_ms * percent / 100), slip.arrived_ms))
     }

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, Name, PublicKey};
+use crate::{BundleId, Name, NodeId, PublicKey};
 
 /// One ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -105,6 +105,12 @@ impl Network {
             Some(ledger) => Some(&ledger.members),
             None => Some(&self.builder(group)?.members),
         }
+    }
+
+    /// Whether `node` is one of its replicas or gateways.
+    pub fn has_node(&self, node: NodeId) -> bool {
+        let numbers = if node.is_gateway() { Some(&self.gateways[..]) } else { self.members(node.group) };
+        numbers.is_some_and(|numbers| numbers.contains(&node.number))
     }
 
     /// The names of all ledgers, then of all builder groups.

@@ -1,10 +1,19 @@
-//! Whether a group's answer is about what it was asked. All answers pass here before anyone acts on them.
+//! What a caller checks of another group's answers and pulses, before anyone acts on them.
 
-use std::iter;
+use std::{collections::BTreeMap, iter};
 
-use sb_protocol::{BundleId, Network, Refusal, SignatureCode, SignedBundle, Status, eip712};
+use sb_protocol::{
+    BundleId, MAX_AMOUNT, MAX_PARTS, Network, Pulse, Refusal, SignatureCode, SignedBundle, Status, eip712,
+};
 
-use crate::{Request, Response};
+use crate::{BlockAt, Request, Response};
+
+/// No chain gets this high, and every JSON reader holds it exactly.
+const MAX_HEIGHT: u64 = MAX_AMOUNT;
+/// Of a pulse's open links, the oldest so many of each builder group are kept.
+const MAX_OPEN_LINKS: usize = 64;
+/// Far more than any group has.
+const MAX_REPLICAS: usize = 64;
 
 impl Response {
     /// Whether it can be an answer to `request`. It may still be untrue, but only of what was asked.
@@ -13,9 +22,26 @@ impl Response {
             (Request::Save { bundles, .. }, Self::Saved(verdicts)) => {
                 verdicts.len() == bundles.len() && has_true_ids(bundles, verdicts, network, code)
             }
+            (Request::Block(BlockAt::Height(height)), Self::Block(_)) => *height <= MAX_HEIGHT,
+            (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
+            (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
             _ => true,
         }
     }
+}
+
+/// Cuts a pulse down to what is worth keeping. Its numbers stay as they are, and may be anything.
+pub(crate) fn trim(pulse: &mut Pulse, network: &Network) {
+    let mut counts: BTreeMap<_, _> = network.builders.iter().map(|builder| (builder.name, 0)).collect();
+    pulse.open.retain(|link| {
+        counts.get_mut(&link.group).is_some_and(|count| {
+            *count += 1;
+            *count <= MAX_OPEN_LINKS
+        })
+    });
+    pulse.open.shrink_to_fit();
+    pulse.healthy.truncate(MAX_REPLICAS);
+    pulse.healthy.shrink_to_fit();
 }
 
 /// A gateway goes on to believe the group about each id that it says it has saved.

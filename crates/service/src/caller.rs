@@ -8,7 +8,7 @@ use std::{
 use sb_host::Host;
 use sb_protocol::{BundleId, Name, Network, NodeId, Status};
 
-use crate::{Message, Pulse, Request, Response, Route, Stamp, Trouble};
+use crate::{Message, Pulse, Request, Response, Route, Stamp, Trouble, answers};
 
 /// Between pings to a leader.
 const PING_MS: u64 = 100;
@@ -72,6 +72,8 @@ struct Group<T> {
     /// Each call's last, by serial: the call's number, and when the attempt was sent.
     attempts: BTreeMap<u64, (u64, u64)>,
     pinged_ms: u64,
+    /// The uptime from which a new leader is sent all open calls at once.
+    may_resend_all_ms: u64,
     watches_lost: bool,
 }
 
@@ -109,6 +111,7 @@ impl<T> Caller<T> {
                 calls: BTreeMap::new(),
                 attempts: BTreeMap::new(),
                 pinged_ms: 0,
+                may_resend_all_ms: 0,
                 watches_lost: false,
             });
         }
@@ -158,7 +161,7 @@ impl<T> Caller<T> {
 
     /// Takes a message. One that is not for a caller is dropped.
     pub fn receive(&mut self, host: &mut dyn Host, route: Route, message: Message) {
-        let (from, search_after_ms) = (route.peer, self.search_after_ms());
+        let (from, overdue_ms, search_after_ms) = (route.peer, self.overdue_ms(), self.search_after_ms());
         let was_missing = self.leader(host, from.group).is_none();
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         let now_ms = host.uptime_ms();
@@ -191,7 +194,8 @@ impl<T> Caller<T> {
                 self.hear_outcomes(from.group, outcomes);
             }
             Message::Polled { outcomes } => return self.hear_outcomes(from.group, outcomes),
-            Message::Pong { term, stamp, forgotten, pulse } => {
+            Message::Pong { term, stamp, forgotten, mut pulse } => {
+                answers::trim(&mut pulse, &self.network);
                 let was_sought =
                     group.leader.as_ref().is_none_or(|it| now_ms > it.heard_ms + search_after_ms);
                 if let Some(seen) = group.hear(stamp, now_ms) {
@@ -201,11 +205,17 @@ impl<T> Caller<T> {
                     if was_sought || route.relays() < leader.route.relays() {
                         leader.route = route;
                     }
-                    again.extend(forgotten.iter().filter_map(|serial| Some(group.attempts.get(serial)?.0)));
+                    // No ping has asked after an attempt that is not yet overdue.
+                    let forgotten = forgotten.iter().filter_map(|serial| group.attempts.get(serial));
+                    again.extend(forgotten.filter(|it| now_ms >= it.1 + overdue_ms).map(|it| it.0));
                 } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
                     group.leader = Some(Leader { route, term, stamp, heard_ms: now_ms, pulse });
                     group.watches_lost = true;
-                    again.extend(group.attempts.values().map(|&(number, _)| number));
+                    // A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
+                    if now_ms >= group.may_resend_all_ms {
+                        group.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
+                        again.extend(group.attempts.values().map(|&(number, _)| number));
+                    }
                 } else {
                     return;
                 }
@@ -218,7 +228,7 @@ impl<T> Caller<T> {
 
     /// Nobody has to trust a group about a bundle that it is not the home of.
     fn hear_outcomes(&mut self, group: Name, mut outcomes: Vec<(BundleId, Status)>) {
-        outcomes.retain(|(id, _)| self.network.home(id) == Some(group));
+        outcomes.retain(|(id, status)| status.is_final() && self.network.home(id) == Some(group));
         self.events.push_back(CallEvent::Outcomes(outcomes));
     }
 
@@ -234,6 +244,7 @@ impl<T> Caller<T> {
             );
         }
         again.sort_unstable();
+        again.dedup();
         again.into_iter().for_each(|number| self.attempt(host, CallId { group: name, number }));
     }
 

@@ -6,7 +6,7 @@
 //! answers. Relays remember nothing: each message carries its route.
 
 use sb_host::Host;
-use sb_protocol::{Name, NodeId, wire};
+use sb_protocol::{Name, Network, NodeId, wire};
 use smallvec::SmallVec;
 
 use crate::Message;
@@ -48,6 +48,7 @@ impl Route {
     /// with the way back to its origin. If it is for someone else, passes it on.
     pub fn receive(
         host: &mut dyn Host,
+        network: &Network,
         group: Name,
         from: NodeId,
         message: Message,
@@ -60,6 +61,10 @@ impl Route {
         let is_believed =
             behind.is_empty() || !from.is_gateway() && [origin.group, group].contains(&from.group);
         if !is_believed || behind.len() + ahead.len() > MAX_RELAYS {
+            return None;
+        }
+        // Whatever is sent to a node, or remembered of it, takes memory, so none may be made up.
+        if !behind.iter().chain(&ahead).all(|&node| network.has_node(node)) {
             return None;
         }
         behind.push(from);

@@ -200,7 +200,9 @@ impl<L: Leader> Server<L> {
     }
 
     fn serve(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
-        let Some((route, message)) = Route::receive(host, self.group, from, message) else { return };
+        let Some((route, message)) = Route::receive(host, &self.network, self.group, from, message) else {
+            return;
+        };
         let from = route.peer;
         match message {
             Message::Ping { .. } if !self.replica.is_leading() => {

@@ -14,6 +14,8 @@ const SLOW_PERCENT: u64 = 66;
 /// more, so that a ledger which is slow for another reason holds up nobody.
 const SLOW_FACTOR: u64 = 3;
 const MAX_SLOW_MS: u64 = 500;
+/// The number of singles is a ledger's own word, so it never adds enough to make a link late.
+const MAX_SINGLES_MS: u64 = 150;
 
 #[derive(Default)]
 pub(super) struct Allowance {
@@ -30,9 +32,11 @@ impl Allowance {
 
     /// The extra time for a slot that begins now.
     pub(super) fn grant_ms(&mut self, network: &Network, weight: usize, singles: u64) -> u64 {
-        let usual_ms = Self::least_ms(weight) + singles / SINGLES_PER_MS;
+        let for_bundles_ms = Self::least_ms(weight);
+        let usual_ms = for_bundles_ms + (singles / SINGLES_PER_MS).min(MAX_SINGLES_MS);
         self.slow_from_ms = network.timing_with(usual_ms).read_ms * SLOW_PERCENT / 100;
-        if self.were_slow { usual_ms.max(MAX_SLOW_MS.min(SLOW_FACTOR * usual_ms)) } else { usual_ms }
+        let stretch = |ms: u64| if self.were_slow { ms.max(MAX_SLOW_MS.min(SLOW_FACTOR * ms)) } else { ms };
+        stretch(usual_ms).min(stretch(for_bundles_ms) + MAX_SINGLES_MS)
     }
 
     /// Its reads were over so far into the slot.

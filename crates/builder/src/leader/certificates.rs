@@ -13,7 +13,7 @@ use super::{Asked, Context, Ledgers};
 use crate::{Link, QueueCommand, QueueSetup};
 
 /// A certificate that a ledger has answered is not sent again within this time: a pulse that still
-/// lists its link is more likely to be old.
+/// lists its link is more likely to be old. Nor is a pulse heeded more often than this.
 const REPEAT_AFTER_MS: u64 = 200;
 /// How often to note in the log which links may be pruned.
 const RELEASE_PERIOD_MS: u64 = 5000;
@@ -26,6 +26,8 @@ struct Owed {
     sent: (u64, usize),
     /// `None` while that one is on its way.
     answered_ms: Option<u64>,
+    /// The uptime from which its pulse is heeded again.
+    may_ask_ms: u64,
 }
 
 #[derive(Default)]
@@ -37,12 +39,12 @@ pub(super) struct Certificates {
 impl Certificates {
     pub(super) fn want(&mut self, slot: u64, ledgers: impl IntoIterator<Item = Name>) {
         for ledger in ledgers {
-            self.owed
-                .entry(ledger)
-                .or_insert(Owed { answered_ms: Some(0), ..Owed::default() })
-                .slots
-                .insert(slot);
+            self.owed_to(ledger).slots.insert(slot);
         }
+    }
+
+    fn owed_to(&mut self, ledger: Name) -> &mut Owed {
+        self.owed.entry(ledger).or_insert(Owed { answered_ms: Some(0), ..Owed::default() })
     }
 
     pub(super) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name) {
@@ -51,7 +53,15 @@ impl Certificates {
         let is_early = |slot: &u64| cx.since_ms(*slot) < cx.network.timing().grace_ms;
         let voting = cx.core().undecided().map(|link| link.id.slot).filter(is_early);
         let lacking = open.filter(|link| link.group == cx.group && Some(link.slot) != voting);
-        lacking.for_each(|link| self.want(link.slot, [ledger]));
+        let (recent, archived): (Vec<_>, Vec<_>) =
+            lacking.map(|link| link.slot).partition(|&slot| cx.core().recent(slot).is_some());
+        // The list may be made up, and an archived link costs a read from disk.
+        let wanted: Vec<_> = archived.into_iter().take(1).chain(recent).collect();
+        let (owed, now_ms) = (self.owed_to(ledger), cx.host.uptime_ms());
+        if !wanted.is_empty() && owed.answered_ms.is_some() && now_ms >= owed.may_ask_ms {
+            owed.may_ask_ms = now_ms + REPEAT_AFTER_MS;
+            owed.slots.extend(wanted);
+        }
     }
 
     pub(super) fn answered(&mut self, cx: &Context, ledger: Name) {
@@ -87,13 +97,8 @@ impl Certificates {
         self.released_ms = cx.host.uptime_ms();
         let oldest_needed = cx.network.ledgers.iter().map(|ledger| {
             let pulse = ledgers.pulse(ledger.name)?;
-            Some(
-                pulse
-                    .open
-                    .iter()
-                    .find(|link| link.group == cx.group)
-                    .map_or(pulse.slot + 1, |link| link.slot),
-            )
+            let oldest_open = pulse.open.iter().find(|link| link.group == cx.group);
+            Some(oldest_open.map_or(pulse.slot.min(cx.core().last_slot()) + 1, |link| link.slot))
         });
         if let Some(before) = oldest_needed.min().flatten() {
             cx.propose(QueueCommand::Settled { before });

@@ -255,9 +255,9 @@ impl Round {
         let Some(Sheet { rules, footprint, weight, .. }) = reading.awaited.remove(&place) else { return };
         if let Response::Base { base, views } = response
             && base.slot == self.slot
+            && let Some(state) = footprint.fill(views)
         {
-            reading.copies[place] =
-                footprint.fill(views).map(|state| LedgerCopy { ledger, rules, base, state });
+            reading.copies[place] = Some(LedgerCopy { ledger, rules, base, state });
         } else {
             // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
             self.caps.missed(ledger, weight);

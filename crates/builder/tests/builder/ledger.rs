@@ -34,6 +34,9 @@ pub(crate) struct Ledger {
     /// The certificates that it has been sent.
     pub(crate) certificates: Vec<Certificate>,
     pub(crate) lie: Lie,
+    pub(crate) pulse_lie: Box<dyn Fn(&mut Pulse)>,
+    /// How many times each pong lists the calls that it is working on as forgotten.
+    pub(crate) forgets: usize,
     staged: BTreeMap<BundleId, Bundle>,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
@@ -51,6 +54,8 @@ impl Ledger {
             checked: 0,
             certificates: Vec::new(),
             lie: Box::new(|_, _| {}),
+            pulse_lie: Box::new(|_| {}),
+            forgets: 0,
             staged: BTreeMap::new(),
             calls: BTreeMap::new(),
         }
@@ -76,7 +81,9 @@ impl Ledger {
             }
             Message::Ping { mut awaited } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
-                let (term, pulse) = (self.id.number.into(), Pulse { time_ms, ..Pulse::default() });
+                awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
+                let (term, mut pulse) = (self.id.number.into(), Pulse { time_ms, ..Pulse::default() });
+                (self.pulse_lie)(&mut pulse);
                 Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, pulse })
             }
             _ => None,

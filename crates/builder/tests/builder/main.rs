@@ -2,6 +2,7 @@
 
 mod clocks;
 mod failover;
+mod faulty_ledgers;
 mod faulty_votes;
 mod ledger;
 mod load;

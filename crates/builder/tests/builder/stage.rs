@@ -74,8 +74,15 @@ pub(crate) struct Stage {
 impl Stage {
     /// A builder that knows its ledgers, in the middle of a slot.
     pub(crate) fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    /// The same, on what `adjust` makes of the network.
+    pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
+        let mut network = network();
+        adjust(&mut network);
         let (network, disk, mut machine) =
-            (Arc::new(network()), Arc::new(MemoryDisk::new()), Machine::default());
+            (Arc::new(network), Arc::new(MemoryDisk::new()), Machine::default());
         sb_replica::found(&*disk, &replica(&network)).unwrap();
         let builder = start_builder(&network, &disk, &mut machine);
         let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();

@@ -88,7 +88,9 @@ impl Rules for Money {
             (EARN, &[programme, merchant, earner], Some(payment)) => {
                 let programme: Programme = state.read(programme)?.ok_or(Reason::NotFound)?;
                 programme.terms.check_money(&payment)?;
-                let points = (payment.amount / programme.terms.price).checked_mul(programme.points);
+                // No step sets a price of 0, so like a cell that cannot be decoded it is a ledger's mistake.
+                let prices_paid = payment.amount.checked_div(programme.terms.price).ok_or(Halt::Depends)?;
+                let points = prices_paid.checked_mul(programme.points);
                 let points = points.filter(|&points| points <= MAX_AMOUNT).ok_or(Reason::Overflow)?;
                 state.shift(merchant, earner, points, Reason::InsufficientFunds)
             }

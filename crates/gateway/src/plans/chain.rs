@@ -4,10 +4,13 @@ use sb_client::{
     ApiError,
     api::{EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSummaries, Head, Reply},
 };
-use sb_protocol::{Block, Name, Network, wire};
+use sb_protocol::{BYTES_PER_WEIGHT, Block, Name, Network, wire};
 use sb_service::{BlockAt, Request, Response};
 
 use super::{Heard, MISFIT, Plan, known_ledger, reply};
+
+/// A unit of weight is encoded in fewer than 64 [pieces](wire::decode_within), and a block fits in one message.
+const MAX_BLOCK_PIECES: usize = 64 * sb_host::MAX_MESSAGE_BYTES / BYTES_PER_WEIGHT;
 
 fn ask_ledger(
     network: &Network,
@@ -55,9 +58,9 @@ pub(super) fn block(
     wrap: fn(Block) -> Reply,
 ) -> Result<Plan, ApiError> {
     ask_ledger(network, ledger, Request::Block(at), move |heard| match heard? {
-        Response::Block(bytes) => {
-            Ok(Plan::Compute(Box::new(move || wire::decode(&bytes).map(wrap).or(Err(MISFIT)))))
-        }
+        Response::Block(bytes) => Ok(Plan::Compute(Box::new(move || {
+            wire::decode_within(&bytes, MAX_BLOCK_PIECES).map(wrap).or(Err(MISFIT))
+        }))),
         _ => Err(MISFIT),
     })
 }

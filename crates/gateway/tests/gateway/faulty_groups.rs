@@ -1,7 +1,12 @@
 //! A group is believed only about the bundles that it was sent, or is the home of.
 
-use sb_client::{ApiError, api::WaitForOutcome};
-use sb_protocol::{Name, SignedBundle, Step};
+use sb_client::{
+    ApiError, Report,
+    api::{GetBlock, GetHead, GetReceipt, GetStatus, WaitForOutcome},
+};
+use sb_protocol::{
+    Block, CommitProof, Hash, Header, LinkId, Name, Proof, SignedBundle, SignedHeader, Step, wire,
+};
 use sb_service::{Request, Response};
 
 use crate::stage::*;
@@ -41,4 +46,69 @@ fn a_bundle_is_never_acknowledged_under_the_id_of_another() {
         assert_eq!(stage.items(&call), [Err(ApiError::OutcomeUnknown)]);
         assert_eq!(stage.told(), []);
     }
+}
+
+#[test]
+fn a_height_that_no_chain_has_is_not_passed_on() {
+    let mut stage = Stage::new();
+    let zero = Hash::default();
+    let header = Header {
+        network: MONEY,
+        ledger: MONEY,
+        height: u64::MAX,
+        slot: u64::MAX,
+        sealed_at_ms: 0,
+        parent: zero,
+        own: zero,
+        links: Vec::new(),
+        settled: zero,
+        effects: zero,
+    };
+    let seal = SignedHeader { header, hash: zero, signature: Default::default() };
+
+    let (head, asked) = (stage.call(GetHead { ledger: MONEY }), stage.asked(MONEY));
+    stage.respond(&asked, Response::Header(seal.clone().into()));
+    assert_eq!(stage.answer(&head), Some(Err(ApiError::Unavailable)));
+
+    let (block, asked) = (stage.call(GetBlock { ledger: MONEY, height: u64::MAX }), stage.asked(MONEY));
+    let encoded = wire::encode(&Block { seal, own: Vec::new(), linked: Vec::new() });
+    stage.respond(&asked, Response::Block(encoded.into()));
+    assert_eq!(stage.answer(&block), Some(Err(ApiError::Unavailable)));
+}
+
+#[test]
+fn a_builder_cannot_have_a_gateway_flood_a_ledger_for_one_receipt() {
+    let mut stage = Stage::new();
+    let (receipt, asked) = (stage.call(GetReceipt { id: id_of(&purchase(1)) }), stage.asked(BUILDER));
+    let (link, proof) = (LinkId { slot: 1, group: BUILDER }, Proof::new([Hash::default()], 0));
+    let commit = CommitProof { link, proof, void: Hash::default(), signature: Default::default() };
+    stage.respond(&asked, Response::CommitProof((vec![MONEY; 5000], commit).into()));
+    assert_eq!(stage.all_asked(MONEY).len(), 0);
+    assert_eq!(stage.answer(&receipt), Some(Err(ApiError::Unavailable)));
+}
+
+#[test]
+fn a_message_that_would_swell_in_memory_is_not_decoded() {
+    let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
+    let (status, asked) = (stage.call(GetStatus { id }), stage.asked(MONEY));
+    stage.respond(&asked, Response::Staged(vec![false; 1 << 24]));
+    stage.respond(&asked, Response::Statuses(vec![APPLIED]));
+    assert_eq!(stage.answer(&status), Some(Ok(Report { id, status: APPLIED })));
+}
+
+#[test]
+fn a_group_that_acknowledges_and_never_decides_is_sent_only_so_much() {
+    let (mut stage, mut salts) = (Stage::new(), 0..);
+    let mut is_refused = |bundle: fn(u64) -> SignedBundle, home| {
+        let call = stage.send(salts.by_ref().take(2000).map(bundle), None);
+        loop {
+            if let Some(items) = stage.answer(&call) {
+                return items.unwrap().iter().all(|item| item.0.is_err());
+            }
+            stage.pass_batch_gap();
+            stage.all_asked(home).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+        }
+    };
+    assert!((0..530).any(|_| is_refused(payment, MONEY)));
+    assert!(!is_refused(gift, TICKETS));
 }
