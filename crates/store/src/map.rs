@@ -1,4 +1,4 @@
-//! A hash map that keeps the order of insertion, and never stalls to grow.
+//! A hash map whose order follows from the calls made to it, and that never stalls to grow or shrink.
 
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
@@ -32,11 +32,18 @@ impl<T> Entries<T> {
     }
 
     pub(crate) fn push(&mut self, entry: T) {
-        if self.len.is_multiple_of(CHUNK_ENTRIES) {
+        if self.len == self.chunks.len() * CHUNK_ENTRIES {
             self.chunks.push(Vec::with_capacity(self.len.min(CHUNK_ENTRIES)));
         }
         self.chunks[self.len / CHUNK_ENTRIES].push(entry);
         self.len += 1;
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<T> {
+        self.len = self.len.checked_sub(1)?;
+        // One empty chunk is kept, or a list that hovers at a chunk's end would allocate all the time.
+        self.chunks.truncate(self.len / CHUNK_ENTRIES + 2);
+        self.chunks[self.len / CHUNK_ENTRIES].pop()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
@@ -99,8 +106,8 @@ impl<const KEY_BYTES: usize, V> Map<KEY_BYTES, V> {
         std::hint::black_box(positions.iter().fold(0, |sum, &at| sum ^ self.entries[at as usize].0[0]));
     }
 
-    /// Returns the key's position, which for a new key is the last.
-    pub(crate) fn set(&mut self, key: [u8; KEY_BYTES], value: V) -> usize {
+    /// Returns the key's position, which for a new key is the last, and the value that it had.
+    pub(crate) fn set(&mut self, key: [u8; KEY_BYTES], value: V) -> (usize, Option<V>) {
         let Self { entries, shards, hasher } = self;
         let hash = hasher.hash_one(key);
         let shard = shard_of(hash, shards.len());
@@ -108,19 +115,37 @@ impl<const KEY_BYTES: usize, V> Map<KEY_BYTES, V> {
         match shards[shard].entry(hash, |at| *key_at(at) == key, |at| hasher.hash_one(key_at(at))) {
             Entry::Occupied(found) => {
                 let position = *found.get() as usize;
-                entries[position].1 = value;
-                position
+                (position, Some(std::mem::replace(&mut entries[position].1, value)))
             }
             Entry::Vacant(vacancy) => {
                 let position = entries.len();
                 vacancy.insert(narrow(position));
                 entries.push((key, value));
-                if position == MAX_UNSHARDED_ENTRIES {
+                if position == MAX_UNSHARDED_ENTRIES && shards.len() == 1 {
                     self.index_all();
                 }
-                position
+                (position, None)
             }
         }
+    }
+
+    /// Returns the position and the value that the key had. The last entry takes that position.
+    pub(crate) fn remove(&mut self, key: &[u8; KEY_BYTES]) -> Option<(usize, V)> {
+        let Self { entries, shards, hasher } = self;
+        let (hash, shard_count) = (hasher.hash_one(key), shards.len());
+        let shard = &mut shards[shard_of(hash, shard_count)];
+        let (position, _) = shard.find_entry(hash, |at| entries[*at as usize].0 == *key).ok()?.remove();
+        if shard.len() < shard.capacity() / 8 {
+            shard.shrink_to(2 * shard.len(), |at| hasher.hash_one(entries[*at as usize].0));
+        }
+        let mut last = entries.pop().expect("the key has an entry");
+        if position != narrow(entries.len()) {
+            let hash = hasher.hash_one(last.0);
+            let index = shards[shard_of(hash, shard_count)].find_mut(hash, |at| *at == narrow(entries.len()));
+            *index.expect("every entry is indexed") = position;
+            std::mem::swap(&mut last, &mut entries[position as usize]);
+        }
+        Some((position as usize, last.1))
     }
 
     fn index_all(&mut self) {
@@ -148,4 +173,25 @@ fn shard_of(hash: u64, shards: usize) -> usize {
 
 fn narrow(position: usize) -> u32 {
     position.try_into().expect("a map has fewer than 2^32 entries")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removing_keys_gives_their_memory_back() {
+        let room = |map: &Map<8, u64>| {
+            let indexed: usize = map.shards.iter().map(HashTable::capacity).sum();
+            indexed + map.entries.chunks.iter().map(Vec::capacity).sum::<usize>()
+        };
+        let mut map = Map::new();
+        (0..500_000u64).for_each(|number| _ = map.set(number.to_be_bytes(), number));
+        let when_full = room(&map);
+        for number in (0..500_000u64).filter(|number| number % 100 != 0) {
+            assert_eq!(map.remove(&number.to_be_bytes()).map(|(_, value)| value), Some(number));
+        }
+        assert!(room(&map) < when_full / 10);
+        assert!((0..500_000u64).all(|it| map.get(&it.to_be_bytes()) == (it % 100 == 0).then_some(&it)));
+    }
 }

@@ -1,7 +1,8 @@
 //! Live state: a map in memory, with a journal.
 //!
-//! Entries keep the position at which they were added, and the journal names them by it. A record
-//! is either a *whole entry* (position, key, value) or an *update* (position, value).
+//! The journal names entries by their positions. A record is a *whole entry* (position, key, value),
+//! an *update* (position, value) or a *removal* (the number of entries left, key). The last entry
+//! takes the position of one that is removed, and is journaled whole there.
 //!
 //! Tidying goes round the positions and journals each entry whole again. When a round ends, what
 //! was journaled before it began is of no more use. So the journal holds at most two rounds, and no
@@ -25,7 +26,13 @@ const MAX_TIDY_BYTES: u64 = 8 << 20;
 /// How many entries `load` adds between writes.
 const LOAD_BATCH_ENTRIES: usize = 1 << 14;
 
-/// A map whose keys are never deleted. It uses one stream.
+/// The kinds of record, in the low bits of the number that starts each.
+const UPDATE: u64 = 0;
+const WHOLE: u64 = 1;
+const REMOVAL: u64 = 2;
+const KIND_BITS: u32 = 2;
+
+/// A map. It uses one stream.
 pub struct Table<V> {
     journal: StreamId,
     map: Map<KEY_BYTES, V>,
@@ -47,13 +54,14 @@ impl<V: Value> Table<V> {
     /// The table in `stream`, which is empty if the stream is. Blocks.
     pub fn open(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
         let journal = store.reader(stream);
+        // Each position that the journal names has a record with a key: it was copied, or removed first.
         let max_entries = (journal.end() - journal.start()) / KEY_BYTES as u64;
         let mut entries = Entries::new();
         journal.scan("table", |_, bytes| replay(bytes, max_entries, &mut entries))?;
         Ok(Self { journal: stream, map: Map::from_entries(entries), round: store.recall(stream)? })
     }
 
-    /// The key's value, if it was ever set.
+    /// The key's value, if it has one.
     pub fn get(&self, key: &Key) -> Option<&V> {
         self.map.get(key)
     }
@@ -63,11 +71,25 @@ impl<V: Value> Table<V> {
         self.map.warm(keys);
     }
 
-    /// Sets the key's value.
-    pub fn set(&mut self, store: &mut Store, key: Key, value: V) {
-        let len_before = self.len();
-        let position = self.map.set(key, value.detached());
-        self.record(store.stream(self.journal), position, position == len_before);
+    /// Sets the key's value, and returns the one that it had.
+    pub fn set(&mut self, store: &mut Store, key: Key, value: V) -> Option<V> {
+        let (position, old) = self.map.set(key, value.detached());
+        self.record(store.stream(self.journal), position, if old.is_some() { UPDATE } else { WHOLE });
+        old
+    }
+
+    /// Deletes the key, and returns the value that it had.
+    pub fn remove(&mut self, store: &mut Store, key: &Key) -> Option<V> {
+        let (position, old) = self.map.remove(key)?;
+        let journal = store.stream(self.journal);
+        journal.append_with(|buffer| {
+            ((self.len() as u64) << KIND_BITS | REMOVAL).encode(buffer);
+            buffer.extend_from_slice(key);
+        });
+        if position < self.len() {
+            self.record(journal, position, WHOLE);
+        }
+        Some(old)
     }
 
     /// Sets millions of keys at genesis. It blocks, writing as it goes, so as to hold them only once.
@@ -91,7 +113,7 @@ impl<V: Value> Table<V> {
         self.len() == 0
     }
 
-    /// Every key and value, in the order that the keys were first set.
+    /// Every key and value, in an order that is the same on all replicas.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &V)> {
         self.map.entries().iter().map(|(key, value)| (key, value))
     }
@@ -108,7 +130,7 @@ impl<V: Value> Table<V> {
         }
         let limit = journal.end() + budget_bytes;
         while self.round.position < self.len() && journal.end() < limit {
-            self.record(journal, self.round.position, true);
+            self.record(journal, self.round.position, WHOLE);
             self.round.position += 1;
         }
         if self.round.position >= self.len() {
@@ -123,11 +145,11 @@ impl<V: Value> Table<V> {
         store.remember(self.journal, &self.round);
     }
 
-    fn record(&self, journal: &mut Stream, position: usize, is_whole: bool) {
+    fn record(&self, journal: &mut Stream, position: usize, kind: u64) {
         let (key, value) = &self.map.entries()[position];
         journal.append_with(|buffer| {
-            ((position as u64) << 1 | u64::from(is_whole)).encode(buffer);
-            if is_whole {
+            ((position as u64) << KIND_BITS | kind).encode(buffer);
+            if kind == WHOLE {
                 buffer.extend_from_slice(key);
             }
             value.encode(buffer);
@@ -138,19 +160,29 @@ impl<V: Value> Table<V> {
 /// Applies one record. The round that starts the journal fills any gap left here, and copies any
 /// entry whose update is skipped here.
 fn replay<V: Value>(bytes: &mut &[u8], max_entries: u64, entries: &mut Entries<(Key, V)>) -> Option<()> {
-    let tag = u64::decode(bytes).filter(|tag| tag >> 1 < max_entries)?;
-    let (position, is_whole) = ((tag >> 1) as usize, tag & 1 == 1);
-    if is_whole {
-        let entry = (take_array(bytes)?, V::decode(bytes)?);
-        while entries.len() <= position {
-            entries.push(Default::default());
+    let tag = u64::decode(bytes).filter(|tag| tag >> KIND_BITS < max_entries)?;
+    let position = (tag >> KIND_BITS) as usize;
+    match tag % (1 << KIND_BITS) {
+        UPDATE => {
+            let value = V::decode(bytes)?;
+            if position < entries.len() {
+                entries[position].1 = value;
+            }
         }
-        entries[position] = entry;
-    } else {
-        let value = V::decode(bytes)?;
-        if position < entries.len() {
-            entries[position].1 = value;
+        WHOLE => {
+            let entry = (take_array(bytes)?, V::decode(bytes)?);
+            while entries.len() <= position {
+                entries.push(Default::default());
+            }
+            entries[position] = entry;
         }
+        REMOVAL => {
+            take_array::<KEY_BYTES>(bytes)?;
+            while entries.len() > position {
+                entries.pop();
+            }
+        }
+        _ => return None,
     }
     Some(())
 }

@@ -31,6 +31,8 @@ fn genesis() -> impl Iterator<Item = (Key, u64)> {
 pub(crate) enum Command {
     SetCounter(Key, u64),
     SetCell(Key, Bytes),
+    /// From both tables.
+    Remove(Key),
     Put(u64, Bytes),
     Insert(Id, Mark),
     EndSlot { retire_below_s: u32 },
@@ -46,7 +48,8 @@ pub(crate) fn random_log(seed: u64, length: usize) -> Vec<Command> {
         (0..random.random_range(0..length)).map(|_| random.random::<u8>()).collect()
     };
     let command = |_| match random.random_range(0..100) {
-        0..35 => {
+        0..8 => Command::Remove(key(random.random_range(0..accounts.max(GENESIS_ACCOUNTS)))),
+        8..35 => {
             let value = random.random::<u64>() >> random.random_range(0..64);
             Command::SetCounter(key(random.random_range(0..accounts)), value)
         }
@@ -94,8 +97,9 @@ impl Machine {
 
     pub(crate) fn apply(&mut self, store: &mut Store, command: &Command) {
         match command.clone() {
-            Command::SetCounter(key, value) => self.counters.set(store, key, value),
-            Command::SetCell(key, value) => self.cells.set(store, key, value),
+            Command::SetCounter(key, value) => _ = self.counters.set(store, key, value),
+            Command::SetCell(key, value) => _ = self.cells.set(store, key, value),
+            Command::Remove(key) => _ = (self.counters.remove(store, &key), self.cells.remove(store, &key)),
             Command::Put(key, record) => self.shelf.put(store, key, record),
             Command::Insert(id, mark) => self.registry.insert(store, id, mark),
             Command::EndSlot { retire_below_s } => {
@@ -164,6 +168,7 @@ impl Model {
             match command {
                 Command::SetCounter(key, value) => _ = model.counters.insert(key, value),
                 Command::SetCell(key, value) => _ = model.cells.insert(key, value),
+                Command::Remove(key) => _ = (model.counters.remove(&key), model.cells.remove(&key)),
                 Command::Put(key, record) => _ = model.records.insert(key, record),
                 Command::Insert(id, mark) => _ = model.marks.insert(id, mark),
                 Command::EndSlot { retire_below_s } => model.retired_s = retire_below_s,

@@ -54,11 +54,33 @@ fn a_journal_stays_in_proportion_to_its_table() {
     checkpoint(&mut store);
     let genesis_bytes = disk_bytes(&disk);
     for _ in 0..500 {
-        (0..200).for_each(|_| table.set(&mut store, key(random.random_range(0..1_000)), 1_000));
+        (0..200).for_each(|_| _ = table.set(&mut store, key(random.random_range(0..1_000)), 1_000));
         table.tidy(&mut store);
         checkpoint(&mut store);
         assert!(disk_bytes(&disk) < 5 * genesis_bytes);
     }
+}
+
+#[test]
+fn removed_keys_leave_the_disk_and_stay_removed_across_restarts() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..5_000).map(|number| (key(number), number)));
+    checkpoint(&mut store);
+    let full_bytes = disk_bytes(&disk);
+    for slot in 0..100 {
+        // From the end, so that few entries move, and the journal is as short as it can be.
+        for number in (50..5_000).rev().skip(slot * 200).take(200) {
+            assert_eq!(table.remove(&mut store, &key(number)), Some(number));
+        }
+        table.set(&mut store, key(9_000 + slot as u64), 1);
+        table.remove(&mut store, &key(9_000 + slot as u64));
+        table.tidy(&mut store);
+        checkpoint(&mut store);
+        assert!(Table::<u64>::open(&mut store, STREAM).unwrap().iter().eq(table.iter()));
+    }
+    assert!(table.iter().map(|(_, value)| *value).eq(0..50));
+    assert!(disk_bytes(&disk) < full_bytes / 10);
 }
 
 #[test]
