@@ -66,6 +66,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.node }} is full within six hours" }
 
+      - alert: StateNearItsCap
+        expr: superbuilder_state_bytes / superbuilder_state_cap_bytes >= 0.8
+        labels: { severity: page }
+        annotations: { summary: "The state of {{ $labels.group }} is at {{ $value | humanizePercentage }} of its cap" }
+
       - alert: DiskIsSlow
         expr: histogram_quantile(0.99, rate(superbuilder_fsync_ms_bucket[5m])) > 50
         for: 5m

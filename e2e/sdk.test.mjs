@@ -5,7 +5,7 @@ import { once } from 'node:events'
 import { createServer } from 'node:http'
 import { text } from 'node:stream/consumers'
 import { after, beforeEach, test } from 'node:test'
-import { Code, Status, connect } from '@superbuilder/sdk'
+import { ANYONE, Code, Status, connect } from '@superbuilder/sdk'
 import { createWalletClient, http } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { replicasOf, startNetwork, until } from './network.mjs'
@@ -177,4 +177,18 @@ test('a network that stays overloaded is asked ever more rarely', async (t) => {
   // Eight pauses come to 790 ms at least.
   assert.ok(attempts <= 8, `${attempts} attempts`)
   await client.wait(client.id(signed.bundle))
+})
+
+test('the issuer closes a ledger, and lets one organiser in', async () => {
+  const issuer = privateKeyToAccount(network.issuerKey)
+  const ledger = 'ticketing-0'
+  const run = async (signer, step) =>
+    client.sendAndWait(await client.sign(client.build([{ ledger, from: signer.address, ...step }]), signer))
+  const gig = { action: 'create-event', asset: 'gig', amount: 5, price: 1, accepts: ['payments'] }
+  assert.equal(await client.mayCreate(ledger, bob.address), true)
+  await run(issuer, { action: 'revoke', to: ANYONE })
+  assert.equal(await client.mayCreate(ledger, bob.address), false)
+  assert.equal((await run(bob, gig)).reason, 'not_authorised')
+  await run(issuer, { action: 'grant', to: bob.address })
+  assert.equal((await run(bob, gig)).status, Status.applied)
 })

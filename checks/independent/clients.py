@@ -97,6 +97,7 @@ class Clients:
             step(POINTS, "issue", ISSUER, to=SELLER, amount=1500),
             step(NARROW, "issue", ISSUER, to=CROWD, amount=10**6),
             step(MONEY[0], "issue", ISSUER, to=CROWD, amount=10**6),
+            *(step(ledger, "grant", ISSUER, to=SELLER) for ledger in (POINTS, TICKETS, MARKET)),
             step(POINTS, "run-programme", SELLER, amount=2, price=7, accepts=["payments"])]))
 
     def open_sale(self):
@@ -128,7 +129,7 @@ class Clients:
 
     def steps(self):
         dice, one, other = self.dice, self.user(), self.user()
-        kind = dice.choices(["pay", "swap", "buy", "banned", "give", "delist"], [40, 22, 28, 1, 8, 1])[0]
+        kind = dice.choices(["pay", "swap", "buy", "banned", "give", "delist", "squat"], [40, 22, 28, 1, 8, 1, 0.3])[0]
         if kind == "swap":
             return [self.transfer(MONEY[0], one, other), self.transfer(MONEY[1], other, one)]
         if kind in ("buy", "banned"):
@@ -136,6 +137,8 @@ class Clients:
         if kind == "give" and self.buyers and (goods := dice.choice(self.buyers[-400:]))["ledger"] == TICKETS:
             gift = goods | {"action": "give-ticket", "to": other, "payment": 0}
             return [gift] + [self.transfer(MONEY[0], other, goods["from"])] * (dice.random() < 0.5)
+        if kind == "squat":
+            return [step(MARKET, "create-item", one, asset=f"item-{self.sale + 1}", amount=1)]
         if kind == "delist":
             return [step(MARKET, "delist", SELLER, asset=f"item-{self.on_sale()}", amount=3)]
         return [self.transfer(dice.choice(MONEY * 4 + [POINTS]), one, other)]

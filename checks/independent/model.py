@@ -1,5 +1,7 @@
 """The rules of the four kinds of ledger, written from the table in docs/protocol.md."""
 
+ANYONE = "0x" + "ff" * 20
+
 
 class Fails(Exception):
     pass
@@ -20,6 +22,8 @@ def run_part(bundle, ledger, read, issuer):
                 run_step(step, payment, lambda key: writes[key] if key in writes else read(key), writes, issuer)
             except Fails as failure:
                 return {}, (number, str(failure))
+    for key in [key for key, count in writes.items() if key[0] == "listed" and not count]:
+        writes["listing", *key[1:]] = None
     return writes, None
 
 
@@ -52,11 +56,17 @@ def run_step(step, payment, read, writes, issuer):
     def check_seats(event):
         require(event["numbered"] == bool(seats) and all(seat[2] <= event["amount"] for seat in seats), "no_such_seat")
 
+    if step["action"] in ("issue", "grant", "revoke"):
+        require(actor == issuer, "not_issuer")
+    if step["action"] in ("run-programme", "create-event", "create-numbered-event", "create-item"):
+        require(read(("grant", actor)) or read(("grant", ANYONE)) or actor == issuer, "not_authorised")
+
     match step["action"]:
+        case "grant" | "revoke":
+            writes["grant", other] = step["action"] == "grant"
         case "transfer":
             move(("balance", actor), ("balance", other), "insufficient_funds")
         case "issue":
-            require(actor == issuer, "not_issuer")
             credit(("balance", other))
         case "run-programme":
             writes["programme", actor] = terms
@@ -90,7 +100,8 @@ def run_step(step, payment, read, writes, issuer):
         case "delist":
             move(("listed", asset, actor), ("items", asset, actor), "not_owned")
         case "buy-item":
-            check_payment(find(("listing", asset, other)))
+            require(read(("listing", asset, other)), "sold_out")
+            check_payment(read(("listing", asset, other)))
             move(("listed", asset, other), ("items", asset, actor), "sold_out")
         case _:
             raise Fails("unknown action")

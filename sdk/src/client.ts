@@ -1,4 +1,4 @@
-import type { Hex } from 'viem'
+import type { Address, Hex } from 'viem'
 import { type BuildOptions, type Signer, buildBundle, bundleId, signBundle, signCancellation } from './bundle.js'
 import { ApiError, outcomeUnknown } from './errors.js'
 import { Gateways } from './gateways.js'
@@ -58,6 +58,11 @@ export class Client {
   /** What it would do now. Nothing is saved, and no signature is needed. */
   simulate(bundle: Bundle): Promise<Simulation> {
     return this.call('sb_simulate', { bundle })
+  }
+
+  /** Whether `account` may create events, items and programmes on `ledger`. */
+  async mayCreate(ledger: string, account: Address): Promise<boolean> {
+    return (await this.call<{ value: boolean }>('sb_mayCreate', { ledger, account })).value
   }
 
   /** Saves a bundle, and returns its id. After any error but *outcome unknown*, this has not saved it. */

@@ -24,6 +24,9 @@ export type Step = {
 /** A step without the fields that its action does not use. */
 export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & Partial<Step>
 
+/** Stands for every account in a `grant` or `revoke`. */
+export const ANYONE: Address = '0xffffffffffffffffffffffffffffffffffffffff'
+
 /** Steps that take effect together or not at all. */
 export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: Hex }
 

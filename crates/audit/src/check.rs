@@ -51,7 +51,7 @@ pub fn check(
         network: &setting.network,
         record,
         options,
-        opening: Opening::new(&setting.genesis),
+        opening: Opening::new(&setting.genesis, &setting.network),
         index: Index::new(options.threads),
         findings: Findings::default(),
     };

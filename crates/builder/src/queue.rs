@@ -224,9 +224,10 @@ impl Queue {
         let bundle = self.take(&id).expect("it is pending");
         match fate {
             Fate::Missed | Fate::Vetoed(_, Veto::NotNow) => self.save(bundle, change.time_ms),
-            Fate::Vetoed(ledger, Veto::Never) => {
+            Fate::Vetoed(ledger, veto) => {
+                let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                change.finish(id, Status::Failed(Failure::at(step, ledger, Reason::Vetoed)));
+                change.finish(id, Status::Failed(Failure::at(step, ledger, reason)));
             }
             Fate::Committed => change.finish(id, Status::Applied { slot }),
         }

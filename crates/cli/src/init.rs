@@ -67,7 +67,13 @@ pub(crate) fn run(
         None => {
             let issuer =
                 description.issuer.context("`issuer` is missing: somebody must be able to issue money")?;
-            Deployment::create(&out, description, &Genesis { issuer, ..Genesis::default() }, None)?
+            let genesis = Genesis {
+                issuer,
+                creators: description.creators.clone(),
+                state_cap_bytes: description.state_cap_bytes.map_or(Genesis::STATE_CAP_BYTES, u64::from),
+                ..Genesis::default()
+            };
+            Deployment::create(&out, description, &genesis, None)?
         }
     };
     for host in deployment.hosts() {

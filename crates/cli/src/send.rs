@@ -15,7 +15,12 @@ const EXAMPLE: &str = "\
 Example:
   superbuilder send --key alice.key \\
     'payments-0 transfer to=0x… amount=120' \\
-    'ticketing-0 buy-ticket asset=cup-final amount=1 payment=1'";
+    'ticketing-0 buy-ticket asset=cup-final amount=1 payment=1'
+
+The issuer says who may create events, items and programmes, and caps a ledger's state:
+  superbuilder send --key issuer.key 'ticketing-0 grant to=0x…'
+  superbuilder send --key issuer.key 'ticketing-0 revoke to=0x…'
+  superbuilder send --key issuer.key 'ticketing-0 set-cap amount=2147483648'";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]

@@ -61,7 +61,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     } else {
         println!("network {}, revision {}", file.network.name, file.network.revision);
         println!("{}\n", signatures(&statuses));
-        print_row(["group", "ready", "leader", "on", "height", "pending"].map(String::from));
+        print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from));
         file.network
             .groups()
             .chain([NodeId::GATEWAYS])
@@ -117,9 +117,13 @@ fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) {
         of_leader(&|leader| Some(file.nodes[&leader.id].address.clone())),
         gauge("height"),
         gauge("pending"),
+        of_leader(&|leader| {
+            let gauges = &leader.role.gauges;
+            Some(format!("{:.1}%", 100.0 * gauges.get("state_bytes")? / gauges.get("state_cap_bytes")?))
+        }),
     ]);
 }
 
-fn print_row([group, ready, leader, address, height, pending]: [String; 6]) {
-    println!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9}");
+fn print_row([group, ready, leader, address, height, pending, state]: [String; 7]) {
+    println!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9} {state:>7}");
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sb_lab::local::{LocalNetwork, Shape, Site};
-use sb_protocol::{Genesis, Name, ScarceEvent, Wallet};
+use sb_protocol::{Genesis, Name, ScarceEvent, Wallet, action::ANYONE};
 
 use crate::controls::Controls;
 use crate::stop::until_stopped;
@@ -111,6 +111,10 @@ pub(crate) fn merchant(number: u64) -> Wallet {
     Wallet::derive(0, "merchant", number)
 }
 
+fn issuer() -> Wallet {
+    Wallet::derive(0, "issuer", 0)
+}
+
 /// The one scarce event of a local network.
 pub(crate) fn cup_final(seats: u64) -> ScarceEvent {
     let (name, ledger) = (Name::new("cup-final"), Name::new("ticketing-0"));
@@ -119,12 +123,13 @@ pub(crate) fn cup_final(seats: u64) -> ScarceEvent {
 
 pub(crate) fn genesis(event: ScarceEvent) -> Genesis {
     Genesis {
-        issuer: Wallet::derive(0, "issuer", 0).address(),
+        issuer: issuer().address(),
         users: (0..USERS).map(|number| user(number).address()).collect(),
         merchants: (0..MERCHANTS).map(|number| merchant(number).address()).collect(),
         balance: BALANCE,
-        accounts_per_ledger: USERS + MERCHANTS,
         events: vec![event],
+        creators: vec![ANYONE],
+        ..Genesis::default()
     }
 }
 
@@ -145,5 +150,7 @@ fn describe(local: &LocalNetwork) {
     for wallet in (0..KEYS_SHOWN).map(user) {
         println!("  address {}  key {}", wallet.address(), const_hex::encode_prefixed(wallet.secret()));
     }
+    let issuer_key = const_hex::encode_prefixed(issuer().secret());
+    println!("\nAnyone may create events and items here. The issuer signs with {issuer_key}");
     println!("\nCtrl-C stops it.");
 }

@@ -121,6 +121,11 @@ impl<'a> Access<'a> {
         Ok(())
     }
 
+    /// Empties a cell, which then takes no room.
+    pub fn delete(&mut self, key: Key) -> Result<(), Halt> {
+        self.write(key, &())
+    }
+
     /// The place in `effects` of what this part has added to `key`, or written to it.
     fn own_change(&self, key: &Key) -> Option<usize> {
         let mut first = self.effects.iter().take(FEW_KEYS);

@@ -19,7 +19,7 @@ pub struct Range {
 /// A cell, and the open parts' claims on it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellView {
-    /// Its settled value. A cell that was never written is empty.
+    /// Its settled value. A cell that is not stored is empty.
     pub value: Bytes,
     /// What open parts would write. They all agree.
     pub open_write: Option<Bytes>,
@@ -135,6 +135,11 @@ impl Holds {
     /// How many keys are held.
     pub fn keys_held(&self) -> usize {
         self.counters.len() + self.cells.len()
+    }
+
+    /// The keys that are held, in no fixed order.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.counters.keys().chain(self.cells.keys())
     }
 
     /// Widens the range of the counter `key` by what is held.

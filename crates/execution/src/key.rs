@@ -38,6 +38,16 @@ impl Key {
         Self(key)
     }
 
+    /// Its tag.
+    pub fn tag(&self) -> u8 {
+        self.0[0]
+    }
+
+    /// The key with another tag about the same subject.
+    pub fn with_tag(&self, tag: u8) -> Self {
+        Self::new(tag, &self.0[1..])
+    }
+
     /// Whether it names a cell, not a counter.
     pub fn is_cell(&self) -> bool {
         self.0[0] >= 128

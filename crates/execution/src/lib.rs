@@ -6,16 +6,20 @@
 //! open parts go, [`Verdict::No`] only if it fails whichever way, and otherwise
 //! [`Verdict::Depends`]. So any subset of the admitted parts replays in order without a failure.
 //!
-//! What a step means is up to its ledger's [`Rules`]. The built-in ones are in [`kinds`].
+//! What a step means is up to its ledger's [`Rules`]. The built-in ones are in [`kinds`]. On every
+//! kind the [`Authority`] says who may create things, and caps the state's [`size`].
 
 mod access;
+mod authority;
 mod holds;
 mod key;
 pub mod kinds;
 mod rules;
 mod scratch;
+pub mod size;
 
 pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
+pub use authority::{Authority, Governed};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run};

@@ -5,12 +5,18 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use sb_protocol::{Address, Bundle, Failure, Genesis, Name, Network, Payment, Refusal, Step, action::kind};
 
-use crate::{Access, Effects, Halt, Key, Keys, State, kinds};
+use crate::{Access, Effects, Governed, Halt, Key, Keys, State, kinds};
 
 /// What the steps on one kind of ledger mean. Each method must be a pure function.
 pub trait Rules: Send + Sync {
     /// Checks a step without any state. The other methods see only steps that passed.
     fn check(&self, step: &Step) -> Result<(), BadStep>;
+
+    /// Whether only an account with a grant may take the step, which then reads two keys more. Say so of
+    /// any step by which a key that owns nothing could add to the state.
+    fn needs_grant(&self, _step: &Step) -> bool {
+        false
+    }
 
     /// Every key that the step may touch: at most [`sb_protocol::KEYS_PER_WEIGHT`] for each unit of its
     /// [weight](Step::weight). A builder reads just these.
@@ -34,7 +40,7 @@ pub trait Rules: Send + Sync {
 
 /// A ledger's opening state.
 pub struct Opening<'a> {
-    /// Its counters, of which there may be millions.
+    /// Its counters, of which there may be millions. Those at zero are not stored.
     pub counters: Box<dyn Iterator<Item = (Key, u64)> + 'a>,
     /// Its cells.
     pub cells: Vec<(Key, Bytes)>,
@@ -103,9 +109,9 @@ impl Rulebook {
             .with(kind::MARKETPLACE, kinds::Marketplace)
     }
 
-    /// Adds or replaces a kind.
+    /// Adds or replaces a kind. It gets the actions `grant`, `revoke` and `set-cap` besides its own.
     pub fn with(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
-        self.0.insert(kind, Arc::new(rules));
+        self.0.insert(kind, Arc::new(Governed(rules)));
         self
     }
 

@@ -138,8 +138,8 @@ impl Senders {
             Status::Failed(failure) => match failure.reason {
                 // Losing a race for a seat is what honest buyers do.
                 Reason::SoldOut | Reason::SeatTaken => true,
-                // A ledger's outage or policy says nothing of the sender, and nor does a change of mind.
-                Reason::Expired | Reason::Vetoed | Reason::Cancelled => return,
+                // A ledger's outage, policy or cap says nothing of the sender, and nor does a change of mind.
+                Reason::Expired | Reason::Vetoed | Reason::StateFull | Reason::Cancelled => return,
                 _ => false,
             },
             _ => true,

@@ -29,10 +29,21 @@ pub const CREATE_ITEM: Name = Name::new("create-item");
 /// Marketplace: `from` adds `amount` of `asset` to its listing, and sets the whole listing's
 /// `price` and the money that it `accepts`.
 pub const LIST: Name = Name::new("list");
-/// Marketplace: `from` takes `amount` of `asset` back from its listing.
+/// Marketplace: `from` takes `amount` of `asset` back from its listing. An empty listing is deleted.
 pub const DELIST: Name = Name::new("delist");
 /// Marketplace: `from` buys `amount` of `asset` from the listing of `to`, with `payment`.
 pub const BUY_ITEM: Name = Name::new("buy-item");
+
+/// Any kind: `from`, who must be the ledger's issuer, lets `to` create events, items and programmes.
+/// With [`ANYONE`] for `to`, every key may.
+pub const GRANT: Name = Name::new("grant");
+/// Any kind: `from`, who must be the ledger's issuer, takes back its grant to `to`. What was created stays.
+pub const REVOKE: Name = Name::new("revoke");
+/// Any kind: `from`, who must be the ledger's issuer, caps the ledger's state at `amount` bytes.
+pub const SET_CAP: Name = Name::new("set-cap");
+
+/// Stands for every account in a [`GRANT`] or [`REVOKE`].
+pub const ANYONE: Address = Address([0xff; 20]);
 
 /// The most numbered seats in one step.
 pub const MAX_ADJACENT_SEATS: u64 = 64;

@@ -40,6 +40,8 @@ pub enum Veto {
     NotNow,
     /// The bundle fails.
     Never,
+    /// The bundle fails, because its part would grow the ledger's state beyond the cap.
+    StateFull,
 }
 
 /// What a vote says to one other ledger.

@@ -39,19 +39,19 @@ reasons! {
     Cancelled = "cancelled",
     /// The payer, or for `earn` the merchant, has too little money or too few points.
     InsufficientFunds = "insufficient_funds",
-    /// The event has too few seats left, or the listing too few items.
+    /// The event has too few seats left, or the seller has too few items listed.
     SoldOut = "sold_out",
     /// A numbered seat has an owner already.
     SeatTaken = "seat_taken",
     /// The event has no such seat, or the step and the event disagree on whether seats are numbered.
     NoSuchSeat = "no_such_seat",
-    /// There is no such event, listing or programme.
+    /// There is no such event or programme.
     NotFound = "not_found",
     /// An event or item of that name exists already.
     AlreadyExists = "already_exists",
     /// The signer does not own the tickets or items that it would give up.
     NotOwned = "not_owned",
-    /// Only the ledger's issuer may issue.
+    /// Only the ledger's issuer may issue, grant, revoke or set the cap.
     NotIssuer = "not_issuer",
     /// The payment goes to someone other than the seller.
     WrongPayee = "wrong_payee",
@@ -63,6 +63,10 @@ reasons! {
     Overflow = "overflow",
     /// A rule of a ledger's own kind said no.
     RuleBroken = "rule_broken",
+    /// The ledger's issuer has not granted the signer the right to create events, items and programmes.
+    NotAuthorised = "not_authorised",
+    /// The part would grow the ledger's state beyond its cap. The step named is the part's first.
+    StateFull = "state_full",
 }
 
 /// A final failure. Nothing of the bundle took effect.

@@ -75,6 +75,11 @@ pub trait Leader: Sized {
 
     /// Adds to a node's gauges.
     fn gauges(&self, core: &Self::Core, gauges: &mut Vec<Gauge>) {}
+
+    /// What needs the operator's attention, in words.
+    fn trouble(&self, core: &Self::Core) -> Option<String> {
+        None
+    }
 }
 
 /// The result of [`Context::answer_from_disk`].

@@ -98,10 +98,11 @@ impl<L: Leader> Server<L> {
                 oldest_ms.map_or(0, |start_ms| pulse.time_ms.saturating_sub(start_ms)),
             ),
         ];
+        let mut troubles = health::troubles(&pulse, self.network.slot_ms);
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
             lead.role.gauges(core, &mut gauges);
+            troubles.extend(lead.role.trouble(core));
         }
-        let troubles = health::troubles(&pulse, self.network.slot_ms);
         let mut replica = self.replica.status();
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);

@@ -3,10 +3,14 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use clap::ValueEnum;
+use sb_execution::size::COUNTER_BYTES;
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
     BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, ScarceEvent, Wallet,
-    action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    action::{
+        ANYONE,
+        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    },
 };
 
 use crate::{dice::Dice, faults::FaultKind, operator::Change};
@@ -67,7 +71,7 @@ impl Plan {
         let wallets: Vec<_> =
             (0..=users + merchants).map(|number| Wallet::derive(seed, "sim", number as u64)).collect();
         let addresses: Vec<_> = wallets.iter().map(Wallet::address).collect();
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             issuer: addresses[0],
             users: addresses[1..=users].to_vec(),
             merchants: addresses[users + 1..].to_vec(),
@@ -83,7 +87,13 @@ impl Plan {
                     price: dice.within(1..=15),
                 })
                 .into(),
+            creators: vec![ANYONE],
+            ..Genesis::default()
         };
+        // A seed that is run as it was found has neither a cap nor a need for grants.
+        if focus.fault_kinds.is_none() {
+            draw_limits(&mut Dice::new(seed, "limits"), &mut genesis);
+        }
         let fussy = dice.some_of(&network.ledgers, 25);
         let share_of_faults = dice.pick(&[15, 40, 40, 100]);
         let changes = if dice.percent(30) { dice.within(1..=2) } else { 0 };
@@ -120,6 +130,16 @@ impl Plan {
         self.faults.is_empty() && !self.changes.iter().any(loses_machines)
     }
 
+    /// Whether only some may create things.
+    pub(crate) fn is_closed(&self) -> bool {
+        !self.genesis.creators.contains(&ANYONE)
+    }
+
+    /// Whether the traffic can fill a ledger's state.
+    pub(crate) fn has_small_cap(&self) -> bool {
+        self.genesis.state_cap_bytes < Genesis::STATE_CAP_BYTES
+    }
+
     pub(crate) fn policy(&self, ledger: Name) -> StandardPolicy {
         self.policies.get(&ledger).cloned().unwrap_or_default()
     }
@@ -137,6 +157,8 @@ impl fmt::Display for Plan {
             gateways.len()
         )?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
+        let openness = if self.is_closed() { "closed" } else { "open" };
+        write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;
         write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
         write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)
     }
@@ -162,6 +184,18 @@ fn draw_network(dice: &mut Dice) -> Network {
         ledgers: kinds.into_iter().map(|(kind, number)| ledger_info(kind, number, members())).collect(),
         builders: (0..builders).map(|number| builder_info(number, members(), 0)).collect(),
         gateways: (0..gateways).collect(),
+    }
+}
+
+fn draw_limits(dice: &mut Dice, genesis: &mut Genesis) {
+    genesis.least_balance = dice.pick(&[0, 1, 1]);
+    if dice.percent(30) {
+        genesis.creators = dice.some_of(genesis.users.iter().copied(), 50);
+    }
+    if dice.percent(30) {
+        // Besides its accounts a ledger opens with 700 to 2,500 bytes, so some are full from the start.
+        let accounts = genesis.users.len() as u64 + genesis.least_balance * genesis.other_account_count();
+        genesis.state_cap_bytes = accounts * COUNTER_BYTES + dice.within(700..=3000);
     }
 }
 

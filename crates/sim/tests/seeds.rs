@@ -31,7 +31,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     for change in Change::value_variants() {
         assert!(tally.changes.contains_key(change), "{change:?} was never made");
     }
-    assert_eq!(tally.actions.len(), 12, "every action lands: {:?}", tally.actions);
+    assert_eq!(tally.actions.len(), 15, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 

@@ -11,7 +11,7 @@ use crate::frame::MAX_STREAM_BYTES;
 use crate::{Layout, StoreError, StreamId};
 
 /// Covers the manifest, the frames, and what each structure puts in its streams.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Replaced one after the other, so the first that is intact is the newest.
 const COPIES: [&str; 2] = ["store-manifest-a", "store-manifest-b"];

@@ -38,8 +38,14 @@ impl Rules for Parking {
         Field::check(step, required, &[])
     }
 
+    fn needs_grant(&self, step: &Step) -> bool {
+        step.action == OPEN_GARAGE
+    }
+
     fn keys(&self, step: &Step, _: Option<Payment>) -> Keys {
-        Keys::from_slice(&[terms(step.asset), free_bays(step.asset), whereabouts(step.from)])
+        let mut keys = Keys::from_slice(&[terms(step.asset), free_bays(step.asset)]);
+        keys.extend((step.action != OPEN_GARAGE).then(|| whereabouts(step.from)));
+        keys
     }
 
     fn execute(
@@ -49,7 +55,7 @@ impl Rules for Parking {
         keys: &[Key],
         state: &mut Access,
     ) -> Result<(), Halt> {
-        let &[terms, free_bays, whereabouts] = keys else { unreachable!("as `keys` gave them") };
+        let (terms, free_bays) = (keys[0], keys[1]);
         match (step.action, state.read::<Terms>(terms)?) {
             (OPEN_GARAGE, Some(_)) => Err(Reason::AlreadyExists.into()),
             (OPEN_GARAGE, None) => {
@@ -59,11 +65,11 @@ impl Rules for Parking {
             (_, None) => Err(Reason::NotFound.into()),
             (PARK, Some(terms)) => {
                 terms.check_purchase(payment, 1)?;
-                drive(state, whereabouts, None, Some(step.asset))?;
+                drive(state, keys[2], None, Some(step.asset))?;
                 state.debit(free_bays, 1, Reason::SoldOut)
             }
             (LEAVE, Some(_)) => {
-                drive(state, whereabouts, Some(step.asset), None)?;
+                drive(state, keys[2], Some(step.asset), None)?;
                 state.credit(free_bays, 1)
             }
             _ => unreachable!("the step was checked"),
@@ -73,8 +79,11 @@ impl Rules for Parking {
 
 /// Moves a driver between the street, which is `None`, and a garage.
 fn drive(state: &mut Access, whereabouts: Key, from: Option<Name>, to: Option<Name>) -> Result<(), Halt> {
-    if state.read::<Option<Name>>(whereabouts)?.flatten() != from {
+    if state.read::<Name>(whereabouts)? != from {
         return Err(Reason::RuleBroken.into());
     }
-    state.write(whereabouts, &to)
+    match to {
+        Some(garage) => state.write(whereabouts, &garage),
+        None => state.delete(whereabouts),
+    }
 }

@@ -48,7 +48,8 @@ impl Town {
         let ledgers = vec![(kind::PAYMENTS, 1), (PARKING, 1)];
         let shape = Shape { ledgers, slot_ms: 250, ..Shape::default() };
         let users = (0..DRIVERS).map(|number| driver(number).address()).collect();
-        let genesis = Genesis { users, balance: BALANCE, ..Genesis::default() };
+        let creators = vec![owner().address()];
+        let genesis = Genesis { users, creators, balance: BALANCE, ..Genesis::default() };
         let folder = tempfile::tempdir().unwrap();
         let site = Site::new(folder.path(), env!("CARGO_BIN_EXE_parking"));
         let network = LocalNetwork::create(site, &shape, &genesis).unwrap();

@@ -137,10 +137,12 @@ impl Indexer<'_> {
             return Ok(());
         };
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(&bundle, step));
-        let all_matter = matches!(reason, Reason::Overflow | Reason::Held) || bundle.part(ledger).count() > 1;
+        let hangs_on_size = matches!(reason, Reason::StateFull | Reason::Held);
+        let all_matter = hangs_on_size || reason == Reason::Overflow || bundle.part(ledger).count() > 1;
         let mut watch = lock(watch);
         watch.holds |= reason == Reason::Held;
-        for (key, usage) in keys {
+        let size = [(Key::Size, Use::Needs), (Key::Cap, Use::Needs)].into_iter().filter(|_| hangs_on_size);
+        for (key, usage) in keys.chain(size) {
             if usage == Use::Needs || all_matter {
                 watch.keys.entry(key).or_default();
             }

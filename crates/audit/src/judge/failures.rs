@@ -41,6 +41,9 @@ impl Judge<'_> {
             (Reason::Held, Some(body)) => {
                 self.was_held(known, &audit.record.sent.get(body)?.signed.bundle, failure)
             }
+            (Reason::StateFull, Some(body)) => {
+                self.was_full(known, &audit.record.sent.get(body)?.signed.bundle, failure)
+            }
             (_, Some(body)) => self.did_fail(known, &audit.record.sent.get(body)?.signed.bundle, failure),
         };
         match is_true {
@@ -85,7 +88,8 @@ impl Judge<'_> {
         // An earlier step must not overflow either.
         let all_matter = reason == Reason::Overflow || steps().count() > 1;
         let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || all_matter;
-        let keys: Vec<_> = steps().flat_map(|step| model::keys(bundle, step)).filter(matters).collect();
+        let keys: Vec<_> =
+            steps().flat_map(|step| model::keys(bundle, step)).filter(matters).map(|(key, _)| key).collect();
         let fails_at = |position: u64| {
             let mut run =
                 Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
@@ -93,29 +97,60 @@ impl Judge<'_> {
             let first = outcomes.find(|(other, reasons)| *other == number || !reasons.is_empty());
             first.is_some_and(|(other, reasons)| other == number && reasons.contains(&reason))
         };
-        // Newest first, since what has run out mostly stays so, and only where one of the keys changes.
-        let earlier = |&position: &u64| {
-            let versions =
-                keys.iter().filter_map(|(key, _)| self.traces[window.place].version(key, position));
-            versions.map(|&(since, _)| since - 1).max().filter(|earlier| window.positions.contains(earlier))
-        };
-        Some(std::iter::successors(Some(*window.positions.end()), earlier).any(fails_at))
+        Some(self.at_some_point(&window, &keys, fails_at))
     }
 
-    /// Whether a part that touches one of its keys on the blamed ledger may have been open in the window.
+    /// Whether, on some state in the window, every step of the blamed part succeeds, and it does not fit.
+    fn was_full(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
+        let is_first =
+            |&ledger: &Name| bundle.part(ledger).next().is_some_and(|it| Some(it.0) == failure.step);
+        let Some(ledger) = failure.ledger.filter(is_first) else { return Some(false) };
+        let window = self.window(known, ledger)?;
+        let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step)).map(|(key, _)| key);
+        let keys: Vec<_> = keys.chain([Key::Size, Key::Cap]).collect();
+        Some(self.at_some_point(&window, &keys, |position| {
+            let mut run =
+                Run::new(self.audit.setting.genesis.issuer, |key| self.value(window.place, key, position));
+            bundle.part(ledger).all(|(_, step)| run.step(bundle, step).is_empty()) && !run.finish()
+        }))
+    }
+
+    /// Tries the newest first, since what has run out mostly stays so, and only where one of `keys` changes.
+    fn at_some_point(&self, window: &Window, keys: &[Key], holds_at: impl Fn(u64) -> bool) -> bool {
+        let earlier = |&position: &u64| {
+            let versions = keys.iter().filter_map(|key| self.traces[window.place].version(key, position));
+            versions.map(|&(since, _)| since - 1).max().filter(|earlier| window.positions.contains(earlier))
+        };
+        std::iter::successors(Some(*window.positions.end()), earlier).any(holds_at)
+    }
+
+    /// Whether a part may have been open in the window that touches one of its keys on the blamed ledger,
+    /// or that could decide whether there is room for a single.
     fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
         let crowded_on = failure.ledger.filter(|_| self.audit.setting.allowances.crowded_builders);
         let Some(ledger) = bundle.only_ledger().or(crowded_on) else { return Some(false) };
-        let Window { place, opens, positions } = self.window(known, ledger)?;
-        let trace = &self.traces[place];
+        let window = self.window(known, ledger)?;
+        let (trace, opens) = (&self.traces[window.place], window.opens);
         // The ledger's own time, at the last seal that is known to have come before the single was sent.
         let last_sealed = trace.block(opens.height.saturating_sub((!opens.sealed).into()));
         let opens_at_ms = last_sealed.map_or(0, |block| block.sealed_at_ms);
-        let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step));
-        let mut holders =
-            keys.filter_map(|(key, _)| trace.holds.get(&key)).flatten().map(|&at| &trace.blocks[at]);
-        let found =
-            holders.any(|block| block.own_end <= *positions.end() && block.settled_at_ms >= opens_at_ms);
+        let was_open = |&at: &usize| {
+            trace.blocks[at].own_end <= *window.positions.end()
+                && trace.blocks[at].settled_at_ms >= opens_at_ms
+        };
+        let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));
+        let lacks_room = || {
+            let claimed: u64 = trace.claims.iter().filter(|(at, _)| was_open(at)).map(|(_, it)| it).sum();
+            let wanted = (claimed + model::most_added(bundle, ledger)) as i64;
+            let is_near_cap = |position| {
+                let count = |key| self.value(window.place, &key, position).count();
+                count(Key::Size) + wanted > count(Key::Cap)
+            };
+            claimed > 0 && self.at_some_point(&window, &[Key::Size, Key::Cap], is_near_cap)
+        };
+        let mut keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step));
+        let found = keys.any(|(key, _)| is_held(key))
+            || bundle.only_ledger().is_some() && (is_held(Key::Cap) || lacks_room());
         (found || !self.audit.setting.allowances.other_clients).then_some(found)
     }
 }

@@ -4,7 +4,7 @@ use sb_protocol::{
     Address, Bundle, Name, Network, Step,
     action::{
         BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET,
-        ISSUE, LIST, MAX_ADJACENT_SEATS, RUN_PROGRAMME, TRANSFER,
+        GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, REVOKE, RUN_PROGRAMME, SET_CAP, TRANSFER,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
@@ -58,6 +58,8 @@ fn fits(step: &Step, kind: Name) -> bool {
         (TICKETING, GIVE_TICKET) => TO | ASSET | SEAT,
         (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
         (MARKETPLACE, BUY_ITEM) => TO | ASSET | PAYMENT,
+        (_, GRANT | REVOKE) => TO,
+        (_, SET_CAP) => 0,
         _ => return false,
     };
     let uses = |field: u8| fields & field != 0;
@@ -67,5 +69,8 @@ fn fits(step: &Step, kind: Name) -> bool {
         && uses(PAYMENT) == (step.payment != 0)
         && uses(TERMS) == (step.price != 0)
         && uses(TERMS) != step.accepts.is_empty()
-        && (step.amount != 0 || step.action == EARN)
+        && match step.action {
+            GRANT | REVOKE => step.amount == 0,
+            _ => step.amount != 0 || step.action == EARN,
+        }
 }

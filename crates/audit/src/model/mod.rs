@@ -5,6 +5,7 @@
 mod form;
 mod opening;
 mod rules;
+mod size;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ pub(crate) use form::{defect, is_built_in};
 pub(crate) use opening::Opening;
 pub(crate) use rules::{Run, Use, keys};
 use sb_protocol::{Address, Name};
+pub(crate) use size::most_added;
 
 use crate::Fact;
 
@@ -28,6 +30,11 @@ pub(crate) enum Key {
     Owned(Name, Address),
     Listing(Name, Address),
     Listed(Name, Address),
+    /// Counts 1 while the account may create things.
+    Grant(Address),
+    Cap,
+    /// The size of all the other entries.
+    Size,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

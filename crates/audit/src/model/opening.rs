@@ -4,29 +4,63 @@ use std::{collections::HashSet, sync::Arc};
 
 use foldhash::fast::FixedState;
 use sb_protocol::{
-    Address, Genesis, LedgerInfo, Name, ScarceEvent,
+    Address, Genesis, LedgerInfo, Name, Network, ScarceEvent,
     action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
 };
 
-use super::{Key, Terms, Value};
+use super::{Key, Terms, Value, size};
 use crate::Map;
 
 pub(crate) struct Opening<'a> {
     genesis: &'a Genesis,
     users: HashSet<Address, FixedState>,
     merchants: HashSet<Address, FixedState>,
+    creators: HashSet<Address, FixedState>,
     sellers: Map<Name, Address>,
+    /// Of each ledger.
+    sizes: Map<Name, u64>,
 }
 
 impl<'a> Opening<'a> {
-    pub(crate) fn new(genesis: &'a Genesis) -> Self {
+    pub(crate) fn new(genesis: &'a Genesis, network: &Network) -> Self {
         let merchants = genesis.merchants.iter().copied();
-        Self {
+        let mut opening = Self {
             genesis,
             users: genesis.users.iter().copied().collect(),
             sellers: (0..).map(Genesis::merchant_asset).zip(merchants.clone()).collect(),
+            creators: merchants.clone().chain(genesis.creators.clone()).chain([genesis.issuer]).collect(),
             merchants: merchants.collect(),
+            sizes: Map::default(),
+        };
+        opening.sizes = network.ledgers.iter().map(|ledger| (ledger.name, opening.size(ledger))).collect();
+        opening
+    }
+
+    fn size(&self, ledger: &LedgerInfo) -> u64 {
+        let bytes = |key: Key| size::bytes(&key, &self.value(ledger, &key));
+        let account = |who: Address| match ledger.kind {
+            TICKETING => bytes(Key::Tickets(Genesis::SEASON_PASS, who)),
+            MARKETPLACE => bytes(Key::Owned(Genesis::COLLECTIBLE, who)),
+            _ => bytes(Key::Balance(who)) + bytes(Key::Programme(who)),
+        };
+        // All users open alike, and so do all the other accounts.
+        let user = self.genesis.users.first().map_or(0, |&user| account(user));
+        let other = self.genesis.other_accounts(ledger.name).next().map_or(0, account);
+        let accounts = user * self.users.len() as u64
+            + other * self.genesis.other_account_count()
+            + self.merchants.iter().copied().map(account).sum::<u64>();
+        let mut keys = vec![Key::Cap];
+        keys.extend(self.creators.iter().copied().map(Key::Grant));
+        if ledger.kind == MARKETPLACE {
+            keys.push(Key::Item(Genesis::COLLECTIBLE));
+            for (&item, &seller) in &self.sellers {
+                keys.extend([Key::Item(item), Key::Listing(item, seller), Key::Listed(item, seller)]);
+            }
         }
+        let scarce = self.genesis.events.iter().filter(|it| it.ledger == ledger.name).map(|it| &it.name);
+        let events = scarce.chain(self.sellers.keys()).chain([&Genesis::SEASON_PASS]);
+        keys.extend(events.flat_map(|&event| [Key::Event(event), Key::SeatsLeft(event)]));
+        size::ADDRESS_CELL_BYTES + accounts + keys.into_iter().map(bytes).sum::<u64>()
     }
 
     pub(crate) fn scarce_event(&self, ledger: Name, name: Name) -> Option<&'a ScarceEvent> {
@@ -35,15 +69,24 @@ impl<'a> Opening<'a> {
 
     /// What `key` holds on `ledger` before its first block.
     pub(crate) fn value(&self, ledger: &LedgerInfo, key: &Key) -> Value {
-        let is_user = |who| self.users.contains(who);
+        let is_user = |who: &Address| self.users.contains(who);
         let is_merchant = |who| ledger.kind == LOYALTY && self.merchants.contains(who);
         let sells = |item, who| self.sellers.get(item) == Some(who);
         let count = |holds: bool, count: u64| if holds { count } else { 0 };
+        let account = |applies: bool, who: &Address, amount: u64| {
+            let is_listed = || {
+                is_user(who)
+                    || self.merchants.contains(who)
+                    || self.genesis.is_other_account(ledger.name, *who)
+            };
+            let least = self.genesis.least_balance;
+            Value::of(count(applies, if amount < least && is_listed() { least } else { amount }))
+        };
         match key {
             Key::Balance(who) => {
-                let money =
-                    count([PAYMENTS, LOYALTY].contains(&ledger.kind) && is_user(who), self.genesis.balance);
-                Value::of(money.saturating_add(count(is_merchant(who), Genesis::PLENTY)))
+                let money = count(is_user(who), self.genesis.balance);
+                let money = money.saturating_add(count(is_merchant(who), Genesis::PLENTY));
+                account([PAYMENTS, LOYALTY].contains(&ledger.kind), who, money)
             }
             Key::Programme(who) if is_merchant(who) => terms(*who, Genesis::PAID_PER_POINT, 1, false),
             Key::Event(event) => self.event(ledger, *event).map_or(Value::Nothing, |(terms, _)| terms),
@@ -51,21 +94,24 @@ impl<'a> Opening<'a> {
                 self.event(ledger, *event).map_or(Value::Nothing, |(_, left)| Value::of(left))
             }
             Key::Tickets(event, who) => {
-                let stocked = ledger.kind == TICKETING && *event == Genesis::SEASON_PASS && is_user(who);
-                Value::of(count(stocked, Genesis::OPENING_STOCK))
+                let stocked = ledger.kind == TICKETING && *event == Genesis::SEASON_PASS;
+                account(stocked, who, count(stocked && is_user(who), Genesis::OPENING_STOCK))
             }
             Key::Item(Genesis::COLLECTIBLE) if self.is_stocked() => Value::Owner(self.genesis.issuer.into()),
             Key::Item(item) => {
                 self.sellers.get(item).map_or(Value::Nothing, |who| Value::Owner((*who).into()))
             }
             Key::Owned(item, who) => {
-                let stocked = ledger.kind == MARKETPLACE && *item == Genesis::COLLECTIBLE && is_user(who);
-                Value::of(count(stocked, Genesis::OPENING_STOCK))
+                let stocked = ledger.kind == MARKETPLACE && *item == Genesis::COLLECTIBLE;
+                account(stocked, who, count(stocked && is_user(who), Genesis::OPENING_STOCK))
             }
             Key::Listing(item, who) if sells(item, who) => terms(*who, Genesis::MERCHANT_PRICE, 0, false),
             Key::Listed(item, who) => {
                 Value::of(count(ledger.kind == MARKETPLACE && sells(item, who), Genesis::PLENTY))
             }
+            Key::Grant(who) => Value::of(self.creators.contains(who).into()),
+            Key::Cap => Value::of(self.genesis.state_cap_bytes),
+            Key::Size => Value::of(self.sizes[&ledger.name]),
             Key::Programme(_) | Key::Listing(..) | Key::Seat(..) => Value::Nothing,
         }
     }
@@ -84,7 +130,8 @@ impl<'a> Opening<'a> {
             return Some((terms(event.organizer, event.price, event.seats, event.numbered), event.seats));
         }
         if name == Genesis::SEASON_PASS && self.is_stocked() {
-            return Some((terms(self.genesis.issuer, Genesis::MERCHANT_PRICE, 0, false), 0));
+            let passes = self.users.len() as u64 * Genesis::OPENING_STOCK;
+            return Some((terms(self.genesis.issuer, Genesis::MERCHANT_PRICE, passes, false), 0));
         }
         let seller = *self.sellers.get(&name)?;
         Some((terms(seller, Genesis::MERCHANT_PRICE, Genesis::PLENTY, false), Genesis::PLENTY))

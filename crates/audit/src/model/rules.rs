@@ -5,20 +5,20 @@ use std::{ops::Range, sync::Arc};
 use sb_protocol::{
     Address, Bundle, MAX_AMOUNT, Name, Payment, Reason, Step,
     action::{
-        BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET,
-        ISSUE, LIST, MAX_ADJACENT_SEATS, RUN_PROGRAMME, TRANSFER,
+        ANYONE, BUY_ITEM, BUY_TICKET, CREATE_EVENT, CREATE_ITEM, CREATE_NUMBERED_EVENT, DELIST, EARN,
+        GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS, REVOKE, RUN_PROGRAMME, SET_CAP, TRANSFER,
     },
 };
 use smallvec::SmallVec;
 
-use super::{Key, Terms, Value};
+use super::{Key, Terms, Value, size};
 
 /// What a step does with a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Use {
     /// Its value can make the step fail.
     Needs,
-    /// It is only added to or overwritten: its value can cause no failure but `overflow`.
+    /// It is only added to or overwritten: its value can cause no failure but `overflow` and `state_full`.
     Fills,
 }
 
@@ -41,14 +41,25 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
         LIST => {
             vec![(Owned(asset, from), Needs), (Listed(asset, from), Fills), (Listing(asset, from), Fills)]
         }
-        DELIST => vec![(Listed(asset, from), Needs), (Owned(asset, from), Fills)],
+        DELIST => {
+            vec![(Listed(asset, from), Needs), (Owned(asset, from), Fills), (Listing(asset, from), Fills)]
+        }
         BUY_ITEM => {
             vec![(Listing(asset, to), Needs), (Listed(asset, to), Needs), (Owned(asset, from), Fills)]
         }
+        GRANT | REVOKE => vec![(Grant(to), Fills)],
+        SET_CAP => vec![(Cap, Fills)],
         _ => Vec::new(),
     };
+    if creates(step) {
+        keys.extend([(Grant(from), Needs), (Grant(ANYONE), Needs)]);
+    }
     keys.extend(seats(step).map(|seat| (Seat(asset, seat), Needs)));
     keys
+}
+
+fn creates(step: &Step) -> bool {
+    [CREATE_EVENT, CREATE_NUMBERED_EVENT, CREATE_ITEM, RUN_PROGRAMME].contains(&step.action)
 }
 
 fn seats(step: &Step) -> Range<u64> {
@@ -75,14 +86,21 @@ impl<S: Fn(&Key) -> Value> Run<S> {
     /// Runs one step, and says why it fails: for no reason, if it succeeds.
     pub(crate) fn step(&mut self, bundle: &Bundle, step: &Step) -> SmallVec<[Reason; 4]> {
         let Step { from, to, asset, amount, .. } = *step;
+        if creates(step) {
+            let has_grant = |who| self.get(&Key::Grant(who)).count() > 0;
+            self.require(has_grant(from) || has_grant(ANYONE), Reason::NotAuthorised);
+        }
+        if [ISSUE, GRANT, REVOKE, SET_CAP].contains(&step.action) {
+            self.require(from == self.issuer, Reason::NotIssuer);
+        }
         match (step.action, bundle.payment_of(step)) {
             (TRANSFER, _) => {
                 self.shift(Key::Balance(from), Key::Balance(to), amount, Reason::InsufficientFunds)
             }
-            (ISSUE, _) => {
-                self.require(from == self.issuer, Reason::NotIssuer);
-                self.credit(Key::Balance(to), amount);
-            }
+            (ISSUE, _) => self.credit(Key::Balance(to), amount),
+            (GRANT, _) => self.set(Key::Grant(to), Value::of(1)),
+            (REVOKE, _) => self.set(Key::Grant(to), Value::of(0)),
+            (SET_CAP, _) => self.set(Key::Cap, Value::of(amount)),
             (RUN_PROGRAMME, _) => self.set(Key::Programme(from), terms_of(step)),
             (EARN, Some(payment)) => self.earn(from, payment),
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, _) => {
@@ -106,6 +124,25 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             _ => self.reasons.push(Reason::RuleBroken),
         }
         std::mem::take(&mut self.reasons)
+    }
+
+    /// Ends the part: deletes the listings that it has emptied, and says whether the state still fits.
+    pub(crate) fn finish(&mut self) -> bool {
+        for at in 0..self.writes.len() {
+            if let (Key::Listed(item, seller), Value::Count(0)) = self.writes[at] {
+                self.set(Key::Listing(item, seller), Value::Nothing);
+            }
+        }
+        let change = |(key, value): &(Key, Value)| {
+            size::bytes(key, value) as i64 - size::bytes(key, &(self.state)(key)) as i64
+        };
+        let growth: i64 = self.writes.iter().map(change).sum();
+        if growth == 0 {
+            return true;
+        }
+        let size = (self.state)(&Key::Size).count() + growth;
+        self.set(Key::Size, Value::Count(size));
+        growth < 0 || size <= (self.state)(&Key::Cap).count()
     }
 
     fn earn(&mut self, earner: Address, payment: Payment) {
@@ -133,7 +170,9 @@ impl<S: Fn(&Key) -> Value> Run<S> {
 
     fn buy_item(&mut self, step: &Step, payment: Payment) {
         let Step { from, to, asset, amount, .. } = *step;
-        let Some(listing) = self.terms(Key::Listing(asset, to)) else { return };
+        let Value::Terms(listing) = self.get(&Key::Listing(asset, to)) else {
+            return self.require(false, Reason::SoldOut);
+        };
         self.pay(&listing, amount, payment);
         self.shift(Key::Listed(asset, to), Key::Owned(asset, from), amount, Reason::SoldOut);
     }

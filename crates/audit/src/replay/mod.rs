@@ -181,6 +181,11 @@ impl<'a> Replay<'a> {
                 succeeded = false;
             }
         }
+        if succeeded && !run.finish() {
+            let how = format!("in block {}, where it grows the state beyond its cap", point.height);
+            self.broken(Promise::NoReverts, part.id, &how);
+            succeeded = false;
+        }
         for (key, value) in run.writes {
             if succeeded {
                 self.write(part.id, point, key, value);
@@ -218,6 +223,8 @@ impl<'a> Replay<'a> {
     }
 
     fn note_hold(&mut self, bundle: &Bundle) {
+        *self.trace.claims.entry(self.trace.blocks.len()).or_default() +=
+            model::most_added(bundle, self.ledger.name);
         let keys = bundle.part(self.ledger.name).flat_map(|(_, step)| model::keys(bundle, step));
         for (key, _) in keys.filter(|(key, _)| self.watch.keys.contains_key(key)) {
             let blocks = self.trace.holds.entry(key).or_default();

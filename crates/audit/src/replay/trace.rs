@@ -42,6 +42,8 @@ pub(crate) struct Trace {
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
     /// For each watched key, the places in `blocks` of those that sealed a part touching it.
     pub(crate) holds: Map<Key, Vec<usize>>,
+    /// By place in `blocks`, a bound on how far its sealed parts could change the state's size.
+    pub(crate) claims: Map<usize, u64>,
     /// The position before each transaction that was sent later than all before it, and that time.
     pub(crate) arrivals: Vec<(u64, u64)>,
 }

@@ -1,7 +1,7 @@
 //! The model's own rules, seen through the check: what succeeds, and for which reasons the rest fails.
 
-use sb_audit::{Fact, Seen};
-use sb_protocol::{AsOf, Failure, Genesis, MAX_AMOUNT, Name, Reason, Reason::*, Step, action::*};
+use sb_audit::{Answer, Fact, Seen};
+use sb_protocol::{Address, AsOf, Failure, Genesis, MAX_AMOUNT, Name, Reason, Reason::*, Step, action::*};
 
 use crate::{
     honest::assert_clean,
@@ -38,6 +38,10 @@ fn issue(from: Who, amount: u64) -> Step {
     Step { action: ISSUE, ..pay(from, Ann, amount) }
 }
 
+fn govern(ledger: Name, action: Name, from: Who, to: Address) -> Step {
+    Step { to, ..Step::new(ledger, action, from.address()) }
+}
+
 fn programme(points: u64, accepts: &str) -> Step {
     sell(step(POINTS, RUN_PROGRAMME, Bob, Name::default(), points), 2, accepts)
 }
@@ -53,6 +57,8 @@ fn the_last_step_fails_for_exactly_these_reasons() {
     let rows: Vec<(Vec<Step>, &[Reason])> = vec![
         (vec![pay(Ann, Bob, 60), pay(Ann, Bob, 41)], &[InsufficientFunds]),
         (vec![issue(Bob, 1)], &[NotIssuer]),
+        (vec![govern(MARKET, GRANT, Bob, Bob.address())], &[NotIssuer]),
+        (vec![govern(MARKET, REVOKE, Issuer, ANYONE), step(MARKET, CREATE_ITEM, Ann, HAT, 1)], &[NotAuthorised]),
         (vec![issue(Issuer, MAX_AMOUNT - 99)], &[Overflow]),
         (vec![pay(Ann, Bob, 10), earn()], &[NotFound]),
         (vec![pay(Ann, Bob, 10), programme(1, "pay"), earn()], &[MoneyNotAccepted]),
@@ -71,7 +77,7 @@ fn the_last_step_fails_for_exactly_these_reasons() {
         (vec![pay(Ann, Shop, 30), ticket(OPERA, 4, 1), give(OPERA, 5, 1)], &[NotOwned]),
         (vec![sell(step(MARKET, LIST, Ann, HAT, 1), 1, "payments")], &[NotOwned]),
         (listed(pay(Ann, Bob, 7), "payments", step(MARKET, DELIST, Bob, HAT, 3)), &[NotOwned]),
-        (listed(pay(Ann, Bob, 7), "payments", buy(Cat, HAT, 1)), &[NotFound]),
+        (listed(pay(Ann, Bob, 7), "payments", buy(Cat, HAT, 1)), &[SoldOut]),
         (listed(pay(Ann, Bob, 7), "payments-1", buy(Bob, HAT, 1)), &[MoneyNotAccepted]),
         (listed(pay(Ann, Bob, 21), "payments", buy(Bob, HAT, 3)), &[SoldOut]),
     ];
@@ -118,4 +124,49 @@ fn every_action_has_its_effect() {
         story.see(3200, Seen::State(ledger, AsOf { height: 3, sealed: true }, fact));
     }
     assert_clean(&story);
+}
+
+/// A story in which the payments ledger has room for so many bytes more.
+fn with_room(bytes: u64) -> Story {
+    // Three accounts, the issuer's cell, three grants and the cap.
+    let opening_bytes = 3 * 48 + 117 + 3 * 97 + 104;
+    let mut story = Story::new();
+    story.applies(1, vec![step(PAY, SET_CAP, Issuer, Name::default(), opening_bytes + bytes)]);
+    story.see(
+        1200,
+        Seen::State(
+            PAY,
+            AsOf { height: 1, sealed: true },
+            Fact::Balance { account: Ann.address(), amount: 100 },
+        ),
+    );
+    story
+}
+
+#[test]
+fn a_part_lands_or_fails_as_state_full_by_the_exact_size() {
+    let rows = [
+        ("a new account", 48, pay(Ann, Shop, 1), true),
+        ("a byte short", 47, pay(Ann, Shop, 1), false),
+        ("an account that exists", 0, pay(Ann, Bob, 1), true),
+        ("one account for another", 0, pay(Ann, Shop, 100), true),
+        ("a grant", 96, govern(PAY, GRANT, Issuer, Ann.address()), false),
+    ];
+    for (case, room, step, fits) in rows {
+        let (mut lands, mut fails) = (with_room(room), with_room(room));
+        lands.applies(2, vec![step.clone()]);
+        fails.fails(2, vec![step], Failure::at(1, PAY, StateFull));
+        assert_eq!((lands.verdict().is_ok(), fails.verdict().is_ok()), (fits, !fits), "{case}");
+    }
+}
+
+#[test]
+fn an_open_part_excuses_a_single_on_other_keys_only_near_the_cap() {
+    for (room, is_believed) in [(48, true), (1000, false)] {
+        let mut story = with_room(room);
+        let open = story.send(1500, checkout(Ann, 0), Answer::Unknown);
+        story.place(open, 2, Some(4000));
+        story.fails(3, vec![pay(Bob, Issuer, 1)], Failure::at(1, PAY, Held));
+        assert_eq!(story.verdict().is_ok(), is_believed, "{}", story.verdict());
+    }
 }

@@ -124,6 +124,8 @@ fn setting() -> Setting {
         balance: 100,
         accounts_per_ledger: 50_000_000,
         events: vec![event(GIG, 2, false), event(OPERA, 10, true)],
+        creators: vec![sb_protocol::action::ANYONE],
+        ..Genesis::default()
     };
     Setting { network: network.into(), genesis: genesis.into(), allowances: Allowances::default() }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use sb_execution::{Key, Range, View};
+use sb_execution::{Authority, CellView, Key, Range, View};
 use sb_protocol::{
-    Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote, root,
+    Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote, action::ANYONE,
+    root, wire,
 };
 use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
 
@@ -134,7 +135,15 @@ impl Ledger {
             Request::Read { slot, ref keys, .. } => {
                 let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
                 let view = |key: &Key| {
-                    if key.is_cell() { View::Cell(Box::default()) } else { View::Counter(balance) }
+                    if *key == Authority::grant(ANYONE) {
+                        View::Cell(
+                            CellView { value: wire::encode(&true).into(), ..CellView::default() }.into(),
+                        )
+                    } else if key.is_cell() {
+                        View::Cell(Box::default())
+                    } else {
+                        View::Counter(balance)
+                    }
                 };
                 let views = keys.iter().map(view).collect();
                 Response::Base { base: Base { slot, ..Base::default() }, views }

@@ -41,6 +41,7 @@ impl Running {
                 numbered: true,
                 price: PRICE,
             }],
+            ..Genesis::default()
         };
         let folder = tempfile::tempdir().unwrap();
         let site = Site::new(folder.path(), env!("CARGO_BIN_EXE_superbuilder"));

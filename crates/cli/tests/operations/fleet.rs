@@ -26,8 +26,8 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
-    pub(crate) async fn init(hosts: u8) -> Self {
+    /// A fleet of `hosts` hosts, described in `hosts.toml` after these `settings`, and not yet laid out.
+    pub(crate) fn describe(hosts: u8, settings: &str) -> Self {
         let subnet = [rand::random_range(1..255), rand::random()];
         let fleet = Self {
             running: BTreeMap::new(),
@@ -35,13 +35,21 @@ impl Fleet {
             directory: tempfile::tempdir().unwrap(),
             environment: &[],
         };
-        let mut description =
-            format!("network.max_lifetime_s = {}\nhosts.expose = ['rpc', 'monitor']\n", LIFETIME_S + 2);
+        let mut description = format!(
+            "{settings}\nnetwork.max_lifetime_s = {}\nhosts.expose = ['rpc', 'monitor']\n",
+            LIFETIME_S + 2
+        );
         description.extend(
             (0..hosts)
                 .map(|host| format!("[[host]]\nname = 'h{host}'\naddress = '{}'\n", fleet.address(host))),
         );
         fs::write(fleet.path("hosts.toml"), description).unwrap();
+        fleet
+    }
+
+    /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
+    pub(crate) async fn init(hosts: u8) -> Self {
+        let fleet = Self::describe(hosts, "");
         let network = format!("payments = 1, ticketing = 1, gateways = 2, accounts = 20000, users = {USERS}");
         fs::write(
             fleet.path("scenario.toml"),

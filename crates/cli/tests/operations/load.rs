@@ -87,7 +87,8 @@ impl Load {
         let tickets = applied.clone().filter(|ended| ended.id.single_on().is_none()).count() as u64;
         let (event, account) = merchant(self.money);
         let takings = self.client.call(api::GetBalance { ledger: self.money, account }).await.unwrap().value;
-        assert_eq!(takings, applied.count() as u64 * Genesis::MERCHANT_PRICE);
+        // A scenario's merchant opens with 1, so that its account is stored.
+        assert_eq!(takings, 1 + applied.count() as u64 * Genesis::MERCHANT_PRICE);
         let event =
             self.client.call(api::GetEvent { ledger: TICKETING, event }).await.unwrap().value.unwrap();
         assert_eq!(event.seats - event.seats_left, tickets);

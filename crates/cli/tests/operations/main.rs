@@ -8,6 +8,7 @@ mod load;
 mod local;
 mod logs;
 mod nodes;
+mod state;
 
 use std::time::{Duration, Instant};
 

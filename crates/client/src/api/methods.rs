@@ -103,6 +103,7 @@ methods! {
     } -> Vec<Item<BundleId>>;
 
     /// Runs a bundle on the present state of its ledgers, and neither saves it nor needs signatures.
+    /// It does not foresee `state_full`.
     "sb_simulate": Simulate {
         /// The bundle.
         bundle: Bundle,
@@ -193,7 +194,7 @@ methods! {
         account: Address,
     } -> Reading<u64>;
 
-    /// A seller's listing of an item, if there is one.
+    /// A seller's listing of an item, if it has any listed.
     "sb_getListing": GetListing {
         /// A marketplace ledger.
         ledger: Name,
@@ -202,6 +203,14 @@ methods! {
         /// The seller.
         seller: Address,
     } -> Reading<Option<Listing>>;
+
+    /// Whether an account may create events, items and programmes: it has a grant, or anyone has.
+    "sb_mayCreate": MayCreate {
+        /// The ledger.
+        ledger: Name,
+        /// The account.
+        account: Address,
+    } -> Reading<bool>;
 
     /// Raw keys of any kind of ledger, all read at one point.
     "sb_getValues": GetValues {

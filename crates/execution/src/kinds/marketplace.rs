@@ -9,6 +9,9 @@ use smallvec::smallvec;
 use super::{Terms, accounts, cell, merchant_assets, unknown_action};
 use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, Rules};
 
+const LISTED: u8 = 4;
+const LISTING: u8 = 133;
+
 /// Items, which their owners list for sale. An owner has one listing for each item.
 #[derive(Debug, Clone, Copy)]
 pub struct Marketplace;
@@ -26,12 +29,23 @@ impl Marketplace {
 
     /// The counter of how many a seller has listed.
     pub fn listed(item: Name, seller: Address) -> Key {
-        Key::within_asset(4, item, &seller.0)
+        Key::within_asset(LISTED, item, &seller.0)
     }
 
     /// The cell with a listing's [`Terms`].
     pub fn listing(item: Name, seller: Address) -> Key {
-        Key::within_asset(133, item, &seller.0)
+        Self::listed(item, seller).with_tag(LISTING)
+    }
+
+    /// The listing whose items `counter` counts, if any. A ledger deletes it at the end of a part that
+    /// leaves the counter at zero. No step could, since that may hang on the fate of open parts.
+    pub fn listing_of(counter: &Key) -> Option<Key> {
+        (counter.tag() == LISTED).then(|| counter.with_tag(LISTING))
+    }
+
+    /// The counter of the items in `listing`, if it is one. It is no more certain than that counter.
+    pub fn counter_of(listing: &Key) -> Option<Key> {
+        (listing.tag() == LISTING).then(|| listing.with_tag(LISTED))
     }
 }
 
@@ -47,13 +61,19 @@ impl Rules for Marketplace {
         Field::check(step, required, &[])
     }
 
+    /// A listing needs none: it takes an item to make one, and it goes when it is empty.
+    fn needs_grant(&self, step: &Step) -> bool {
+        step.action == CREATE_ITEM
+    }
+
     fn keys(&self, step: &Step, _: Option<Payment>) -> Keys {
         let (item, owned) = (step.asset, Self::owned(step.asset, step.from));
+        let with_listing = |listed: Key| smallvec![owned, listed, listed.with_tag(LISTING)];
         match step.action {
             CREATE_ITEM => smallvec![owned, Self::item(item)],
             DELIST => smallvec![owned, Self::listed(item, step.from)],
-            LIST => smallvec![owned, Self::listed(item, step.from), Self::listing(item, step.from)],
-            _ => smallvec![owned, Self::listed(item, step.to), Self::listing(item, step.to)],
+            LIST => with_listing(Self::listed(item, step.from)),
+            _ => with_listing(Self::listed(item, step.to)),
         }
     }
 
@@ -78,8 +98,12 @@ impl Rules for Marketplace {
             }
             (DELIST, &[owned, listed]) => state.shift(listed, owned, step.amount, Reason::NotOwned),
             (BUY_ITEM, &[owned, listed, listing]) => {
-                let terms: Terms = state.read(listing)?.ok_or(Reason::NotFound)?;
-                terms.check_purchase(payment, step.amount)?;
+                let terms: Terms = state.read(listing)?.ok_or(Reason::SoldOut)?;
+                if let Err(reason) = terms.check_purchase(payment, step.amount) {
+                    // These terms are the reason only if no open part may empty the listing.
+                    state.debit(listed, 1, reason)?;
+                    return Err(reason.into());
+                }
                 state.shift(listed, owned, step.amount, Reason::SoldOut)
             }
             _ => unreachable!("the step was checked"),
@@ -87,7 +111,10 @@ impl Rules for Marketplace {
     }
 
     fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
-        let mut cells = vec![(Self::item(Genesis::COLLECTIBLE), cell(&genesis.issuer))];
+        let mut cells = Vec::new();
+        if !genesis.users.is_empty() {
+            cells.push((Self::item(Genesis::COLLECTIBLE), cell(&genesis.issuer)));
+        }
         for (merchant, item) in merchant_assets(genesis) {
             cells.push((Self::item(item), cell(&merchant)));
             cells.push((

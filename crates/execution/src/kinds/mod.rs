@@ -61,16 +61,17 @@ fn cell<T: Serialize>(record: &T) -> Bytes {
     wire::encode(record).into()
 }
 
-/// Every account of `ledger`, with what a user, a merchant, and anyone else (nothing) starts with.
+/// Every account of `ledger`, with what a user, a merchant, and anyone else starts with.
 fn accounts(
     genesis: &Genesis,
     ledger: Name,
     user: u64,
     merchant: u64,
 ) -> impl Iterator<Item = (Address, u64)> {
-    let users = genesis.users.iter().map(move |&account| (account, user));
-    let merchants = genesis.merchants.iter().map(move |&account| (account, merchant));
-    users.chain(merchants).chain(genesis.other_accounts(ledger).map(|account| (account, 0)))
+    let least = genesis.least_balance;
+    let users = genesis.users.iter().map(move |&account| (account, user.max(least)));
+    let merchants = genesis.merchants.iter().map(move |&account| (account, merchant.max(least)));
+    users.chain(merchants).chain(genesis.other_accounts(ledger).map(move |account| (account, least)))
 }
 
 /// Each merchant, with the name of its event and its item.

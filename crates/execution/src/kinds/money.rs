@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use super::{Terms, accounts, cell, unknown_action};
-use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, Rules};
+use crate::{Access, Authority, BadStep, Field, Halt, Key, Keys, Opening, Rules};
 
-/// Balances, an issuer, and merchants' programmes. The two kinds differ only in their opening state.
+/// Balances, and merchants' programmes. The two kinds differ only in their opening state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Money {
     /// A payments ledger.
@@ -34,11 +34,6 @@ impl Money {
         Key::of_account(0, account)
     }
 
-    /// The cell with the issuer's [`Address`].
-    pub fn issuer() -> Key {
-        Key::of_asset(128, Name::default())
-    }
-
     /// The cell with a merchant's [`Programme`].
     pub fn programme(merchant: Address) -> Key {
         Key::of_account(129, merchant)
@@ -56,10 +51,14 @@ impl Rules for Money {
         Field::check(step, required, &[])
     }
 
+    fn needs_grant(&self, step: &Step) -> bool {
+        step.action == RUN_PROGRAMME
+    }
+
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
         match (step.action, payment) {
             (TRANSFER, _) => smallvec![Self::balance(step.from), Self::balance(step.to)],
-            (ISSUE, _) => smallvec![Self::issuer(), Self::balance(step.to)],
+            (ISSUE, _) => smallvec![Authority::issuer(), Self::balance(step.to)],
             (EARN, Some(Payment { payee, .. })) => {
                 smallvec![Self::programme(payee), Self::balance(payee), Self::balance(step.from)]
             }
@@ -76,10 +75,8 @@ impl Rules for Money {
     ) -> Result<(), Halt> {
         match (step.action, keys, payment) {
             (TRANSFER, &[from, to], _) => state.shift(from, to, step.amount, Reason::InsufficientFunds),
-            (ISSUE, &[issuer, to], _) => {
-                if state.read(issuer)? != Some(step.from) {
-                    return Err(Reason::NotIssuer.into());
-                }
+            (ISSUE, &[_, to], _) => {
+                Authority::check_issuer(step, state)?;
                 state.credit(to, step.amount)
             }
             (RUN_PROGRAMME, &[programme], _) => {
@@ -99,7 +96,7 @@ impl Rules for Money {
     }
 
     fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
-        let mut cells = vec![(Self::issuer(), cell(&genesis.issuer))];
+        let mut cells = Vec::new();
         let mut merchant_balance = 0;
         if *self == Self::Points {
             merchant_balance = Genesis::PLENTY;

@@ -86,6 +86,10 @@ impl Rules for Ticketing {
         }
     }
 
+    fn needs_grant(&self, step: &Step) -> bool {
+        matches!(step.action, CREATE_EVENT | CREATE_NUMBERED_EVENT)
+    }
+
     fn keys(&self, step: &Step, _: Option<Payment>) -> Keys {
         let (event, tickets) = (step.asset, |owner| Self::tickets(step.asset, owner));
         let mut keys: Keys = match step.action {
@@ -140,8 +144,9 @@ impl Rules for Ticketing {
 
         let passes = genesis.users.len() as u64 * Genesis::OPENING_STOCK;
         let season = (Genesis::SEASON_PASS, event(genesis.issuer, Genesis::MERCHANT_PRICE, passes, false));
+        let season = Some(season).filter(|_| !genesis.users.is_empty());
         let cells =
-            on_sale.iter().chain([&season]).map(|(name, event)| (Self::event(*name), cell(event))).collect();
+            on_sale.iter().chain(&season).map(|(name, event)| (Self::event(*name), cell(event))).collect();
 
         let seats_left = on_sale.into_iter().map(|(name, event)| (Self::seats_left(name), event.seats));
         let tickets = accounts(genesis, ledger, Genesis::OPENING_STOCK, 0)

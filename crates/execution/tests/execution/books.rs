@@ -3,8 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use sb_execution::{CellView, Effect, Effects, Footprint, Holds, Key, Range, Rules, State, Verdict, run};
-use sb_protocol::{Failure, Genesis, Name, Reason, Step, wire};
+use sb_execution::{
+    CellView, Effect, Effects, Footprint, Governed, Holds, Key, Range, Rules, State, Verdict,
+    kinds::Marketplace, run,
+};
+use sb_protocol::{Failure, Genesis, Name, Reason, Step, action::ANYONE, wire};
 use serde::Serialize;
 
 use crate::steps::{ALICE, BOB, ISSUER, SHOP, bundle};
@@ -41,10 +44,18 @@ pub(crate) fn set(key: Key, record: &impl Serialize) -> (Key, Effect) {
 }
 
 impl Books {
-    /// The opening state, with Alice and Bob as users and the shop as the one merchant.
+    /// The opening state, with Alice and Bob as users and the shop as the one merchant. Anyone may create.
     pub(crate) fn open(ledger: Name, rules: impl Rules + 'static) -> Self {
         let (users, merchants) = (vec![ALICE, BOB], vec![SHOP]);
-        let genesis = Genesis { issuer: ISSUER, users, merchants, balance: BALANCE, ..Genesis::default() };
+        let genesis = Genesis {
+            issuer: ISSUER,
+            users,
+            merchants,
+            balance: BALANCE,
+            creators: vec![ANYONE],
+            ..Genesis::default()
+        };
+        let rules = Governed(rules);
         let opening = rules.opening(&genesis, ledger);
         let counters = opening.counters.filter(|&(_, value)| value > 0).collect();
         let cells = opening.cells.into_iter().collect();
@@ -72,6 +83,7 @@ impl Books {
         for (key, effect) in effects {
             match effect {
                 Effect::Read => {}
+                Effect::Write(value) if value.is_empty() => drop(self.cells.remove(key)),
                 Effect::Write(value) => drop(self.cells.insert(*key, value.clone())),
                 Effect::Add(delta) => {
                     let value = self.counters.remove(key).unwrap_or(0).strict_add_signed(*delta);
@@ -79,6 +91,8 @@ impl Books {
                 }
             }
         }
+        let counters = &self.counters;
+        self.cells.retain(|key, _| Marketplace::counter_of(key).is_none_or(|it| counters.contains_key(&it)));
     }
 
     /// The books once `steps` have landed.

@@ -1,6 +1,8 @@
 //! The rules of the four kinds as tables, and rule 2 as a property.
 
+mod authority;
 mod books;
+mod cap;
 mod marketplace;
 mod money;
 mod refusals;

@@ -70,13 +70,25 @@ fn buying() {
     market().table([
         ("one", &purchase(1), sells(1)),
         ("all that are listed", &purchase(3), sells(3)),
-        ("from one with no listing", &[pay_on("loyalty-0", SHOP, 1), too_many(SHOP)], Fails(NotFound)),
+        ("from one with no listing", &[pay_on("loyalty-0", SHOP, 1), too_many(SHOP)], Fails(SoldOut)),
         ("paid to another", &[pay_on("loyalty-0", SHOP, 1), too_many(BOB)], Fails(WrongPayee)),
         ("paid in points", &[pay_on("loyalty-0", BOB, 1), too_many(BOB)], Fails(MoneyNotAccepted)),
         ("underpaid", &[pay(ALICE, BOB, 39), too_many(BOB)], Fails(WrongAmount)),
         ("owned, but not listed", &purchase(4), Fails(SoldOut)),
     ]);
     market().after(&[list(BOB, HAT, 1, 12)]).table([("at the old price", &purchase(1), Fails(WrongAmount))]);
+}
+
+#[test]
+fn a_listing_goes_with_its_last_item() {
+    let is_stored = |books: Books| books.cells.contains_key(&Marketplace::listing(HAT, BOB));
+    assert!(is_stored(market().after(&purchase(2))));
+    assert!(!is_stored(market().after(&purchase(3))));
+    assert!(!is_stored(market().after(&[delist(BOB, HAT, 3)])));
+    let underpaid = [pay(ALICE, BOB, 9), buy_item(ALICE, BOB, HAT, 1)];
+    market().after(&purchase(3)).table([("after the last", &underpaid, Fails(SoldOut))]);
+    market().holding(&purchase(2)).table([("while one surely stays", &underpaid, Fails(WrongAmount))]);
+    market().holding(&purchase(3)).table([("while the last may go", &underpaid, Depends)]);
 }
 
 #[test]

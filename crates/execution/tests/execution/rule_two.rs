@@ -182,7 +182,11 @@ impl History {
     fn check_view(&self, key: &Key) {
         let view = self.now.view(key);
         let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
-        assert_eq!(view.is_certain(), agreed, "{view:?}");
+        match Marketplace::counter_of(key).filter(|counter| self.now.counter(counter).low == 0) {
+            // A listing that may be empty is read together with its counter.
+            Some(counter) => assert!(agreed || !self.now.view(&counter).is_certain(), "{view:?}"),
+            None => assert_eq!(view.is_certain(), agreed, "{view:?}"),
+        }
         if let View::Counter(range) = view {
             let values = || self.futures.iter().map(|future| future.counter(key).low);
             assert_eq!((values().min(), values().max()), (Some(range.low), Some(range.high)));
@@ -212,7 +216,7 @@ fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
 }
 
 /// One bundle's steps, with each payment's number moved to where the payment now is.
-fn joined(actions: Vec<Vec<Step>>) -> Vec<Step> {
+pub(crate) fn joined(actions: Vec<Vec<Step>>) -> Vec<Step> {
     actions.into_iter().fold(Vec::new(), |mut steps, action| {
         let before = steps.len() as u8;
         let moved = |step: Step| Step { payment: if step.payment == 0 { 0 } else { before + 1 }, ..step };

@@ -84,3 +84,15 @@ pub(crate) fn delist(seller: Address, item: Name, amount: u64) -> Step {
 pub(crate) fn buy_item(buyer: Address, seller: Address, item: Name, amount: u64) -> Step {
     Step { to: seller, asset: item, amount, payment: 1, ..Step::new(MARKET, action::BUY_ITEM, buyer) }
 }
+
+pub(crate) fn grant(ledger: Name, from: Address, to: Address) -> Step {
+    Step { to, ..Step::new(ledger, action::GRANT, from) }
+}
+
+pub(crate) fn revoke(ledger: Name, from: Address, to: Address) -> Step {
+    Step { to, ..Step::new(ledger, action::REVOKE, from) }
+}
+
+pub(crate) fn set_cap(ledger: Name, from: Address, bytes: u64) -> Step {
+    Step { amount: bytes, ..Step::new(ledger, action::SET_CAP, from) }
+}

@@ -67,7 +67,9 @@ pub(crate) fn genesis() -> Genesis {
         merchants: vec![seller],
         balance: 1000,
         accounts_per_ledger: 4,
+        least_balance: 1,
         events: vec![gig],
+        ..Genesis::default()
     }
 }
 
@@ -90,6 +92,9 @@ pub(crate) fn bundles(round: u8) -> Vec<Bundle> {
             step(MARKETPLACE, action::CREATE_ITEM, own),
             sell(step(MARKETPLACE, action::LIST, own)),
             step(MARKETPLACE, action::DELIST, own),
+            Step { to: seller, ..Step::new(MARKETPLACE, action::REVOKE, user) },
+            Step { to: seller, ..Step::new(MARKETPLACE, action::GRANT, user) },
+            Step { amount: 1 << 20, ..Step::new(MARKETPLACE, action::SET_CAP, user) },
         ],
     ];
     steps
@@ -120,6 +125,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ("sb_getEvent", json!({ "ledger": TICKETING, "event": GIG })),
         ("sb_getItems", json!({ "ledger": MARKETPLACE, "item": item, "account": account })),
         ("sb_getListing", json!({ "ledger": MARKETPLACE, "item": item, "seller": genesis().merchants[0] })),
+        ("sb_mayCreate", json!({ "ledger": TICKETING, "account": account })),
         ("sb_getValues", json!({ "ledger": PAYMENTS, "keys": [format!("0x{}", "01".repeat(24))] })),
         ("sb_getPart", json!({ "ledger": PAYMENTS, "id": id })),
         ("sb_getHead", json!({ "ledger": PAYMENTS })),

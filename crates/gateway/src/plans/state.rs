@@ -6,16 +6,19 @@ use sb_client::{
     ApiError,
     api::{
         Event, GetBalance, GetEvent, GetItems, GetListing, GetSeatOwner, GetTickets, GetValues, Hex, Listing,
-        Reading, Reply, Simulation, Value,
+        MayCreate, Reading, Reply, Simulation, Value,
     },
 };
 use sb_execution::{
-    Footprint, Key, Verdict, View,
+    Authority, Footprint, Key, Verdict, View,
     kinds::{self, Marketplace, Money, Terms, Ticketing},
 };
 use sb_protocol::{
     Bundle, Name, Network,
-    action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    action::{
+        ANYONE,
+        kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    },
     wire,
 };
 use sb_service::{Request, Response};
@@ -80,10 +83,21 @@ pub(super) fn listing(network: &Network, call: &GetListing) -> Result<Plan, ApiE
     Ok(look(ledger, keys, read, Reply::GetListing))
 }
 
+pub(super) fn may_create(network: &Network, call: &MayCreate) -> Result<Plan, ApiError> {
+    let keys = [ANYONE, call.account].map(Authority::grant).into();
+    let read = |grants: Vec<Value>| Ok(cell::<bool>(&grants[0])?.or(cell(&grants[1])?).is_some());
+    Ok(look(known_ledger(network, call.ledger)?.name, keys, read, Reply::MayCreate))
+}
+
 pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiError> {
-    let keys: Result<_, _> = call.keys.iter().map(|key| key.0.as_slice().try_into().map(Key)).collect();
-    let keys = keys.map_err(|_| ApiError::InvalidRequest(format!("a key has {} bytes", size_of::<Key>())))?;
-    Ok(look(known_ledger(network, call.ledger)?.name, keys, Ok, Reply::GetValues))
+    let keys: Result<Vec<_>, _> = call.keys.iter().map(|key| key.0.as_slice().try_into().map(Key)).collect();
+    let mut keys =
+        keys.map_err(|_| ApiError::InvalidRequest(format!("a key has {} bytes", size_of::<Key>())))?;
+    // An open part that may empty a listing holds only its counter.
+    let count = keys.len();
+    keys.extend(keys.iter().filter_map(Marketplace::counter_of).collect::<Vec<_>>());
+    let asked_for = move |values: Vec<Value>| Ok(values.into_iter().take(count).collect());
+    Ok(look(known_ledger(network, call.ledger)?.name, keys, asked_for, Reply::GetValues))
 }
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
@@ -133,7 +147,7 @@ fn of_kind(network: &Network, ledger: Name, kinds: &[Name]) -> Result<Name, ApiE
 fn look<T: 'static>(
     ledger: Name,
     keys: Vec<Key>,
-    read: fn(Vec<Value>) -> Result<T, ApiError>,
+    read: impl FnOnce(Vec<Value>) -> Result<T, ApiError> + Send + 'static,
     wrap: fn(Reading<T>) -> Reply,
 ) -> Plan {
     let count = keys.len();

@@ -1,5 +1,7 @@
 //! The `[network]` and `[[event]]` tables.
 
+use std::num::NonZeroU64;
+
 use sb_node::deploy;
 use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind};
 use serde::Deserialize;
@@ -42,6 +44,8 @@ pub struct Shape {
     pub balance: u64,
     /// Those who are paid.
     pub merchants: u32,
+    /// The cap on each ledger's state. By default it is far off.
+    pub state_cap_bytes: Option<NonZeroU64>,
 }
 
 impl Default for Shape {
@@ -61,6 +65,7 @@ impl Default for Shape {
             users: 10_000,
             balance: 1_000_000,
             merchants: 100,
+            state_cap_bytes: None,
         }
     }
 }

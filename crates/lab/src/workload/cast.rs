@@ -5,6 +5,9 @@ use sb_protocol::{Address, Genesis, ScarceEvent, Wallet};
 
 use crate::scenario::{Event, Scenario};
 
+/// The cap on a very large scenario's state leaves room for each account several times over.
+const ROOM_PER_ACCOUNT_BYTES: u64 = 200;
+
 /// The wallet of the user with this number, who is also this rank in every stream.
 pub fn user(seed: u64, number: u32) -> Wallet {
     Wallet::derive(seed, "user", number.into())
@@ -31,6 +34,7 @@ pub fn genesis(scenario: &Scenario, seed: u64) -> Genesis {
         let Event { name, ledger, seats, numbered, price } = *event;
         ScarceEvent { name, ledger, organizer, seats, numbered, price }
     };
+    let ample_bytes = Genesis::STATE_CAP_BYTES.max(ROOM_PER_ACCOUNT_BYTES * shape.accounts_per_ledger());
     Genesis {
         issuer: issuer(seed).address(),
         events: scenario.events.iter().zip(merchants.iter().cycle()).map(scarce).collect(),
@@ -38,5 +42,8 @@ pub fn genesis(scenario: &Scenario, seed: u64) -> Genesis {
         merchants,
         balance: shape.balance,
         accounts_per_ledger: shape.accounts_per_ledger(),
+        least_balance: 1,
+        creators: Vec::new(),
+        state_cap_bytes: shape.state_cap_bytes.map_or(ample_bytes, u64::from),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use sb_execution::{State, Verdict, run};
+use sb_execution::{Halt, State, Verdict, run, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
@@ -27,13 +27,14 @@ impl Chain {
         }
         let singles = mem::take(&mut self.head.singles);
         let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
+        let mut room = Room::for_singles(&self.state);
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
             let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
             weight_run += single.bundle.bundle.weight();
-            match has_room.then(|| self.run_single(&single.bundle, slot)) {
+            match has_room.then(|| self.run_single(&single.bundle, slot, &mut room)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);
@@ -57,12 +58,18 @@ impl Chain {
         held
     }
 
-    fn run_single(&self, single: &CheckedBundle, slot: u64) -> Verdict {
+    fn run_single(&self, single: &CheckedBundle, slot: u64, room: &mut Room) -> Verdict {
         if single.id.is_expired_at(slot * self.slot_ms) {
             return Verdict::No(Failure::whole(Reason::Expired));
         }
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
-        run(&*self.rules, &single.bundle, self.ledger, state)
+        let verdict = run(&*self.rules, &single.bundle, self.ledger, state);
+        let Verdict::Yes(effects) = &verdict else { return verdict };
+        match room.take(&self.state, effects) {
+            Ok(()) => verdict,
+            Err(Halt::No(reason)) => Verdict::No(Failure::at(1, self.ledger, reason)),
+            Err(Halt::Depends) => Verdict::Depends(1),
+        }
     }
 }

@@ -351,10 +351,6 @@ impl Chain {
         self.head.singles.values().map(|single| single.bundle.bundle.weight()).collect()
     }
 
-    pub(crate) fn keys_stored(&self) -> usize {
-        self.state.values.len()
-    }
-
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
         self.head.staged.get(&group)?.get(id)
     }

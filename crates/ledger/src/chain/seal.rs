@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_execution::{Verdict, run};
+use sb_execution::{Halt, Verdict, run, size};
 use sb_protocol::{
     BundleId, CheckedBundle, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader,
     Veto, Vote, root, sabotage::Bug,
@@ -11,10 +11,11 @@ use sb_service::Change;
 
 use super::{Candidate, Chain, MAX_LINKED_WEIGHT, SealedPart, Section, Unsettled, WARM_BATCH};
 
-/// What is left of a block's room for parts.
+/// What is left of a block's room for parts, and of the state's.
 struct Room {
     parts: usize,
     weight: usize,
+    state: size::Room,
 }
 
 impl Chain {
@@ -28,7 +29,11 @@ impl Chain {
         let Some(unsealed) = self.head.unsealed.take_if(|unsealed| unsealed.base.slot == slot) else {
             return;
         };
-        let mut room = Room { parts: max_parts as usize, weight: MAX_LINKED_WEIGHT };
+        let mut room = Room {
+            parts: max_parts as usize,
+            weight: MAX_LINKED_WEIGHT,
+            state: size::Room::for_links(&self.state),
+        };
         let mut sections = Vec::new();
         for Candidate { group, parts: offered, mut vetoes, order } in candidates {
             let link = LinkId { slot, group };
@@ -38,10 +43,9 @@ impl Chain {
                     batch.iter().map(|&at| self.fresh(change, link, &offered[at as usize])).collect();
                 self.warm(fresh.iter().flatten());
                 for (&index, bundle) in batch.iter().zip(fresh) {
-                    match bundle.and_then(|bundle| self.admit(index, bundle, &mut room)) {
-                        Some(part) => parts.push(part),
-                        // Only its builder group may call a bundle failed.
-                        None => vetoes.push((index, Veto::NotNow)),
+                    match bundle.ok_or(Veto::NotNow).and_then(|bundle| self.admit(index, bundle, &mut room)) {
+                        Ok(part) => parts.push(part),
+                        Err(veto) => vetoes.push((index, veto)),
                     }
                 }
             }
@@ -84,21 +88,26 @@ impl Chain {
     }
 
     /// Opens a part, if it is not open already and succeeds whichever way the open ones go.
-    fn admit(&mut self, index: u32, bundle: Arc<CheckedBundle>, room: &mut Room) -> Option<SealedPart> {
+    fn admit(&mut self, index: u32, bundle: Arc<CheckedBundle>, room: &mut Room) -> Result<SealedPart, Veto> {
         if self.is_open(&bundle.id) && !Bug::LinkOpenBundle.is_planted() {
-            return None;
+            return Err(Veto::NotNow);
         }
-        let parts_left = room.parts.checked_sub(1)?;
+        let parts_left = room.parts.checked_sub(1).ok_or(Veto::NotNow)?;
         // Running it is work, whether or not it succeeds.
-        room.weight = room.weight.checked_sub(bundle.bundle.weight())?;
+        room.weight = room.weight.checked_sub(bundle.bundle.weight()).ok_or(Veto::NotNow)?;
+        // The builder finds out for itself why a step fails. It cannot know the size of the state.
         let Verdict::Yes(effects) = run(&*self.rules, &bundle.bundle, self.ledger, &self.state) else {
-            return None;
+            return Err(Veto::NotNow);
         };
+        room.state.take(&self.state, &effects).map_err(|halt| match halt {
+            Halt::No(_) => Veto::StateFull,
+            Halt::Depends => Veto::NotNow,
+        })?;
         let part = SealedPart { bundle, index, decision: Decision::Open, effects };
         room.parts = parts_left;
         self.state.holds.hold(&part.effects);
         self.open_parts.insert(part.bundle.id);
-        Some(part)
+        Ok(part)
     }
 
     /// For each other ledger, the accepted bundles that touch it.

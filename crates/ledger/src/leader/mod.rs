@@ -18,6 +18,9 @@ use crate::{BadCertificate, Chain, ChainEvent, Policy};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
 
+/// From this share of its cap on, a ledger asks for its operator's attention.
+const STATE_ALARM_PERCENT: u64 = 80;
+
 /// What an operator has set on a ledger's node.
 pub struct LedgerSettings {
     pub(crate) rulebook: Rulebook,
@@ -148,6 +151,16 @@ impl Leader for LedgerLeader {
             ("staged", chain.staged_count()),
         ];
         gauges.extend(counts.map(|(name, count)| Gauge::new(name, count as u64)));
+        gauges.push(Gauge::new("state_bytes", chain.state_bytes()));
+        gauges.push(Gauge::new("state_cap_bytes", chain.state_cap_bytes()));
+    }
+
+    fn trouble(&self, chain: &Chain) -> Option<String> {
+        let (bytes, cap_bytes) = (chain.state_bytes(), chain.state_cap_bytes());
+        let percent = bytes * 100 / cap_bytes.max(1);
+        (percent >= STATE_ALARM_PERCENT).then(|| {
+            format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
+        })
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), numbe
 pub(crate) const RIVAL: NodeId = NodeId { group: Name::new("builder-1"), number: 0 };
 
 pub(crate) const SHOP: Address = Address([7; 20]);
+pub(crate) static ISSUER: LazyLock<Wallet> = LazyLock::new(|| Wallet::derive(0, "issuer", 0));
 pub(crate) static ALICE: LazyLock<Wallet> = LazyLock::new(|| Wallet::derive(0, "user", 0));
 pub(crate) static BOB: LazyLock<Wallet> = LazyLock::new(|| Wallet::derive(0, "user", 1));
 
@@ -57,7 +58,14 @@ pub(crate) fn genesis() -> Genesis {
     let gig =
         ScarceEvent { name: GIG, ledger: TICKETS, organizer: SHOP, seats: 10, numbered: false, price: 30 };
     let users = vec![ALICE.address(), BOB.address()];
-    Genesis { users, merchants: vec![SHOP], balance: 100, events: vec![gig], ..Genesis::default() }
+    Genesis {
+        issuer: ISSUER.address(),
+        users,
+        merchants: vec![SHOP],
+        balance: 100,
+        events: vec![gig],
+        ..Genesis::default()
+    }
 }
 
 pub(crate) fn pay(payer: &Wallet, amount: u64) -> Vec<Step> {

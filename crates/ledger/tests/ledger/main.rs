@@ -14,3 +14,4 @@ mod pruning;
 mod revisions;
 mod slot;
 mod staging;
+mod state;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -15,8 +16,12 @@ use crate::{Listen, SetupError, files};
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Description {
-    /// Who may issue money and points on the ledgers, which start empty.
+    /// Who may issue money and points on the ledgers, which start empty, grant, revoke and set the cap.
     pub issuer: Option<Address>,
+    /// Who else may create events, items and programmes from the start.
+    pub creators: Vec<Address>,
+    /// The cap on each ledger's state, until the issuer sets another. The default is 1 GiB.
+    pub state_cap_bytes: Option<NonZeroU64>,
     /// Its groups and timing.
     pub network: Shape,
     /// What all its hosts have in common.

@@ -13,6 +13,8 @@ use crate::{Plan, dice::Dice};
 
 /// How many events, and how many items, users may create.
 const CREATABLE: u64 = 3;
+/// An account that is never granted anything.
+const NOBODY: Address = Address([1; 20]);
 
 /// Something for sale, on the terms that everyone expects.
 #[derive(Clone, Copy)]
@@ -49,7 +51,9 @@ impl Workload {
         let mut actor = self.user();
         for _ in 0..self.dice.pick(&[1, 1, 1, 1, 1, 2, 2, 4]) {
             let ledger = only.clone().unwrap_or_else(|| self.dice.pick(&network.ledgers));
-            if only.is_some() || self.dice.percent(30) {
+            if (self.plan.is_closed() || self.plan.has_small_cap()) && self.dice.percent(20) {
+                self.try_limits(&ledger, actor, &mut steps);
+            } else if only.is_some() || self.dice.percent(30) {
                 self.act_alone(&ledger, actor, &mut steps);
             } else {
                 self.trade(network, &ledger, actor, &mut steps);
@@ -76,9 +80,11 @@ impl Workload {
         wall_ms: u64,
     ) -> SignedBundle {
         let (issuer, asset) = (self.plan.genesis.issuer, Name::new(&format!("new-{:x}", self.dice.roll())));
+        let has_small_cap = self.plan.has_small_cap();
         let step = |ledger: &LedgerInfo| {
             let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
             match ledger.kind {
+                _ if has_small_cap => Step { amount: 0, to: NOBODY, ..step(action::REVOKE) },
                 kind::MARKETPLACE => Step { asset, ..step(action::CREATE_ITEM) },
                 kind::TICKETING => {
                     Step { asset, price: 1, accepts: vec![kind::PAYMENTS], ..step(action::CREATE_EVENT) }
@@ -107,7 +113,7 @@ impl Workload {
             self.dice.pick(&[Flaw::BadSignature, Flaw::Expired, Flaw::Malformed, Flaw::Unpaid, Flaw::Unpaid]);
         match flaw {
             Flaw::Expired => bundle.expires_at -= 100,
-            Flaw::Malformed => bundle.steps[0].amount = 0,
+            Flaw::Malformed => bundle.steps[0].amount = u64::from(bundle.steps[0].amount == 0),
             Flaw::Unpaid => {
                 let purchase = bundle.steps.iter().find(|step| step.payment != 0)?.clone();
                 bundle.steps.push(Step {
@@ -118,6 +124,34 @@ impl Workload {
             Flaw::BadSignature | Flaw::Underpaid => {}
         }
         Some(flaw)
+    }
+
+    /// Adds a step that changes the grants or the cap, or that fills or empties an account.
+    fn try_limits(&mut self, ledger: &LedgerInfo, actor: Address, steps: &mut Vec<Step>) {
+        let Genesis { issuer, balance, state_cap_bytes, .. } = *self.plan.genesis;
+        let from = if self.dice.percent(90) { issuer } else { actor };
+        let to = if self.dice.percent(10) { action::ANYONE } else { self.user() };
+        // Merchants and the issuer begin with little or nothing, so their accounts come and go.
+        let (first, second) = (self.dice.pick(&self.addresses), self.dice.pick(&self.addresses));
+        let asset = if ledger.kind == kind::TICKETING { Genesis::SEASON_PASS } else { Genesis::COLLECTIBLE };
+        let step = |action, from| Step::new(ledger.name, action, from);
+        steps.push(match (self.dice.below(10), ledger.kind) {
+            (0, _) => Step { to, ..step(action::GRANT, from) },
+            (1, _) => Step { to, ..step(action::REVOKE, from) },
+            (2, _) => {
+                Step { amount: state_cap_bytes - 500 + self.dice.below(1500), ..step(action::SET_CAP, from) }
+            }
+            (_, kind::TICKETING) => Step { to: second, asset, amount: 1, ..step(action::GIVE_TICKET, first) },
+            (3..=5, kind::MARKETPLACE) => Step {
+                asset,
+                amount: 1,
+                price: 2,
+                accepts: vec![kind::PAYMENTS],
+                ..step(action::LIST, first)
+            },
+            (_, kind::MARKETPLACE) => Step { asset, amount: 1, ..step(action::DELIST, first) },
+            _ => Step::transfer(ledger.name, first, second, self.dice.pick(&[1, 1, 1, balance])),
+        });
     }
 
     /// Adds a step that needs no payment.

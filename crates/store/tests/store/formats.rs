@@ -25,7 +25,7 @@ fn forge(manifest: &Manifest, alter: impl FnOnce(&mut [u8])) -> Vec<u8> {
 fn another_version_is_told_apart_from_damage() {
     let manifest = Replica::after(&[], 0).checkpoint();
     let error = Manifest::decode(&forge(&manifest, |bytes| bytes[0] = 9)).unwrap_err();
-    assert!(matches!(error, StoreError::Version { found: 9, supported: 1 }));
+    assert!(matches!(error, StoreError::Version { found: 9, supported: 2 }));
 }
 
 /// A change that fails this changes the disk format, and needs a new version.
@@ -37,7 +37,7 @@ fn the_format_is_unchanged() {
         all_ranges(&manifest).into_iter().flat_map(|range| fetch::serve(&*replica.disk, range).unwrap());
     // Not a CRC, which comes to the same for any bytes that end in their own CRC.
     let fold = |digest: u64, byte: u8| (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-    assert_eq!(frames.chain(manifest.encode()).fold(0, fold), 14_045_542_935_684_224_577);
+    assert_eq!(frames.chain(manifest.encode()).fold(0, fold), 4_839_855_296_153_070_762);
 }
 
 /// Opens every kind of structure on every stream, and reads whatever opens.

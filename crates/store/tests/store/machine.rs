@@ -35,8 +35,13 @@ pub(crate) enum Command {
     Remove(Key),
     Put(u64, Bytes),
     Insert(Id, Mark),
-    EndSlot { retire_below_s: u32 },
-    Prune { key: u64, expiry_s: u32 },
+    EndSlot {
+        retire_below_s: u32,
+    },
+    Prune {
+        key: u64,
+        expiry_s: u32,
+    },
 }
 
 pub(crate) fn random_log(seed: u64, length: usize) -> Vec<Command> {

@@ -1,0 +1,46 @@
+//! The size of a state, as `docs/protocol.md` defines it.
+
+use sb_protocol::{Bundle, Name};
+
+use super::{Key, Terms, Value, keys};
+
+const COUNTER_BYTES: u64 = 48;
+const CELL_BYTES: u64 = 96;
+/// The issuer's cell, and one with an owner.
+pub(super) const ADDRESS_CELL_BYTES: u64 = CELL_BYTES + 21;
+/// No entry is larger: an event with the longest numbers and eight of the longest names.
+const LARGEST_BYTES: u64 = ADDRESS_CELL_BYTES + 8 + 1 + 8 * 24 + 8 + 1;
+
+/// The size of one entry.
+pub(super) fn bytes(key: &Key, value: &Value) -> u64 {
+    match (key, value) {
+        (Key::Size, _) | (_, Value::Nothing | Value::Count(0)) => 0,
+        (Key::Grant(_), _) => CELL_BYTES + 1,
+        (Key::Cap, _) => CELL_BYTES + 8,
+        (_, Value::Count(_)) => COUNTER_BYTES,
+        (_, Value::Owner(_)) => ADDRESS_CELL_BYTES,
+        (Key::Event(_), Value::Terms(terms)) => terms_bytes(terms) + number_bytes(terms.amount) + 1,
+        (Key::Programme(_), Value::Terms(terms)) => terms_bytes(terms) + number_bytes(terms.amount),
+        (_, Value::Terms(terms)) => terms_bytes(terms),
+    }
+}
+
+fn terms_bytes(terms: &Terms) -> u64 {
+    let names: u64 = terms.accepts.iter().map(|name| 1 + name.as_bytes().len() as u64).sum();
+    ADDRESS_CELL_BYTES + number_bytes(terms.price) + 1 + names
+}
+
+/// Seven bits go in a byte.
+fn number_bytes(number: u64) -> u64 {
+    u64::from(number.max(1).ilog2() / 7 + 1)
+}
+
+/// A bound on what the part of `bundle` on `ledger` adds to any state.
+pub(crate) fn most_added(bundle: &Bundle, ledger: Name) -> u64 {
+    let largest = |(key, _)| match key {
+        Key::Event(_) | Key::Programme(_) | Key::Listing(..) => LARGEST_BYTES,
+        Key::Seat(..) | Key::Item(_) | Key::Grant(_) | Key::Cap => ADDRESS_CELL_BYTES,
+        _ => COUNTER_BYTES,
+    };
+    bundle.part(ledger).flat_map(|(_, step)| keys(bundle, step)).map(largest).sum()
+}
