@@ -167,6 +167,17 @@ test('a send that is refused for overload is tried again', (t) =>
     assert.deepEqual(answers, [])
   }))
 
+test('gateways that are cut off are passed over without a pause', async (t) => {
+  // With a pause after each, these would take longer than a client's patience.
+  const cutOff = createServer((_, response) =>
+    response.end(JSON.stringify({ error: { code: Code.unavailable, message: 'cut off' } })),
+  ).listen(0, '127.0.0.1')
+  t.after(() => cutOff.close())
+  await once(cutOff, 'listening')
+  const urls = Array.from({ length: 45 }, (_, place) => `http://127.0.0.1:${cutOff.address().port}/${place}`)
+  assert.deepEqual((await connect([...urls, network.gateways[1]])).info, client.info)
+})
+
 test('a network that stays overloaded is asked ever more rarely', async (t) => {
   const data = { refused: { overloaded: { retryAfterMs: 10 } } }
   let attempts = 0

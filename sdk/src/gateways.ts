@@ -33,6 +33,7 @@ export class Gateways {
     const over = new AbortController()
     let error = new ApiError(Code.unavailable, 'no gateway answered in time')
     let [underWay, unsure, failures, refusals] = [0, false, 0, 0]
+    let untried = idle.length - 1
     let nextAttempt: ReturnType<typeof setTimeout>
 
     return new Promise((resolve) => {
@@ -63,7 +64,9 @@ export class Gateways {
         error = answer?.error ?? error
         idle.push(url)
         const askedMs = answer?.error.retryAfterMs
-        attemptAfter(askedMs === undefined ? backOff(FIRST_PAUSE_MS, failures++) : backOff(askedMs, refusals++))
+        if (askedMs !== undefined) return attemptAfter(backOff(askedMs, refusals++))
+        // The fault may be that gateway's alone, so there is no pause until each has had its turn.
+        attemptAfter(untried-- > 0 ? 0 : backOff(FIRST_PAUSE_MS, failures++))
       }
       const deadline = setTimeout(() => end({ error }), this.#patienceMs)
       void attempt()

@@ -9,14 +9,24 @@ const MAX_DOUBLINGS: u32 = 4;
 
 /// Pauses grow, or a crowd that was refused would keep a network as busy as one that is served.
 /// Each is up to half longer at random, so that the crowd does not come back all at once.
-#[derive(Default)]
 pub(crate) struct Backoff {
+    /// How many gateways have yet to be asked.
+    untried: usize,
     failures: u32,
     refusals: u32,
 }
 
 impl Backoff {
+    pub(crate) fn among(gateways: usize) -> Self {
+        Self { untried: gateways - 1, failures: 0, refusals: 0 }
+    }
+
+    /// The fault may be that gateway's alone, so there is no pause until each has had its turn.
     pub(crate) fn after_failure(&mut self) -> Duration {
+        if self.untried > 0 {
+            self.untried -= 1;
+            return Duration::ZERO;
+        }
         pause(FIRST_PAUSE_MS, &mut self.failures)
     }
 

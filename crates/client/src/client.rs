@@ -114,7 +114,7 @@ impl Client {
         let mut idle: Vec<usize> = (first..count).chain(0..first).collect();
         let mut attempts = FuturesUnordered::new();
         let mut ending = Ending { result: Err(ApiError::Unavailable), unsure: false };
-        let mut backoff = Backoff::default();
+        let mut backoff = Backoff::among(count);
         loop {
             tokio::select! {
                 biased;

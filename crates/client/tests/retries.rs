@@ -83,3 +83,14 @@ async fn it_comes_back_ever_more_slowly_to_a_network_that_stays_overloaded() {
     assert!(send(&impatient).await.is_err());
     assert_eq!(send(&Client::new([gateway(answers()).await])).await, Ok(ID));
 }
+
+#[tokio::test]
+async fn it_does_not_pause_between_gateways_that_are_cut_off() {
+    // With a pause after each, these would take longer than its patience of 30 s.
+    let mut urls = Vec::new();
+    for _ in 0..45 {
+        urls.push(gateway(vec![Err(ApiError::Unavailable)]).await);
+    }
+    urls.push(gateway(vec![Ok(ID)]).await);
+    assert_eq!(send(&Client::new(urls)).await, Ok(ID));
+}

@@ -43,6 +43,11 @@ impl Feeds {
         self.open.len()
     }
 
+    /// Those that are still to be told some outcome.
+    pub(crate) fn waiting(&self) -> impl Iterator<Item = FeedId> {
+        self.open.iter().filter(|(_, feed)| feed.watched > 0).map(|(&id, _)| id)
+    }
+
     /// The subscription that a client names, if it can take `more` bundles.
     pub(crate) fn with_room(
         &self,

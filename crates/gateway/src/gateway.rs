@@ -113,6 +113,12 @@ impl Gateway {
         self.feeds.close(feed);
     }
 
+    /// The subscriptions that wait for outcomes while no group can be reached. The host should end them.
+    pub fn stranded_feeds(&self) -> Vec<FeedId> {
+        let is_cut_off = self.groups.values().all(|group| group.reach.is_lost());
+        if is_cut_off { self.feeds.waiting().collect() } else { Vec::new() }
+    }
+
     /// Forgets a connection that has closed. Its calls are still answered.
     pub fn hang_up(&mut self, origin: Origin) {
         self.senders.hang_up(origin);
@@ -150,6 +156,7 @@ impl Gateway {
             Request::WaitForHeight(it) => self.wait_for_height(host, call, &it)?,
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
             Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
+            Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
                 let network = Network::clone(&self.config.network);
@@ -219,6 +226,23 @@ impl Gateway {
         }
     }
 
+    /// Makes all that waits for a group overdue, once that group is out of reach.
+    fn let_go_of_lost_groups(&mut self, host: &mut dyn Host) {
+        let (network, now_ms) = (&self.config.network, host.uptime_ms());
+        let lost = self.groups.iter_mut().filter_map(|(&name, group)| {
+            group.reach.review(network, name, group.heard_ms, now_ms).then_some(name)
+        });
+        let lost: Vec<Name> = lost.collect();
+        if lost.is_empty() {
+            return;
+        }
+        let hasten = |Reverse((deadline_ms, group, call))| {
+            Reverse((if lost.contains(&group) { now_ms } else { deadline_ms }, group, call))
+        };
+        self.deadlines = self.deadlines.drain().map(hasten).collect();
+        self.fail_waits(&lost);
+    }
+
     fn give_up_overdue_calls(&mut self, host: &mut dyn Host) {
         while let Some(&Reverse((deadline_ms, group, call))) = self.deadlines.peek()
             && deadline_ms <= host.uptime_ms()
@@ -239,7 +263,10 @@ impl Process for Gateway {
             && let Some((route, message)) =
                 Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
         {
-            self.caller.receive(host, route, message);
+            match (message, self.groups.get_mut(&route.peer.group)) {
+                (Message::NotLeading, Some(group)) => group.reach.hear(route.peer.number, host.uptime_ms()),
+                (message, _) => self.caller.receive(host, route, message),
+            }
         }
     }
 
@@ -258,12 +285,13 @@ impl Process for Gateway {
         for (&name, group) in &mut self.groups {
             group.saving.advance(self.caller.leader(host, name), self.advanced_ms);
         }
-        self.give_up_overdue_calls(host);
+        self.let_go_of_lost_groups(host);
         self.end_overdue_waits(host);
         self.senders.advance(self.advanced_ms);
         self.renew_watches(host);
         self.review_probations(host);
         let batch_due_ms = self.send_due_batches(host);
+        self.give_up_overdue_calls(host);
         Ok(batch_due_ms.min(self.caller.advance(host)))
     }
 }

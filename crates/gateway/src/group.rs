@@ -3,19 +3,21 @@
 use sb_protocol::Network;
 
 use crate::{
-    Seed, backlog::Backlog, outcomes::HeightWait, probation::Probation, sends::Batch, watches::Watches,
+    Seed, backlog::Backlog, outcomes::HeightWait, probation::Probation, reach::Reach, sends::Batch,
+    watches::Watches,
 };
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
 const PATIENCE_MS: u64 = 2_000;
-/// The same once the group has been silent for longer than that. An array is answered only when all
-/// its items are, so a group that is down must not hold it up; but no wait at all would make clients spin.
+/// The same once the group has had no leader for longer than that. An array is answered only when all
+/// its items are, so such a group must not hold it up for long.
 const PATIENCE_WHILE_DOWN_MS: u64 = 250;
 
 /// All that waits on one group. Each part has its own bound.
 pub(crate) struct Group {
     /// When a leader last answered a ping.
     pub(crate) heard_ms: u64,
+    pub(crate) reach: Reach,
     /// The bundles not yet handed to the caller.
     pub(crate) batch: Batch,
     pub(crate) probation: Probation,
@@ -31,6 +33,7 @@ impl Group {
     pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
         Self {
             heard_ms: now_ms,
+            reach: Reach::default(),
             batch: Batch::default(),
             probation: Probation::default(),
             saving: Backlog::default(),
@@ -42,6 +45,9 @@ impl Group {
 
     /// When to give up on something that begins now.
     pub(crate) fn deadline_ms(&self, now_ms: u64, network: &Network) -> u64 {
+        if self.reach.is_lost() {
+            return now_ms;
+        }
         let round_trips_ms = 4 * network.delay_ms;
         let is_down = now_ms > self.heard_ms + PATIENCE_MS + round_trips_ms;
         now_ms + round_trips_ms + if is_down { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }

@@ -12,6 +12,7 @@
 //! - **Outcomes** come as notices for watched bundles. After a change of leader or a lost notice,
 //!   all of that group's are asked for again.
 //! - **Reads** are plans: questions for one or more leaders, and what to make of the answers.
+//! - **Calls wait through an election**, but fail at once for a group of which no majority answers.
 //! - **Bounds** are for each group, so that one that is down takes no room from the others. A bundle
 //!   that would wait too long for its acknowledgement is refused, heavy senders' first. Senders
 //!   whose bundles are mostly wrongly signed or unfunded share one small rate, and those of
@@ -25,6 +26,7 @@ mod inquiries;
 mod outcomes;
 mod plans;
 mod probation;
+mod reach;
 mod senders;
 mod sends;
 mod status;

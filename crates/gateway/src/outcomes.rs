@@ -69,6 +69,7 @@ impl Gateway {
             self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status: Status::Unknown })));
             return Ok(());
         };
+        self.check_reach(home)?;
         self.group(home).watches.add(id, Watcher::Call(call));
         let deadline_ms = host.uptime_ms() + timeout_ms.unwrap_or(MAX_WAIT_MS).min(MAX_WAIT_MS);
         self.waits.by_deadline.insert((deadline_ms, call));
@@ -171,6 +172,9 @@ impl Gateway {
         let WaitForHeight { ledger, height } = *wait;
         plans::known_ledger(&self.config.network, ledger)?;
         let sealed = self.sealed_height(ledger);
+        if sealed < height {
+            self.check_reach(ledger)?;
+        }
         let waits = &mut self.group(ledger).height_waits;
         if sealed >= height {
             self.answer(call, Ok(Reply::WaitForHeight(sealed)));
@@ -187,6 +191,26 @@ impl Gateway {
         let is_over = |wait: &mut HeightWait| wait.height <= sealed || wait.deadline_ms <= now_ms;
         let over: Vec<_> = self.group(ledger).height_waits.extract_if(.., is_over).collect();
         over.into_iter().for_each(|wait| self.answer(wait.call, Ok(Reply::WaitForHeight(sealed))));
+    }
+
+    fn check_reach(&self, group: Name) -> Result<(), ApiError> {
+        if self.groups[&group].reach.is_lost() { Err(ApiError::Unavailable) } else { Ok(()) }
+    }
+
+    /// Ends the calls that wait for an outcome or a block from any of `groups`.
+    pub(crate) fn fail_waits(&mut self, groups: &[Name]) {
+        let mut calls = Vec::new();
+        for (call, (_, id)) in self.waits.by_call.clone() {
+            if let Some(home) = self.config.network.home(&id).filter(|home| groups.contains(home)) {
+                self.waits.end(call);
+                self.group(home).watches.remove_watcher(&id, Watcher::Call(call));
+                calls.push(call);
+            }
+        }
+        for &group in groups {
+            calls.extend(self.group(group).height_waits.drain(..).map(|wait| wait.call));
+        }
+        calls.into_iter().for_each(|call| self.answer(call, Err(ApiError::Unavailable)));
     }
 
     fn sealed_height(&self, ledger: Name) -> u64 {

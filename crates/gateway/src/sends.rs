@@ -196,6 +196,7 @@ impl Gateway {
         let usual_gap_ms = batch_gap_ms(&self.config.network, host.wall_ms());
         for (&name, group) in self.groups.iter().filter(|(_, group)| !group.batch.bundles.is_empty()) {
             let gap_ms = match self.caller.leader(host, name) {
+                None if group.reach.is_lost() => 0,
                 None => LEADERLESS_BATCH_GAP_MS,
                 Some(_) if group.batch.bundles.len() >= AMPLE_BATCH_BUNDLES => MIN_BATCH_GAP_MS,
                 Some(_) => usual_gap_ms,

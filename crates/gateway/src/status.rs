@@ -74,6 +74,11 @@ impl Gateway {
         }
     }
 
+    /// Whether it can be of any use to a client.
+    pub(crate) fn hears_a_leader(&self, host: &dyn Host) -> bool {
+        self.groups.keys().any(|&name| self.caller.leader(host, name).is_some())
+    }
+
     pub(crate) fn traffic(&self) -> Traffic {
         let Counts { overloaded, refused, applied, failed, .. } = self.counts;
         Traffic { refused: overloaded + refused, applied, failed, waits_ms: self.wait_counts.to_vec() }

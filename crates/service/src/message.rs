@@ -36,6 +36,8 @@ pub enum Message {
     /// An encoded `message` on its [`Route`](crate::Route). It was at the nodes `behind`, its origin
     /// first, before it was at the sender, and has those `ahead` to go to after the receiver.
     Relayed { behind: Vec<NodeId>, ahead: Vec<NodeId>, message: Bytes },
+    /// Any other replica's answer to a gateway's ping. By these a gateway tells an election from being cut off.
+    NotLeading,
 }
 
 impl Message {

@@ -207,6 +207,9 @@ impl<L: Leader> Server<L> {
         let from = route.peer;
         match message {
             Message::Ping { .. } if !self.replica.is_leading() => {
+                if from.is_gateway() {
+                    route.send(host, &Message::NotLeading);
+                }
                 let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
                 let other = leader.filter(|&leader| leader != self.replica.id());
                 return other.into_iter().for_each(|leader| route.refer(host, leader, &message));

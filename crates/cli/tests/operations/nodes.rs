@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use sb_client::api::{Ping, SendBundles, WaitForOutcome};
+use sb_client::{ApiError, Connection};
 use sb_host::Point;
 use sb_lab::local::{LocalNetwork, Shape, Site};
 use sb_lab::scenario::{Overrides, Scenario};
@@ -88,6 +90,41 @@ async fn health_tells_good_from_degraded_from_down() {
         .unwrap();
     assert!(lab.await_health(leader, 503).await.contains("a leader"));
     assert_eq!(lab.get(leader, "/readyz").await.0, 503);
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_cut_off_says_so_and_lets_its_clients_go() {
+    let (lab, gateway) = (Lab::start().await, NodeId::gateway(0));
+    let connection = Connection::open(&lab.local.gateway_urls()[0]).await.unwrap();
+    let mut outcomes = connection.outcomes().await.unwrap();
+    lab.await_health(gateway, 200).await;
+
+    for node in lab.local.nodes().filter(|id| id.group == TICKETING) {
+        lab.local.kill(node).await;
+    }
+    lab.await_health(gateway, 206).await;
+    let (network, subscription) = (lab.local.network().name, outcomes.id());
+    let stuck = SendBundles {
+        bundles: vec![transaction(network, PAYMENTS, true).into()],
+        notify: Some(subscription),
+    };
+    let id = connection.call(&stuck).await.unwrap().remove(0).0.unwrap();
+    assert_eq!(
+        lab.get(gateway, "/readyz").await.0,
+        200,
+        "one ledger that is down is no fault of the gateway"
+    );
+    connection.call(&Ping {}).await.unwrap();
+
+    lab.local
+        .set_switches(gateway, Switches { cut_to: Peers::Everybody, ..Switches::default() })
+        .await
+        .unwrap();
+    assert_eq!(tokio::time::timeout(GIVE_UP, outcomes.next()).await, Ok(None));
+    let unavailable = || Some(ApiError::Unavailable.into());
+    assert_eq!(connection.call(&WaitForOutcome { id, timeout_ms: None }).await.err(), unavailable());
+    assert_eq!(connection.call(&Ping {}).await.err(), unavailable());
+    assert_eq!(lab.get(gateway, "/readyz").await.0, 503);
 }
 
 #[tokio::test]

@@ -310,7 +310,8 @@ methods! {
     /// What has become of the bundles sent through this gateway since it started, and how long they waited.
     "sb_getTraffic": GetTraffic {} -> Traffic;
 
-    /// The gateway's time in milliseconds since 1970. An answer shows that it is not frozen.
+    /// The gateway's time in milliseconds since 1970. A result shows that it is neither frozen nor cut off:
+    /// while it hears no leader at all, the answer is *unavailable*.
     "sb_ping": Ping {} -> u64;
 }
 

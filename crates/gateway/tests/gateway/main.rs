@@ -4,6 +4,7 @@ mod faulty_groups;
 mod floods;
 mod outcomes;
 mod overload;
+mod partitions;
 mod reads;
 mod sends;
 mod stage;

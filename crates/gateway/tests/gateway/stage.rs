@@ -102,6 +102,8 @@ struct Leader {
     number: u16,
     stamp: Stamp,
     is_up: bool,
+    /// The replicas that the gateway cannot reach.
+    cut_off: &'static [u16],
     height: u64,
     inbox: Vec<Asked>,
 }
@@ -147,8 +149,14 @@ impl Stage {
 
     /// A gateway that has found every leader.
     pub(crate) fn of(network: Network) -> Self {
-        let leader =
-            || Leader { number: 0, stamp: Stamp::default(), is_up: true, height: 0, inbox: Vec::new() };
+        let leader = || Leader {
+            number: 0,
+            stamp: Stamp::default(),
+            is_up: true,
+            cut_off: &[],
+            height: 0,
+            inbox: Vec::new(),
+        };
         let leaders = network.groups().map(|name| (name, leader())).collect();
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
         let mut world = World::default();
@@ -269,6 +277,16 @@ impl Stage {
         self.leader(group).is_up = false;
     }
 
+    pub(crate) fn cut_off(&mut self, group: Name, replicas: &'static [u16]) {
+        self.leader(group).cut_off = replicas;
+    }
+
+    /// Moves the clock without waking the gateway.
+    pub(crate) fn freeze_gateway(&mut self, time_ms: u64) {
+        self.world.now_ms += time_ms;
+        self.settle();
+    }
+
     pub(crate) fn elect(&mut self, group: Name) {
         let old = self.leader(group);
         let stamp = Stamp { session: old.stamp.session + 1, notices: 0 };
@@ -276,6 +294,7 @@ impl Stage {
             number: (old.number + 1) % 3,
             stamp,
             is_up: true,
+            cut_off: old.cut_off,
             height: old.height,
             inbox: Vec::new(),
         };
@@ -320,6 +339,11 @@ impl Stage {
         let leader = self.leader(group);
         match wire::decode(bytes).unwrap() {
             Message::Poll { ids } => self.polled.push((NodeId { group, number }, ids)),
+            _ if leader.cut_off.contains(&number) => {}
+            Message::Ping { .. } if leader.number != number => {
+                let (from, message) = (NodeId { group, number }, wire::encode(&Message::NotLeading));
+                self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+            }
             _ if !leader.is_up || leader.number != number => {}
             Message::Call { serial, request } => {
                 leader.inbox.push(Asked {

@@ -22,7 +22,7 @@ pub(super) struct Desk {
     pub(super) gateway: Gateway,
     next_call: u64,
     callers: HashMap<CallId, oneshot::Sender<Result<Reply, ApiError>>>,
-    feeds: HashMap<FeedId, mpsc::Sender<Vec<Report>>>,
+    feeds: HashMap<FeedId, mpsc::Sender<Result<Vec<Report>, ApiError>>>,
 }
 
 impl Desk {
@@ -37,7 +37,7 @@ impl Desk {
                 let _ = self.callers.remove(&call).expect("a call is answered once").send(answer);
             }
             Output::Outcomes(feed, reports) => {
-                if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(reports).is_err()) {
+                if self.feeds.get(&feed).is_some_and(|reader| reader.try_send(Ok(reports)).is_err()) {
                     self.close_feed(feed);
                 }
             }
@@ -62,6 +62,11 @@ impl Process for Desk {
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         let wake_at_ms = self.gateway.advance(host)?;
         self.gateway.take_outputs().into_iter().for_each(|output| self.deliver(output));
+        for feed in self.gateway.stranded_feeds() {
+            // A reader with no room for the reason still sees the end.
+            let _ = self.feeds[&feed].try_send(Err(ApiError::Unavailable));
+            self.close_feed(feed);
+        }
         Ok(wake_at_ms)
     }
 }
@@ -110,7 +115,7 @@ impl Counter {
 /// The reading end of an outcome subscription, which closes when dropped.
 pub(super) struct Feed {
     id: FeedId,
-    pub(super) outcomes: mpsc::Receiver<Vec<Report>>,
+    pub(super) outcomes: mpsc::Receiver<Result<Vec<Report>, ApiError>>,
     counter: Counter,
 }
 

@@ -91,7 +91,7 @@ async fn outcomes(
     let Some(((), sink)) = subscriber.accept_after(watched).await else { return Ok(()) };
     until_closed(&sink, async {
         while let Some(reports) = feed.outcomes.recv().await {
-            send(&session, &sink, reports).await;
+            send(&session, &sink, reports?).await;
         }
         Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
     })

@@ -7,7 +7,7 @@ use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
 use port::{LEDGER, Port, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
-    api::{self, GetHead, Ping, WaitForOutcome},
+    api::{self, GetTraffic, WaitForOutcome},
 };
 use sb_node::rpc::{Limits, PublicTls, RpcConfig};
 use sb_protocol::BundleId;
@@ -58,6 +58,7 @@ async fn a_bad_request_gets_its_code() {
         (call("sb_sendBundles", json!([vec![0; api::MAX_ITEMS + 1]])), 2006),
         (call("sb_sendBundles", json!({ "bundles": [], "notify": 5 })), -32602),
         (call("sb_getHead", json!([LEDGER])), 2002),
+        (ping.clone(), 2002),
         (format!("[{ping},{ping},{ping}]"), -32010),
     ];
     for (request, code) in table {
@@ -71,8 +72,8 @@ async fn a_bad_request_gets_its_code() {
 #[tokio::test]
 async fn an_oversized_request_is_not_taken() {
     let port = Port::with_limits(Limits::default()).await;
-    let padded = |bytes: u32| call("sb_ping", json!([])) + &" ".repeat(bytes as usize);
-    assert!(port.post(&padded(api::MAX_REQUEST_BYTES - 100)).await["result"].is_u64());
+    let padded = |bytes: u32| call("sb_getTraffic", json!([])) + &" ".repeat(bytes as usize);
+    assert!(port.post(&padded(api::MAX_REQUEST_BYTES - 100)).await["result"].is_object());
     assert!(!port.http("POST /", &padded(api::MAX_REQUEST_BYTES)).await.contains("result"));
 }
 
@@ -81,7 +82,7 @@ async fn connections_are_bounded_and_a_closed_one_frees_its_place() {
     let port = Port::with_limits(Limits { connections: 2, ..Limits::default() }).await;
     let (first, second) = (port.bare_websocket().await, open(&port).await.unwrap());
     assert!(open(&port).await.is_err());
-    second.call(&Ping {}).await.unwrap();
+    second.call(&GetTraffic {}).await.unwrap();
     drop(first);
     at_last(async { while open(&port).await.is_err() {} }).await;
 }
@@ -99,7 +100,8 @@ async fn subscriptions_are_bounded_for_each_connection() {
 
 #[tokio::test]
 async fn unanswered_calls_are_bounded_for_each_connection() {
-    let port = Port::with_limits(Limits { unanswered_bytes: 64 << 10, ..Limits::default() }).await;
+    let limits = Limits { unanswered_bytes: 64 << 10, ..Limits::default() };
+    let port = Port::at_distance(RpcConfig { limits, ..RpcConfig::default() }, 60_000).await;
     let (greedy, mut waits) = (open(&port).await.unwrap(), tokio::task::JoinSet::new());
     for _ in 0..100 {
         let greedy = greedy.clone();
@@ -110,8 +112,7 @@ async fn unanswered_calls_are_bounded_for_each_connection() {
     for _ in 16..100 {
         assert!(matches!(waits.join_next().await, Some(Ok(Err(CallError::Api(ApiError::OverLimit(_)))))));
     }
-    let answer = open(&port).await.unwrap().call(&GetHead { ledger: LEDGER }).await;
-    assert_eq!(answer, Err(ApiError::Unavailable.into()));
+    open(&port).await.unwrap().call(&GetTraffic {}).await.unwrap();
 }
 
 #[tokio::test]
@@ -124,7 +125,7 @@ async fn a_client_that_does_not_read_is_cut_off() {
         }
     })
     .await;
-    open(&port).await.unwrap().call(&Ping {}).await.unwrap();
+    open(&port).await.unwrap().call(&GetTraffic {}).await.unwrap();
 }
 
 #[tokio::test]
@@ -132,7 +133,7 @@ async fn a_client_that_answers_no_ping_is_cut_off_and_one_that_does_is_not() {
     let port = Port::with_limits(Limits { silence_ms: 3_000, ..Limits::default() }).await;
     let idle = open(&port).await.unwrap();
     let _ = at_last(port.bare_websocket().await.read_to_end(&mut Vec::new())).await;
-    idle.call(&Ping {}).await.unwrap();
+    idle.call(&GetTraffic {}).await.unwrap();
 }
 
 #[tokio::test]
@@ -151,7 +152,7 @@ async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
     let config = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let stream = connector.connect("gateway.test".try_into().unwrap(), port.connect().await).await.unwrap();
-    let ping = call("sb_ping", json!([]));
-    assert!(http(stream, "POST /", &ping).await.contains("result"));
-    assert!(!port.http("POST /", &ping).await.contains("HTTP"));
+    let request = call("sb_getTraffic", json!([]));
+    assert!(http(stream, "POST /", &request).await.contains("result"));
+    assert!(!port.http("POST /", &request).await.contains("HTTP"));
 }

@@ -33,11 +33,16 @@ impl Port {
     }
 
     pub(crate) async fn start(rpc: RpcConfig) -> Self {
+        Self::at_distance(rpc, 0).await
+    }
+
+    /// The longer `delay_ms` is, the longer it keeps calls before it finds that nobody answers.
+    pub(crate) async fn at_distance(rpc: RpcConfig, delay_ms: u64) -> Self {
         // On an address of its own, nobody can take a port between its being drawn and being used.
         let interface =
             IpAddr::from([127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)]);
         let (folder, id) = (tempfile::tempdir().unwrap(), NodeId::gateway(0));
-        let (operator, file) = describe(&folder.path().join("operator"), interface);
+        let (operator, file) = describe(&folder.path().join("operator"), interface, delay_ms);
         let host = HostFolder::at(&folder.path().join("host"));
         operator
             .provision(&host, id, |config| (config.listen, config.rpc) = (Listen::on(interface), rpc))
@@ -82,14 +87,14 @@ impl Port {
     }
 }
 
-fn describe(path: &Path, interface: IpAddr) -> (OperatorFolder, NetworkFile) {
+fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, NetworkFile) {
     let operator = OperatorFolder::create(path, Name::new("test")).unwrap();
     let key = operator.group_key(LEDGER).unwrap();
     let network = Network {
         name: Name::new("test"),
         revision: 1,
         slot_ms: 1000,
-        delay_ms: 0,
+        delay_ms,
         max_lifetime_s: 600,
         retention_s: None,
         ledgers: vec![LedgerInfo { name: LEDGER, kind: kind::PAYMENTS, key, members: vec![0] }],

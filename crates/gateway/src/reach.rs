@@ -1,0 +1,56 @@
+//! Tells a group that is electing a leader from one that this gateway cannot reach.
+//!
+//! While a majority of the replicas answer, they can elect a leader, and clients' calls wait for it.
+//! Otherwise the group is down or the gateway is cut off from it. Then another gateway may do better
+//! and this one cannot, so calls fail at once.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::{Name, Network};
+
+/// By the time that a leader has been silent for this long, every replica is being pinged.
+const SEARCH_AFTER_MS: u64 = 250;
+/// They have this long to answer, which is three pings.
+const ANSWER_WITHIN_MS: u64 = 150;
+
+/// What a gateway has heard from one group's replicas.
+#[derive(Default)]
+pub(crate) struct Reach {
+    /// Since when it has searched for a leader. A pause of its own, in which it asked nobody, does not count.
+    searching_since_ms: Option<u64>,
+    /// When each replica last said that it does not lead.
+    answered_ms: BTreeMap<u16, u64>,
+    is_lost: bool,
+}
+
+impl Reach {
+    /// Whether it hears neither a leader nor a majority.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    pub(crate) fn hear(&mut self, replica: u16, now_ms: u64) {
+        self.answered_ms.insert(replica, now_ms);
+    }
+
+    /// Judges anew, given when a leader was last heard. Returns whether the group has just been lost.
+    pub(crate) fn review(
+        &mut self,
+        network: &Network,
+        group: Name,
+        leader_heard_ms: u64,
+        now_ms: u64,
+    ) -> bool {
+        let (was_lost, round_trip_ms) = (self.is_lost, 2 * network.delay_ms);
+        if now_ms < leader_heard_ms + SEARCH_AFTER_MS + round_trip_ms {
+            *self = Self::default();
+            return false;
+        }
+        let members = network.members(group).unwrap_or_default();
+        let is_recent = |time_ms: &u64| now_ms < time_ms + ANSWER_WITHIN_MS + round_trip_ms;
+        let answering = members.iter().filter(|number| self.answered_ms.get(number).is_some_and(is_recent));
+        self.is_lost = !is_recent(self.searching_since_ms.get_or_insert(now_ms))
+            && 2 * answering.count() <= members.len();
+        self.is_lost && !was_lost
+    }
+}
