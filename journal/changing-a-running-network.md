@@ -39,3 +39,30 @@ Measured on `tidewell.toml` (50 million accounts, 8,000 tx/s), restarting all 41
 
 Neither had a gap between blocks of much over a slot, or a violation. The first guess, that a hand-over is too quick to matter, was wrong: some bundles lost a slot.
 Both changes were made at once, so their shares are not known.
+
+## A careless operator
+
+A mistyped `add-ledger --kind` was published at once, ledgers are only ever appended, and `restart` and `replace-host` needed every group to be well.
+So one typo took two commands from the whole network for good. Ten tests of such mistakes were then written, and all ten failed.
+
+Asking the builders and gateways for their kinds catches the typo. It does not catch a kind that exists and is not the one meant. Options for that (reasoned):
+
+| option | |
+| --- | --- |
+| let the kind be changed while the ledger is being founded | A builder may by then hold bundles that were checked under the other rules. |
+| remove the ledger again | Ids name a ledger by its place, and builders and gateways assume that it stays. |
+| tell nobody else of a ledger until it is founded | **Chosen**, as for a builder group. Nothing can rest on it, so it can be withdrawn. The price is one new ledger at a time. |
+
+`replace-host` had refused whenever any group lacked a majority. That refusal also stops an operator who names a live host instead of the dead one, so it stays for
+groups that serve. A group that does not serve cannot change its members, and revoking a replica might throw its last good copy away. Its replica moves under its old number.
+
+The other mistakes found, each on real processes unless marked:
+
+- Two commands at once each saved its own idea of the file. They now take turns, and read the folder afresh for each.
+- An edit by hand with no new revision was answered with "Done". One that nodes refuse was still written into the hosts' folders (by reading).
+- An old copy of the operator's folder could give a second meaning to a revision that the nodes already had.
+- A name that no certificate can hold, such as `shop-`, was saved before its certificate failed, and so would have failed every later command (by reading).
+- `lead` kept handing over to a dead replica, and `reload` stopped at the first node that was down (by reading).
+- When `add-builder-group` ran out of patience, the old groups went on to refuse the new group's share. It is now put off for as long as nobody waits for it.
+
+Requiring each ledger to be named after its kind would have been the simplest rule for names. It would forbid a second currency that is *not* in the family `payments`.

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use sb_node::admin::Operation;
+use anyhow::{Result, anyhow, ensure};
+use sb_node::admin::{Admin, Operation};
 use sb_node::deploy::{self, Deployment, Host, Role};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Name, NodeId};
@@ -74,6 +74,11 @@ enum Change {
         #[command(flatten)]
         replicas: Replicas,
     },
+    /// Take back a ledger that is still being added.
+    WithdrawLedger {
+        /// Its name.
+        name: Name,
+    },
     /// Add a builder group. It takes its share once every builder replica has heard of it.
     AddBuilderGroup {
         /// Its name.
@@ -94,17 +99,6 @@ enum Change {
     },
     /// Carry on with a change that was interrupted, and bring nodes that missed one up to date.
     Finish,
-}
-
-impl Change {
-    /// The one group that it is about, so that it need not wait for others which may be down.
-    fn group(&self) -> Option<Name> {
-        match *self {
-            Self::Grow { group, .. } | Self::Override { node: NodeId { group, .. }, .. } => Some(group),
-            Self::AddLedger { name, .. } | Self::AddBuilderGroup { name, .. } => Some(name),
-            Self::ReplaceHost { .. } | Self::AddHost { .. } | Self::Finish => None,
-        }
-    }
 }
 
 #[derive(clap::Args)]
@@ -146,17 +140,20 @@ enum Upkeep {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let (operator, patience) = (arguments.operator.open()?, Duration::from_secs(arguments.patience_s));
-    match arguments.command {
-        Command::Change(change) => make(change, Deployment::open(operator)?, patience).await?,
+    let is_done = match arguments.command {
+        Command::Change(change) => make(change, operator, patience).await.map(|()| true)?,
         Command::Upkeep(upkeep) => keep_up(upkeep, &operator, patience).await?,
+    };
+    if is_done {
+        println!("Done.");
     }
-    println!("Done.");
-    Ok(ExitCode::SUCCESS)
+    Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn make(change: Change, mut deployment: Deployment, patience: Duration) -> Result<()> {
-    let group = change.group();
-    match change {
+async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> Result<()> {
+    let mut deployment = Deployment::open(operator.clone()).await?;
+    let is_for_all = matches!(change, Change::Finish);
+    let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address, patience).await?,
         Change::AddHost { host: name, address, site } => {
             let site = site.unwrap_or_default();
@@ -164,8 +161,9 @@ async fn make(change: Change, mut deployment: Deployment, patience: Duration) ->
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
         Change::AddLedger { name, kind, replicas } => {
-            deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
+            deployment.add_ledger(name, kind, replicas.count, &replicas.on).await?
         }
+        Change::WithdrawLedger { name } => deployment.withdraw_ledger(name).map(|()| Vec::new())?,
         Change::AddBuilderGroup { name, replicas, notice_s } => {
             deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s).await?
         }
@@ -174,21 +172,29 @@ async fn make(change: Change, mut deployment: Deployment, patience: Duration) ->
             ensure!(accept_data_loss, "nothing was done: add --accept-data-loss to go ahead");
             deployment.override_standing(node).await?;
             println!("{node} is now alone. Give it peers with `superbuilder admin grow {}`.", node.group);
+            vec![node]
         }
-        Change::Finish => {}
+        Change::Finish => Vec::new(),
+    };
+    let finished = tokio::select! {
+        finished = deployment.finish((!is_for_all).then_some(&awaited), patience) => finished,
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted: `superbuilder admin finish` carries on")),
+    };
+    if finished.is_err() {
+        Deployment::suspend_announcement(operator).await?;
     }
-    for id in deployment.finish(group, patience).await? {
+    for id in finished? {
         eprintln!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
     }
     Ok(())
 }
 
-async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) -> Result<()> {
+/// Returns whether all of it was done. What is amiss with one group does not keep it from the others.
+async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) -> Result<bool> {
     let (admin, file) = (operator.admin()?, NetworkFile::load(&operator.network_file())?);
     match upkeep {
-        Upkeep::Restart { groups } => {
-            deploy::restart_in_turn(&admin, &file, &nodes_of(&file, &groups)?, patience).await?
-        }
+        Upkeep::Restart { groups } => return restart(&admin, &file, &groups, patience).await,
+        Upkeep::Reload { groups } => return reload(&admin, &file, &groups).await,
         Upkeep::SpreadLeaders => {
             deploy::spread_leaders(&admin, &file, patience)
                 .await?
@@ -197,21 +203,38 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
         }
         Upkeep::Lead { node } => deploy::make_leader(&admin, &file, node, patience).await?,
         Upkeep::Rebuild { node } => admin.operate(node, Operation::Rebuild).await?,
-        Upkeep::Reload { groups } => {
-            for id in nodes_of(&file, &groups)? {
-                admin.reload(id).await?;
-            }
-        }
     }
-    Ok(())
+    Ok(true)
 }
 
-/// With no groups named, every node.
-fn nodes_of(file: &NetworkFile, groups: &[Name]) -> Result<Vec<NodeId>> {
-    let mut nodes = file.members();
-    for group in groups {
-        ensure!(nodes.iter().any(|id| id.group == *group), "there is no group {group}");
+async fn restart(admin: &Admin, file: &NetworkFile, groups: &[Name], patience: Duration) -> Result<bool> {
+    let held_up = deploy::restart_in_turn(admin, file, &chosen(file, groups)?, patience).await?;
+    let mut is_done = true;
+    for (group, unready) in held_up {
+        eprintln!("{group} was not restarted, since {unready} is not ready.");
+        // Where nothing runs, no old process is left.
+        is_done &= admin.statuses(file.group(group)).await.values().all(Result::is_err);
     }
-    nodes.retain(|id| groups.is_empty() || groups.contains(&id.group));
-    Ok(nodes)
+    Ok(is_done)
+}
+
+async fn reload(admin: &Admin, file: &NetworkFile, groups: &[Name]) -> Result<bool> {
+    let mut failures = 0;
+    for id in chosen(file, groups)?.into_iter().flat_map(|group| file.group(group)) {
+        failures += usize::from(admin.reload(id).await.inspect_err(|error| eprintln!("{error}")).is_err());
+    }
+    if failures > 0 {
+        eprintln!("It has reloaded all but these {failures}.");
+    }
+    Ok(failures == 0)
+}
+
+/// With no groups named, all of them. The gateways come last.
+fn chosen(file: &NetworkFile, groups: &[Name]) -> Result<Vec<Name>> {
+    let mut all: Vec<Name> = file.network.groups().chain([NodeId::GATEWAYS]).collect();
+    for group in groups {
+        ensure!(all.contains(group), "there is no group {group}");
+    }
+    all.retain(|group| groups.is_empty() || groups.contains(group));
+    Ok(all)
 }

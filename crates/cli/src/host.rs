@@ -32,6 +32,7 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let folder = HostFolder::at(&arguments.folder);
+    let _lock = folder.lock()?;
     let nodes = nodes_to_run(&folder)?;
     make_genesis(&folder)?;
     if arguments.found {
@@ -59,6 +60,8 @@ fn make_genesis(folder: &HostFolder) -> Result<()> {
 }
 
 fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
+    let revision = NetworkFile::load(&folder.network_file())?.network.revision;
+    ensure!(revision == 1, "this network has been changed already: --found is for its very first start");
     let mut replicas = Vec::new();
     for &id in nodes.iter().filter(|id| !id.is_gateway()) {
         let node = Node::open(&folder.config_file(id))?;

@@ -115,6 +115,11 @@ impl Rulebook {
         self
     }
 
+    /// The kinds that it has rules for.
+    pub fn kinds(&self) -> impl Iterator<Item = Name> {
+        self.0.keys().copied()
+    }
+
     /// The rules that `ledger` runs.
     pub fn of(&self, network: &Network, ledger: Name) -> Option<&Arc<dyn Rules>> {
         self.0.get(&network.ledger(ledger)?.kind)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
-use sb_protocol::{Network, NodeId};
+use sb_protocol::{Name, Network, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -81,6 +81,7 @@ pub(crate) struct Core<P> {
     id: NodeId,
     run: u64,
     policy: PolicySource,
+    kinds: Vec<Name>,
 }
 
 impl<P: Hosted> Core<P> {
@@ -90,8 +91,9 @@ impl<P: Hosted> Core<P> {
         host: RealHost,
         file: Arc<NetworkFile>,
         policy: PolicySource,
+        kinds: Vec<Name>,
     ) -> Self {
-        Self { process, host, file, id, run: rand::random(), policy }
+        Self { process, host, file, id, run: rand::random(), policy, kinds }
     }
 
     pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
@@ -130,6 +132,7 @@ impl<P: Hosted> Core<P> {
             time_ms,
             revision: self.file.network.revision,
             vector_signatures: self.host.signature_code().is_vector(),
+            kinds: self.kinds.clone(),
             role,
             points,
             measures,

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, Name, Network, NodeId, wire};
+use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, LedgerInfo, Name, Network, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::Identity;
 use crate::files::{self, InFile, SetupError};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
@@ -18,6 +19,7 @@ pub struct NetworkFile {
     /// The hash of the ledgers' opening state, so that no replica can start from another.
     pub genesis: Hash,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
+    /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub founding: BTreeSet<Name>,
     /// Set while the last builder group is only announced.
@@ -126,7 +128,20 @@ impl NetworkFile {
         if network.builder(node.group).is_none() {
             network.builders.truncate(self.confirmed_builders().len());
         }
+        if network.ledgers.last().is_some_and(|last| last.name != node.group) {
+            network.ledgers.truncate(self.founded_ledgers().len());
+        }
         network
+    }
+
+    /// The ledger that is being added. It is the last, since ids name a ledger by its place.
+    pub fn new_ledger(&self) -> Option<Name> {
+        self.network.ledgers.last().map(|last| last.name).filter(|name| self.founding.contains(name))
+    }
+
+    fn founded_ledgers(&self) -> &[LedgerInfo] {
+        let ledgers = &self.network.ledgers;
+        &ledgers[..ledgers.len() - usize::from(self.new_ledger().is_some())]
     }
 
     fn confirmed_builders(&self) -> &[BuilderInfo] {
@@ -148,6 +163,11 @@ impl NetworkFile {
         if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
         }
+        network.check_ledger_names()?;
+        if let Some(early) = self.founded_ledgers().iter().find(|ledger| self.founding.contains(&ledger.name))
+        {
+            return Err(format!("`founding`: {} is not the last ledger", early.name));
+        }
         let mut names = BTreeSet::from([NodeId::GATEWAYS]);
         for group in network.groups() {
             if !names.insert(group) {
@@ -158,6 +178,7 @@ impl NetworkFile {
             }
         }
         for id in self.members() {
+            Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
             let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
             if endpoint.rpc_port.is_some() != id.is_gateway() {
                 return Err(format!("`nodes.\"{id}\".rpc_port` is for every gateway, and for no other node"));
@@ -171,8 +192,8 @@ impl NetworkFile {
     pub fn allows(&self, next: &Self) -> Result<(), String> {
         next.check()?;
         let (old, new) = (&self.network, &next.network);
-        let ledgers = |network: &Network| -> Vec<_> {
-            network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind, ledger.key)).collect()
+        let ledgers = |file: &Self| -> Vec<_> {
+            file.founded_ledgers().iter().map(|ledger| (ledger.name, ledger.kind, ledger.key)).collect()
         };
         let builders = |file: &Self| -> Vec<_> {
             file.network.builders.iter().map(|group| (group.name, group.key)).collect()
@@ -184,7 +205,7 @@ impl NetworkFile {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
         } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
-        } else if !ledgers(new).starts_with(&ledgers(old)) {
+        } else if !ledgers(next).starts_with(&ledgers(self)) {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if !builders(next).starts_with(&builders(self)) || !shares(next).starts_with(&shares(self)) {
             Err("`network.builders` only ever grows at its end".into())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sb_host::{Disk, Fatal, Host};
-use sb_protocol::Network;
+use sb_protocol::{Name, Network};
 use sb_replica::ReplicaConfig;
 
 use crate::admin::AdminServer;
@@ -40,6 +40,8 @@ pub struct Node {
     pub(crate) config: NodeConfig,
     pub(crate) file: Arc<NetworkFile>,
     pub(crate) policy: PolicySource,
+    /// The kinds of ledger that its program has rules for.
+    pub(crate) kinds: Vec<Name>,
     credentials: Credentials,
     disk: Option<Arc<FileDisk>>,
 }
@@ -73,6 +75,7 @@ impl Node {
             config_file: config_file.to_owned(),
             config,
             file: Arc::new(file),
+            kinds: Vec::new(),
             credentials,
             disk,
         })
@@ -131,7 +134,9 @@ impl Node {
 
         let (lab, vector_signatures) = (self.config.lab.is_some(), host.signature_code().is_vector());
         tracing::info!(node = %id, revision = self.file.network.revision, lab, vector_signatures, "started");
-        let stopped = Core::new(id, process, host, self.file.clone(), self.policy.clone()).run(&remote);
+        let stopped =
+            Core::new(id, process, host, self.file.clone(), self.policy.clone(), self.kinds.clone())
+                .run(&remote);
         side.shutdown_background();
         Ok(stopped?)
     }

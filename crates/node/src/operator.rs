@@ -82,6 +82,12 @@ impl OperatorFolder {
         Ok(read_group_key(&path)?.public())
     }
 
+    /// Forgets the key of a group that was withdrawn, so that nothing it signed counts for a later one of its name.
+    pub(crate) fn forget_group_key(&self, group: Name) -> Result<(), SetupError> {
+        let path = self.group_key_file(group);
+        fs::remove_file(&path).in_file(&path)
+    }
+
     /// Gives `host` the config, certificate and group key of the node `id`.
     pub fn provision(
         &self,
@@ -174,6 +180,17 @@ impl HostFolder {
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Claims it for one supervisor, until the file is dropped. A second one would start every node again.
+    pub fn lock(&self) -> Result<fs::File, SetupError> {
+        let lock = fs::File::open(&self.path).in_file(&self.path)?;
+        match lock.try_lock() {
+            Err(fs::TryLockError::WouldBlock) => {
+                Err(SetupError::new(&self.path, "its nodes are already running"))
+            }
+            locked => locked.in_file(&self.path).map(|()| lock),
+        }
     }
 
     /// The network file that its nodes share.

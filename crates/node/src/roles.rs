@@ -39,7 +39,7 @@ impl Default for Extensions {
 impl Node {
     /// Runs the role that the network file gives it, on this thread, for as long as it can go on.
     pub fn run_role(mut self, Extensions { rulebook, policy }: Extensions) -> Result<Infallible, Stop> {
-        self.policy.maker = policy;
+        (self.policy.maker, self.kinds) = (policy, rulebook.kinds().collect());
         let (group, network) = (self.config.id.group, &self.file.network);
         match (network.ledger(group), network.builder(group)) {
             (Some(ledger), _) => self.run_ledger(ledger.key, rulebook),

@@ -51,17 +51,19 @@ fn a_host_can_be_kept_for_one_group() {
 }
 
 #[test]
-fn nodes_get_the_vector_code_only_if_the_description_asks() {
-    for (setting, expected) in [("", false), ("hosts.vector_signatures = true\n", true)] {
+fn vector_code_fault_switches_and_open_ports_must_each_be_asked_for() {
+    let all = "hosts = { vector_signatures = true, lab = true, expose = ['rpc', 'monitor'] }\n";
+    for (settings, expected) in [("", false), (all, true)] {
         let (description, directory) =
-            (toml::from_str(&(setting.to_owned() + &hosts(3))), tempfile::tempdir());
+            (toml::from_str(&(settings.to_owned() + &hosts(3))), tempfile::tempdir());
         let directory = directory.unwrap();
         let deployment =
             Deployment::create(directory.path(), description.unwrap(), &Genesis::default(), None).unwrap();
         let host = &deployment.hosts()[0];
         for id in deployment.nodes_on(host) {
             let config = NodeConfig::load(&deployment.folder(host.name).config_file(id)).unwrap();
-            assert_eq!(config.vector_signatures, expected);
+            let [rpc, monitor] = [config.listen.rpc, config.listen.monitor].map(|it| !it.is_loopback());
+            assert_eq!([config.vector_signatures, config.lab.is_some(), rpc, monitor], [expected; 4]);
         }
     }
 }
@@ -114,4 +116,39 @@ fn no_revision_may_change_the_meaning_of_an_id_or_a_vote() {
         before.allows(&after).is_ok()
     };
     assert!(may_be_put_off(Some(Announcement { notice_s: 8 })) && !may_be_put_off(None));
+}
+
+#[test]
+fn no_node_takes_a_ledger_whose_name_would_make_sellers_accept_other_money() {
+    let old = lay_out(&hosts(3)).unwrap().file().clone();
+    let with = |ledgers: &[(&str, &str)]| {
+        let mut new = old.clone();
+        new.network.revision += 1;
+        for (name, kind) in ledgers {
+            let (name, kind, first) = (Name::new(name), Name::new(kind), old.network.ledgers[0].clone());
+            new.nodes.extend(
+                old.group(first.name).iter().map(|id| (NodeId { group: name, ..*id }, old.nodes[id].clone())),
+            );
+            new.network.ledgers.push(sb_protocol::LedgerInfo { name, kind, ..first });
+        }
+        old.allows(&new).is_ok()
+    };
+    assert!(with(&[
+        ("payments-eu", "payments"),
+        ("paymentsx", "loyalty"),
+        ("euro-0", "payments"),
+        ("euro-1", "payments")
+    ]));
+    for ledgers in [
+        &[("payments-9", "loyalty")][..],
+        &[("payments-9", "parking")],
+        &[("payments", "payments")],
+        &[("payments-1-b", "payments")],
+        &[("euro-0", "payments"), ("euro-1", "loyalty")],
+        &[("euro", "payments"), ("euro-1", "payments")],
+    ] {
+        assert!(!with(ledgers), "{ledgers:?}");
+    }
+    let only_ledger = lay_out(&format!("network.ledgers = {{ payments-x = 1 }}\n{}", hosts(3)));
+    assert!(only_ledger.err().unwrap().contains("sellers who accept `payments`"));
 }

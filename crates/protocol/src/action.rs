@@ -60,6 +60,8 @@ pub mod kind {
     pub const TICKETING: Name = Name::new("ticketing");
     /// Points, under the same rules as money.
     pub const LOYALTY: Name = Name::new("loyalty");
+    /// All four.
+    pub const ALL: [Name; 4] = [PAYMENTS, MARKETPLACE, TICKETING, LOYALTY];
 }
 
 impl Step {

@@ -74,6 +74,11 @@ impl Name {
         str::from_utf8(self.as_bytes()).expect("names are ASCII")
     }
 
+    /// Whether it is `family`, or continues that with `-`.
+    pub fn is_in_family(&self, family: Name) -> bool {
+        matches!(self.as_bytes().strip_prefix(family.as_bytes()), Some([] | [b'-', ..]))
+    }
+
     /// Whether this is the empty name, which stands for "none".
     pub fn is_empty(&self) -> bool {
         self.length == 0

@@ -1,9 +1,11 @@
 //! The public description of a network, which every node and client shares.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, Name, NodeId, PublicKey};
+use crate::{BundleId, Name, NodeId, PublicKey, action::kind};
 
 /// One ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -116,6 +118,31 @@ impl Network {
     /// The names of all ledgers, then of all builder groups.
     pub fn groups(&self) -> impl Iterator<Item = Name> {
         self.ledgers.iter().map(|ledger| ledger.name).chain(self.builders.iter().map(|builder| builder.name))
+    }
+
+    /// Sellers accept money by the names of ledgers and of their families. So a ledger's name must
+    /// cover no other ledger, a family must be of one kind, and that of a built-in kind of that kind.
+    pub fn check_ledger_names(&self) -> Result<(), String> {
+        let mut families: BTreeMap<&str, Name> =
+            kind::ALL.iter().map(|kind| (kind.as_str(), *kind)).collect();
+        let names: BTreeSet<&str> = self.ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
+        for LedgerInfo { name, kind, .. } in &self.ledgers {
+            let text = name.as_str();
+            let mut prefixes = text.match_indices('-').map(|(at, _)| &text[..at]);
+            let family = prefixes.clone().next().unwrap_or(text);
+            let usual = families.entry(family).or_insert(*kind);
+            if usual != kind {
+                return Err(format!(
+                    "{name} cannot be of the kind {kind}: sellers who accept `{family}` count on the kind {usual}"
+                ));
+            }
+            if let Some(other) = prefixes.find(|prefix| names.contains(prefix)) {
+                return Err(format!(
+                    "sellers who accept `{other}` mean that ledger alone, and would get {name} too"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The group that saves the bundle `id` and knows its status.

@@ -214,7 +214,14 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
     load.flows().await;
     load.check().await;
 
+    let output = fleet.run("admin grow payments-0 --replicas 3 --patience-s 3").await.unwrap_err();
+    assert!(output.contains("may be down"), "{output}");
+    for host in [3, 4] {
+        fleet.run_admin(&format!("add-host h{host} {}", fleet.address(host))).await.unwrap();
+    }
     fleet.change("grow payments-0 --replicas 3").await;
+    let hosts: BTreeSet<u8> = fleet.file().group(PAYMENTS).into_iter().map(|id| fleet.host_of(id)).collect();
+    assert_eq!(hosts, [kept, 3, 4].into());
     assert_eq!(fleet.voters(PAYMENTS).await[1..], [3, 4]);
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
     assert!(matches!(report.unwrap().status, Status::Applied { .. }));

@@ -21,6 +21,8 @@ pub(crate) struct Fleet {
     /// Drawn, so that fleets do not meet although they use the same ports.
     subnet: [u8; 2],
     directory: TempDir,
+    /// The program that every command runs.
+    pub(crate) binary: PathBuf,
     /// For every command, and so for every node.
     pub(crate) environment: &'static [(&'static str, &'static str)],
 }
@@ -33,6 +35,7 @@ impl Fleet {
             running: BTreeMap::new(),
             subnet,
             directory: tempfile::tempdir().unwrap(),
+            binary: BINARY.into(),
             environment: &[],
         };
         let mut description = format!(
@@ -191,7 +194,7 @@ impl Fleet {
     }
 
     fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).env("SUPERBUILDER_OPERATOR", "operator");
         command.envs(self.environment.iter().copied()).current_dir(self.directory.path()).kill_on_drop(true);
         command

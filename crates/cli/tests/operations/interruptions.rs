@@ -80,6 +80,21 @@ async fn an_old_builder_group_that_has_heard_of_a_new_one_saves_none_of_its_shar
 }
 
 #[tokio::test]
+async fn a_builder_group_that_is_given_up_on_costs_no_bundle() {
+    let fleet = Fleet::found(3).await;
+    let load = Load::start(fleet.client()).await;
+    let adding = fleet.run(&format!("admin {ADD_BUILDER} --patience-s 2"));
+    let announced = async || Some(fleet.file().network).filter(|network| network.builders.len() == 2);
+    let intended = eventually("the group is announced", announced).await;
+    assert!(adding.await.unwrap_err().contains("to start"));
+    load.applies(|id| intended.home(id) == Some(NEW_BUILDER)).await;
+
+    let network = finish(&fleet, 3).await.network;
+    load.applies(|id| network.home(id) == Some(NEW_BUILDER)).await;
+    load.check().await;
+}
+
+#[tokio::test]
 async fn a_ledger_that_only_some_hosts_have_heard_of_is_added_in_the_end() {
     let fleet = Fleet::found(3).await;
     let load = Load::start(fleet.client()).await;

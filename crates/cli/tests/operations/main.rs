@@ -3,10 +3,12 @@
 mod changes;
 mod drivers;
 mod fleet;
+mod hosts;
 mod interruptions;
 mod load;
 mod local;
 mod logs;
+mod mistakes;
 mod nodes;
 mod state;
 

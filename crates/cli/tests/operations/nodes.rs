@@ -127,6 +127,14 @@ async fn a_gateway_that_is_cut_off_says_so_and_lets_its_clients_go() {
     assert_eq!(lab.get(gateway, "/readyz").await.0, 503);
 }
 
+/// Those in the first column of the operator's table of metrics.
+fn documented_metrics() -> impl Iterator<Item = String> {
+    let table = include_str!("../../../../docs/operations.md").split_once("| metrics | what |\n").unwrap().1;
+    let cells = table.lines().map_while(|row| row.split('|').nth(1));
+    let names = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+    names.map(|name| format!("superbuilder_{}", name.split('{').next().unwrap()))
+}
+
 #[tokio::test]
 async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
     let rules = include_str!("../../../../deploy/alerts.yml");
@@ -136,10 +144,14 @@ async fn every_alert_watches_metrics_that_exist_and_has_its_instructions() {
     let lab = Lab::start().await;
     let _load = Load::start(lab.client.clone()).await;
     let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
-    for metric in words.filter(|word| word.starts_with("superbuilder_")) {
+    let alerted = words.filter(|word| word.starts_with("superbuilder_")).map(str::to_owned);
+    for metric in alerted.chain(documented_metrics()) {
         let is_served = async || {
             for node in lab.local.nodes() {
-                if lab.get(node, "/metrics").await.1.contains(&format!("\n{metric}{{")) {
+                let page = lab.get(node, "/metrics").await.1;
+                if page.contains(&format!("\n{metric}{{"))
+                    || page.contains(&format!("TYPE {metric} histogram"))
+                {
                     return Some(());
                 }
             }

@@ -36,9 +36,7 @@ impl Terms {
 
     /// Checks that `payment` goes to the payee, in money that the payee takes.
     pub fn check_money(&self, payment: &Payment) -> Result<(), Reason> {
-        let covers = |accepted: &Name| {
-            matches!(payment.ledger.as_bytes().strip_prefix(accepted.as_bytes()), Some([] | [b'-', ..]))
-        };
+        let covers = |&accepted: &Name| payment.ledger.is_in_family(accepted);
         if payment.payee != self.payee {
             return Err(Reason::WrongPayee);
         }

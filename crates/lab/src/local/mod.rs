@@ -103,7 +103,8 @@ pub struct LocalNetwork {
     admin: Admin,
     nodes: BTreeMap<NodeId, Mutex<Node>>,
     _ports: Ports,
-    _lock: File,
+    /// On its directory, and on its host's folder.
+    _locks: [File; 2],
 }
 
 #[derive(Default)]
@@ -146,7 +147,8 @@ impl LocalNetwork {
         let host = site.host();
         let admin = OperatorFolder::open(&site.operator())?.admin()?;
         let nodes = file.nodes.keys().map(|&id| (id, Mutex::default())).collect();
-        let network = Self { site, host, file, admin, nodes, _ports: ports, _lock: lock };
+        let _locks = [lock, host.lock()?];
+        let network = Self { site, host, file, admin, nodes, _ports: ports, _locks };
         for id in network.nodes() {
             NodeConfig::edit(&network.host.config_file(id), |config| {
                 config.rpc.controls_port = network.site.controls_port.filter(|_| id.is_gateway());

@@ -8,7 +8,7 @@ use std::io;
 
 pub use client::{Admin, AdminError, Trap};
 use sb_host::Point;
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 pub use sb_replica::{MemberStatus, Operation, ReplicaStatus, Standing};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use server::AdminServer;
@@ -86,6 +86,8 @@ pub struct NodeStatus {
     pub time_ms: u64,
     /// Whether the vector code checks users' signatures: its config asks for that, and its processor can.
     pub vector_signatures: bool,
+    /// The kinds of ledger that its program has rules for.
+    pub kinds: Vec<Name>,
     /// How its role is doing.
     pub role: RoleStatus,
     /// How often this process has reached each [`Point`], by name.

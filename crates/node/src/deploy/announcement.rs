@@ -11,31 +11,48 @@ use anyhow::{Context, Result, ensure};
 use sb_protocol::{BuilderInfo, Name, NodeId};
 
 use super::Deployment;
-use crate::Announcement;
 use crate::admin::NodeStatus;
+use crate::{Announcement, OperatorFolder};
+
+/// The share of a group that nobody is waiting for any more.
+const NEVER_S: u32 = u32::MAX;
 
 impl Deployment {
     /// Announces a builder group, whose share begins with the bundles that can be sent `notice_s`
-    /// from now, or later. It needs [`Deployment::finish`] afterwards.
+    /// from now, or later. Returns its replicas, for [`Deployment::finish`].
     pub async fn add_builder_group(
         &mut self,
         name: Name,
         replicas: u16,
         hosts: &[Name],
         notice_s: u32,
-    ) -> Result<()> {
+    ) -> Result<Vec<NodeId>> {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
-        let statuses = self.operator.admin()?.statuses(self.file.members()).await;
+        let serving = self.file.members().into_iter().filter(|id| Some(id.group) != self.file.new_ledger());
+        let statuses = self.operator.admin()?.statuses(serving).await;
         let answers: Result<Vec<_>, _> = statuses.into_values().collect();
         let answers = answers.context("every node must be up to learn of a new builder group")?;
         let from_expiry_s = self.latest_expiry_s(&answers)?.saturating_add(notice_s);
         let key = self.operator.group_key(name)?;
         self.file.network.builders.push(BuilderInfo { name, key, members: Vec::new(), from_expiry_s });
-        self.grow(name, replicas.into(), hosts)?;
+        let added = self.grow(name, replicas.into(), hosts)?;
         self.file.founding.insert(name);
         self.file.announcement = Some(Announcement { notice_s });
-        self.save_revision()
+        self.save_revision().map(|()| added)
+    }
+
+    /// For a command that gives up. Once the notice ran out, the old groups would refuse the announced
+    /// share with nobody to take it. So it is put off until [`Deployment::finish`] is called again.
+    pub async fn suspend_announcement(operator: OperatorFolder) -> Result<()> {
+        let mut turn = Self::take_turn(operator)?;
+        let announced = turn.file.announcement.and(turn.file.network.builders.last_mut());
+        if let Some(announced) = announced {
+            announced.from_expiry_s = NEVER_S;
+            turn.save_revision()?;
+            turn.publish(&turn.admin()?, turn.file.members()).await;
+        }
+        Ok(())
     }
 
     /// Puts the announced share off if half its notice is gone, or else confirms it if every builder
@@ -45,7 +62,8 @@ impl Deployment {
         let (latest_expiry_s, all_have_heard) =
             (self.latest_expiry_s(answers)?, self.unaware(answers).is_none());
         let announced = self.file.network.builders.last_mut().expect("the file has been checked");
-        if announced.from_expiry_s <= latest_expiry_s.saturating_add(notice_s / 2) {
+        let is_too_near = announced.from_expiry_s <= latest_expiry_s.saturating_add(notice_s / 2);
+        if is_too_near || announced.from_expiry_s == NEVER_S {
             announced.from_expiry_s = latest_expiry_s.saturating_add(notice_s.max(1));
         } else if all_have_heard {
             tracing::info!(

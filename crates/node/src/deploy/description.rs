@@ -128,6 +128,10 @@ pub(super) fn check_hosts(hosts: &[Host]) -> Result<()> {
             name.as_str().contains(char::is_alphanumeric),
             "`host.name`: \"{name}\" cannot name a folder"
         );
+        ensure!(
+            rustls::pki_types::ServerName::try_from(address.as_str()).is_ok(),
+            "`host.address`: \"{address}\" is neither a host name nor an IP address"
+        );
         ensure!(names.insert(name), "`host.name`: there are two hosts named {name}");
         ensure!(addresses.insert(address), "`host.address`: there are two hosts at {address}");
     }

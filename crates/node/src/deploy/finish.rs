@@ -10,20 +10,20 @@ use tokio::task::JoinSet;
 use super::{Deployment, ask, persist};
 use crate::admin::{Admin, AdminError, NodeStatus, Operation};
 
-/// A dead machine costs this much in every round.
-const ROUND_PATIENCE: Duration = Duration::from_secs(1);
-
 impl Deployment {
-    /// Gives every node that answers the newest revision, and `group` (by default each) the members
-    /// that it names. It waits for new nodes to be started. Returns the nodes that did not answer in the end.
-    pub async fn finish(&mut self, group: Option<Name>, patience: Duration) -> Result<Vec<NodeId>> {
-        self.write_folders()?;
-        let admin = self.operator.admin()?.with_patience(ROUND_PATIENCE);
+    /// Gives every node that answers the newest revision, and the groups of `nodes` (by default each
+    /// group) the members that it names. It waits for new nodes to be started, and for no other group,
+    /// which may be down. Returns the nodes that did not answer in the end.
+    pub async fn finish(mut self, nodes: Option<&[NodeId]>, patience: Duration) -> Result<Vec<NodeId>> {
+        self.save()?;
+        self.lock = None;
         let mut silent = Vec::new();
         let finished = persist(patience, async || {
-            let statuses = admin.statuses(self.file.members()).await;
+            let mut turn = Self::take_turn(self.operator.clone())?;
+            let admin = turn.admin()?;
+            let statuses = admin.statuses(turn.file.members()).await;
             silent = statuses.iter().filter(|(_, status)| status.is_err()).map(|(&id, _)| id).collect();
-            self.take_step(&admin, group, &statuses.into_values().flatten().collect::<Vec<_>>()).await
+            turn.take_step(&admin, nodes, &statuses.into_values().flatten().collect::<Vec<_>>()).await
         });
         finished
             .await
@@ -51,10 +51,13 @@ impl Deployment {
     async fn take_step(
         &mut self,
         admin: &Admin,
-        only: Option<Name>,
+        only: Option<&[NodeId]>,
         answers: &[NodeStatus],
     ) -> Result<Option<String>> {
-        self.advance_announcement(answers)?;
+        let is_concerned = |group: &Name| only.is_none_or(|nodes| nodes.iter().any(|id| id.group == *group));
+        if self.file.network.builders.last().is_some_and(|last| is_concerned(&last.name)) {
+            self.advance_announcement(answers)?;
+        }
         let revision = self.file.network.revision;
         let behind: Vec<NodeId> =
             answers.iter().filter(|status| status.revision != revision).map(|status| status.id).collect();
@@ -74,8 +77,9 @@ impl Deployment {
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
 
-        let mut awaited = None;
-        for group in self.file.network.groups().filter(|&group| only.is_none_or(|only| only == group)) {
+        let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
+        let mut awaited = gateways.find_map(|&id| self.to_start(id, answers));
+        for group in self.file.network.groups().filter(is_concerned) {
             awaited = awaited
                 .or(self.change_members(admin, group, answers).await)
                 .or(self.awaited_by(group, answers));
@@ -83,21 +87,22 @@ impl Deployment {
         Ok(awaited)
     }
 
+    /// What the operator must do if `id` does not answer.
+    fn to_start(&self, id: NodeId, answers: &[NodeStatus]) -> Option<String> {
+        let host = self.host_of(id).filter(|_| answers.iter().all(|status| status.id != id))?;
+        Some(format!(
+            "{id} to start: copy {} to {}, and run `superbuilder host` on it",
+            self.folder(host.name).path().display(),
+            host.address
+        ))
+    }
+
     /// Removes before it adds: a member that is gone for good would only raise the majority.
     async fn change_members(&self, admin: &Admin, group: Name, answers: &[NodeStatus]) -> Option<String> {
         let wanted = self.file.network.members(group)?;
-        let answers = answers.iter().filter(|status| status.id.group == group);
-        let to_start = |number| {
-            let id = NodeId { group, number };
-            let host = self.host_of(id).filter(|_| answers.clone().all(|status| status.id != id))?;
-            let folder = self.folder(host.name);
-            Some(format!(
-                "{id} to start: copy {} to {}, and run `superbuilder host` on it",
-                folder.path().display(),
-                host.address
-            ))
-        };
-        let leader = NodeStatus::leader(answers.clone()).and_then(|status| status.role.replica.as_ref());
+        let to_start = |number| self.to_start(NodeId { group, number }, answers);
+        let own = answers.iter().filter(|status| status.id.group == group);
+        let leader = NodeStatus::leader(own).and_then(|status| status.role.replica.as_ref());
         let Some(leader) = leader.filter(|_| !self.file.founding.contains(&group)) else {
             return wanted.iter().copied().find_map(to_start).or(Some(format!("{group} to have a leader")));
         };

@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use sb_protocol::{Name, NodeId};
+use tokio::time::Instant;
 
-use super::{ask, persist};
+use super::{POLL, ask, persist};
 use crate::NetworkFile;
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
+
+/// A group that is not whole is passed over, if it stays so for this long after the others are done.
+const UNREADY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Has whoever leads the group of `node` pass the lead to it, and waits until it leads.
 pub async fn make_leader(admin: &Admin, file: &NetworkFile, node: NodeId, patience: Duration) -> Result<()> {
@@ -46,6 +50,11 @@ async fn hand_over(
         if will_do(leader) {
             return Ok(None);
         }
+        // The group saves nothing while its leader waits for a successor that cannot take over.
+        let is_ready = |id: &NodeId| statuses[id].as_ref().is_ok_and(|status| status.role.ready);
+        if let Some(unready) = successor.map(|number| NodeId { group, number }).filter(|id| !is_ready(id)) {
+            return Ok(Some(format!("{unready} to be ready")));
+        }
         // A link is made in the first part of a slot, and a change of leader then would cost its bundles the slot.
         let slot_ms = file.network.slot_ms;
         tokio::time::sleep(Duration::from_millis((slot_ms + slot_ms / 2 - time_ms % slot_ms) % slot_ms))
@@ -55,55 +64,69 @@ async fn hand_over(
     .await
 }
 
-/// Restarts `nodes` one at a time, each only when its whole group is ready and another replica leads.
-/// A node exits when asked, and whatever supervises it starts it again.
+/// Restarts the nodes of `groups`, one group after another. A group with a node that is not ready
+/// could not spare another, and is passed over. Returns those, each with the node that held it up.
+///
+/// A node that does not come back is an error, since the next might not either.
 pub async fn restart_in_turn(
     admin: &Admin,
     file: &NetworkFile,
-    nodes: &[NodeId],
+    groups: &[Name],
     patience: Duration,
-) -> Result<()> {
-    // Each group's leader comes last, so that its lead moves only once.
-    let statuses = admin.statuses(nodes.iter().copied()).await;
-    let mut nodes = nodes.to_vec();
-    nodes.sort_by_key(|id| {
-        (id.is_gateway(), id.group, statuses[id].as_ref().is_ok_and(|status| status.role.leading))
-    });
-    for id in nodes {
-        let group = file.group(id.group);
-        await_ready(admin, &group, None, patience).await?;
+) -> Result<BTreeMap<Name, NodeId>> {
+    let (mut waiting, mut give_up_at) = (groups.to_vec(), None);
+    loop {
+        let mut held_up = BTreeMap::new();
+        for &group in &waiting {
+            match first_unready(admin, &file.group(group), None).await {
+                Some(id) => drop(held_up.insert(group, id)),
+                None => restart_group(admin, file, group, patience).await?,
+            }
+        }
+        let give_up_at = *give_up_at.get_or_insert(Instant::now() + patience.min(UNREADY_PATIENCE));
+        if held_up.is_empty() || Instant::now() >= give_up_at {
+            return Ok(held_up);
+        }
+        waiting.retain(|group| held_up.contains_key(group));
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// One node at a time, each only when the whole group is ready and another replica leads. A node
+/// exits when asked, and whatever supervises it starts it again.
+async fn restart_group(admin: &Admin, file: &NetworkFile, group: Name, patience: Duration) -> Result<()> {
+    // The leader comes last, so that the lead moves only once.
+    let mut nodes = file.group(group);
+    let statuses = admin.statuses(nodes.clone()).await;
+    nodes.sort_by_key(|id| statuses[id].as_ref().is_ok_and(|status| status.role.leading));
+    for &id in &nodes {
         relieve(admin, file, id, patience).await?;
         let old_run = admin.status(id).await?.run;
         tracing::info!("restarting {id}");
         admin.exit(id).await?;
-        await_ready(admin, &group, Some(old_run), patience).await?;
+        let unready = async || {
+            Ok(first_unready(admin, &nodes, Some(old_run)).await.map(|id| format!("{id} to be ready")))
+        };
+        persist(patience, unready).await?;
     }
     Ok(())
 }
 
-async fn await_ready(
-    admin: &Admin,
-    group: &[NodeId],
-    old_run: Option<u64>,
-    patience: Duration,
-) -> Result<()> {
-    persist(patience, async || {
-        let statuses = admin.statuses(group.iter().copied()).await;
-        // The leader's word counts too: it is the one that will have to do without the next replica.
-        let leader =
-            NodeStatus::leader(statuses.values().flatten()).and_then(|status| status.role.replica.as_ref());
-        let is_ready = |status: &NodeStatus| {
-            let is_counted_on = leader.is_some_and(|leader| {
-                leader.members.iter().any(|member| {
-                    member.number == status.id.number && member.standing == Some(Standing::Good)
-                })
-            });
-            status.role.ready && Some(status.run) != old_run && (status.id.is_gateway() || is_counted_on)
-        };
-        let unready = statuses.iter().find(|(_, status)| !status.as_ref().is_ok_and(is_ready));
-        Ok(unready.map(|(id, _)| format!("{id} to be ready")))
-    })
-    .await
+async fn first_unready(admin: &Admin, group: &[NodeId], old_run: Option<u64>) -> Option<NodeId> {
+    let statuses = admin.statuses(group.iter().copied()).await;
+    // The leader's word counts too: it is the one that will have to do without the next replica.
+    let leader =
+        NodeStatus::leader(statuses.values().flatten()).and_then(|status| status.role.replica.as_ref());
+    let is_ready = |status: &NodeStatus| {
+        let is_counted_on = leader.is_some_and(|leader| {
+            leader
+                .members
+                .iter()
+                .any(|member| member.number == status.id.number && member.standing == Some(Standing::Good))
+        });
+        status.role.ready && Some(status.run) != old_run && (status.id.is_gateway() || is_counted_on)
+    };
+    statuses.iter().find(|(_, status)| !status.as_ref().is_ok_and(is_ready)).map(|(&id, _)| id)
 }
 
 /// Moves leaders until no host leads two more groups than another that could take one of them.

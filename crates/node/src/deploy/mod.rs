@@ -4,6 +4,8 @@
 //! hosts' folders; [`Deployment::finish`] then makes the running nodes match it. So a change that is
 //! interrupted is never begun again, only finished.
 //!
+//! Commands that run at once take turns at the folder, and each turn begins by reading it afresh.
+//!
 //! ```text
 //! operator/      stays with the operator
 //! hosts/NAME/    is copied to that host
@@ -17,7 +19,8 @@ mod leaders;
 mod placement;
 mod shape;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -33,6 +36,10 @@ use crate::files::{self, InFile};
 use crate::{HostFolder, NetworkFile, OperatorFolder, Switches};
 
 const ESTATE: &str = "deployment.toml";
+/// The network file as a command last saved it, against which an edit by hand is checked.
+const SAVED_NETWORK: &str = "network.saved.toml";
+/// A dead machine costs this much each time that the nodes are asked.
+const ROUND_PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
 
 /// What the operator knows beyond the network file.
@@ -43,6 +50,8 @@ struct Estate {
     host: Vec<Host>,
     /// How many numbers each group has given out. None is given twice.
     numbers: BTreeMap<Name, u16>,
+    /// The hosts that an override found dead. They may have no node left by which to tell.
+    lost: BTreeSet<Name>,
 }
 
 /// The operator's folder, and beside it that of each host.
@@ -50,6 +59,10 @@ pub struct Deployment {
     operator: OperatorFolder,
     estate: Estate,
     file: NetworkFile,
+    /// The nodes that did not answer when it was opened.
+    silent: BTreeSet<NodeId>,
+    /// Held during this command's turn.
+    lock: Option<File>,
 }
 
 impl Deployment {
@@ -64,8 +77,8 @@ impl Deployment {
         description::check_hosts(&host)?;
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;
         let file = NetworkFile::new(shape.describe(&operator)?, genesis);
-        let mut deployment =
-            Self { operator, estate: Estate { hosts, host, numbers: BTreeMap::new() }, file };
+        let estate = Estate { hosts, host, numbers: BTreeMap::new(), lost: BTreeSet::new() };
+        let mut deployment = Self { operator, estate, file, silent: BTreeSet::new(), lock: None };
         deployment.place_all(&placement)?;
         match recipe {
             Some(recipe) => files::write_public(&deployment.template().recipe_file(), recipe.as_bytes())?,
@@ -75,11 +88,43 @@ impl Deployment {
         Ok(deployment)
     }
 
-    /// The deployment that `operator` is the folder of.
-    pub fn open(operator: OperatorFolder) -> Result<Self> {
+    /// The deployment that `operator` is the folder of, unless the running nodes have gone beyond it.
+    pub async fn open(operator: OperatorFolder) -> Result<Self> {
+        let mut deployment = Self::take_turn(operator)?;
+        let (admin, revision) = (deployment.admin()?, deployment.file.network.revision);
+        for (id, status) in admin.statuses(deployment.file.members()).await {
+            let Ok(status) = status else {
+                deployment.silent.insert(id);
+                continue;
+            };
+            ensure!(
+                status.revision <= revision,
+                "{} is out of date: {id} runs on revision {}. Use the newest operator's folder",
+                deployment.operator.network_file().display(),
+                status.revision
+            );
+        }
+        Ok(deployment)
+    }
+
+    /// Waits until no other command has the folder, and reads it.
+    fn take_turn(operator: OperatorFolder) -> Result<Self> {
+        let lock = File::open(operator.path()).in_file(operator.path())?;
+        if lock.try_lock().is_err() {
+            tracing::info!("waiting for another command to let go of {}", operator.path().display());
+            lock.lock().in_file(operator.path())?;
+        }
         let estate = files::read_toml(&operator.path().join(ESTATE));
         let estate = estate.context("only a network laid out by `superbuilder init` can be changed")?;
-        Ok(Self { file: NetworkFile::load(&operator.network_file())?, operator, estate })
+        let (path, saved_path) = (operator.network_file(), operator.path().join(SAVED_NETWORK));
+        let file = NetworkFile::load(&path)?;
+        let allowed = NetworkFile::load(&saved_path)?.allows(&file).in_file(&path);
+        allowed.with_context(|| format!("mend the edit, or go back to {}", saved_path.display()))?;
+        Ok(Self { operator, estate, file, silent: BTreeSet::new(), lock: Some(lock) })
+    }
+
+    fn admin(&self) -> Result<Admin> {
+        Ok(self.operator.admin()?.with_patience(ROUND_PATIENCE))
     }
 
     /// The network as it should be.
@@ -141,6 +186,7 @@ impl Deployment {
         self.file.check().in_file(&path)?;
         files::write_toml(&self.operator.path().join(ESTATE), &self.estate)?;
         self.file.save(&path)?;
+        self.file.save(&self.operator.path().join(SAVED_NETWORK))?;
         self.write_folders()
     }
 

@@ -26,10 +26,12 @@ impl Deployment {
     }
 
     /// Gives `group` `count` more nodes: on `hosts`, or if there are none, wherever there is most room.
-    pub(super) fn grow(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<()> {
+    /// Returns them.
+    pub(super) fn grow(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(hosts.is_empty() || hosts.len() == count, "{group} needs {count} hosts, not {}", hosts.len());
         ensure!(!self.file.founding.contains(&group), "{group} is still being founded: finish that first");
         let role = self.role(group)?;
+        let mut added = Vec::new();
         for place in 0..count {
             let host = match hosts.get(place) {
                 Some(&name) => self.host(name)?,
@@ -40,13 +42,15 @@ impl Deployment {
                 "two replicas of {group} cannot share the host {}",
                 host.name
             );
-            let endpoint = self.next_endpoint(host, role)?;
+            let (name, endpoint) = (host.name, self.next_endpoint(host, role)?);
+            self.estate.lost.remove(&name);
             let next_number = self.estate.numbers.entry(group).or_default();
-            let number = std::mem::replace(next_number, *next_number + 1);
-            self.members_mut(group).push(number);
-            self.file.nodes.insert(NodeId { group, number }, endpoint);
+            let id = NodeId { group, number: std::mem::replace(next_number, *next_number + 1) };
+            self.members_mut(group).push(id.number);
+            self.file.nodes.insert(id, endpoint);
+            added.push(id);
         }
-        Ok(())
+        Ok(added)
     }
 
     /// Takes a node out of the file, which revokes its certificate.
@@ -77,9 +81,21 @@ impl Deployment {
         };
         let eligible =
             self.hosts().iter().filter(|host| host.runs.contains(&role) && self.has_place(host, group));
-        eligible
-            .min_by_key(crowding)
-            .with_context(|| format!("`host`: too few for each replica of {group} to have its own"))
+        let (down, up): (Vec<&Host>, _) = eligible.partition(|host| self.may_be_down(host));
+        up.into_iter().min_by_key(crowding).with_context(|| {
+            let hint =
+                |host: &&Host| format!("; {} may be down, and is used only if `--on` names it", host.name);
+            let hints: String = down.iter().map(hint).collect();
+            format!("`host`: too few for each replica of {group} to have its own{hints}")
+        })
+    }
+
+    /// Whether none of its nodes answers. Of a host with no nodes, nothing is known unless it was lost.
+    pub(super) fn may_be_down(&self, host: &Host) -> bool {
+        match &self.nodes_on(host)[..] {
+            [] => self.estate.lost.contains(&host.name),
+            nodes => nodes.iter().all(|id| self.silent.contains(id)),
+        }
     }
 
     fn has_place(&self, host: &Host, group: Name) -> bool {

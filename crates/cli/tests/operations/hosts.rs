@@ -1,0 +1,57 @@
+//! What `superbuilder host` does for the nodes of one machine.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use sb_node::HostFolder;
+use serde_json::Value;
+
+use crate::fleet::Fleet;
+use crate::load::Load;
+use crate::{BINARY, PAYMENTS, eventually};
+
+#[tokio::test]
+async fn a_restart_takes_up_the_program_that_was_put_in_place() {
+    let (mut fleet, folder) =
+        (Fleet::init(3).await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let [installed, new, started] = ["installed", "new", "started"].map(|name| folder.path().join(name));
+    fs::hard_link(BINARY, &installed).unwrap();
+    fleet.binary.clone_from(&installed);
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.binary = BINARY.into();
+    fleet.all_is_well().await;
+
+    fs::write(&new, format!("#!/bin/sh\necho $1 >> '{}'\nexec '{BINARY}' \"$@\"\n", started.display()))
+        .unwrap();
+    fs::set_permissions(&new, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::rename(new, installed).unwrap();
+    fleet.run_admin("restart payments-0").await.unwrap();
+    assert_eq!(fs::read_to_string(started).unwrap(), "node\n".repeat(3));
+}
+
+#[tokio::test]
+async fn a_host_that_is_replaced_while_it_runs_stops_its_revoked_nodes() {
+    let mut fleet = Fleet::found(3).await;
+    let (load, old_admin, old_nodes) = (Load::start(fleet.client()).await, fleet.admin(), fleet.nodes_on(0));
+    fleet.change("replace-host h0").await;
+    let all_gone =
+        async || old_admin.statuses(old_nodes.clone()).await.values().all(Result::is_err).then_some(());
+    eventually("the revoked nodes have stopped", all_gone).await;
+    fleet.all_is_well().await;
+    load.check().await;
+
+    let statuses: Value = serde_json::from_str(&fleet.run("status --json").await.unwrap()).unwrap();
+    assert_eq!(statuses["payments-0/3"]["revision"], 2);
+}
+
+#[tokio::test]
+async fn a_log_that_is_truncated_goes_on_from_its_start() {
+    let fleet = Fleet::found(3).await;
+    let node = fleet.leader(PAYMENTS).await.id;
+    let log = HostFolder::at(&fleet.path(&format!("machine-{}", fleet.host_of(node)))).log_file(node);
+    fs::write(&log, "").unwrap();
+    let other = fleet.file().group(PAYMENTS).into_iter().find(|&id| id != node).unwrap();
+    fleet.run_admin(&format!("lead {other}")).await.unwrap();
+    let text = fs::read_to_string(log).unwrap();
+    assert!(!text.is_empty() && !text.contains('\0'), "{text:?}");
+}

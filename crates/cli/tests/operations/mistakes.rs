@@ -1,0 +1,231 @@
+//! A careless operator: typos, commands given twice or at once, and changes that are left half made.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use sb_client::api;
+use sb_node::NetworkFile;
+use sb_node::admin::Standing;
+use sb_protocol::{Name, NodeId};
+
+use crate::fleet::Fleet;
+use crate::load::Load;
+use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
+
+/// Runs a command that is to be refused, or to give up, within a few seconds. Returns what it printed.
+async fn complaint(fleet: &Fleet, arguments: &str) -> String {
+    fleet.run(&format!("admin {arguments} --patience-s 3")).await.expect_err(arguments)
+}
+
+/// The nodes that have been started again since `before`.
+async fn restarted(fleet: &Fleet, before: &BTreeSet<u64>) -> BTreeSet<NodeId> {
+    fleet
+        .statuses()
+        .await
+        .iter()
+        .filter(|status| !before.contains(&status.run))
+        .map(|status| status.id)
+        .collect()
+}
+
+async fn runs(fleet: &Fleet) -> BTreeSet<u64> {
+    fleet.statuses().await.iter().map(|status| status.run).collect()
+}
+
+#[tokio::test]
+async fn a_mistyped_command_changes_nothing() {
+    let fleet = Fleet::found(3).await;
+    let before = fleet.file();
+    for (arguments, expected) in [
+        ("add-ledger shop-0 --kind marketplaec", "has no rules for the kind marketplaec"),
+        ("add-ledger payments-1 --kind loyalty", "sellers who accept `payments`"),
+        ("add-ledger payments-0-b --kind payments", "sellers who accept `payments-0`"),
+        ("add-ledger shop- --kind marketplace", "cannot be put in a certificate"),
+        ("add-ledger payments-0 --kind payments", "already"),
+        ("add-ledger payments-1 --kind payments --on h0,h1,h9", "no host h9"),
+        ("add-builder-group builder-", "cannot be put in a certificate"),
+        ("add-host h3 192.0.2.1:7000", "`host.address`"),
+        ("add-host h0 192.0.2.1", "two hosts named h0"),
+        ("replace-host h9", "no host h9"),
+        ("grow paymnets-0 --replicas 4", "no group paymnets-0"),
+        ("grow payments-0 --replicas 3", "3 replicas already"),
+        ("withdraw-ledger payments-0", "in service"),
+        ("override payments-0/7 --accept-data-loss", "payments-0"),
+        ("lead payments-0/7", "no replica"),
+        ("restart paymnets-0", "no group paymnets-0"),
+    ] {
+        let output = complaint(&fleet, arguments).await;
+        assert!(output.contains(expected), "{arguments}: {output}");
+        assert_eq!(fleet.file(), before, "{arguments}");
+    }
+    fleet.run_admin("finish").await.unwrap();
+    fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_never_started_holds_up_nothing_and_can_be_withdrawn() {
+    let mut fleet = Fleet::found(3).await;
+    let (load, serving) = (Load::start(fleet.client()).await, fleet.file().members());
+    assert!(complaint(&fleet, "add-ledger cash-0 --kind ticketing").await.contains("to start"));
+
+    let before = runs(&fleet).await;
+    fleet.run_admin("restart").await.unwrap();
+    assert_eq!(restarted(&fleet, &before).await, BTreeSet::from_iter(serving));
+    let offered = fleet.client().call(api::GetNetwork {}).await.unwrap().network;
+    assert_eq!(offered.ledger(Name::new("cash-0")), None, "no client can have used it");
+
+    // This also starts one of its replicas, with the wrong kind.
+    fleet.destroy(2).await;
+    fleet.change(&format!("replace-host h2 --address {}", fleet.address(102))).await;
+    assert!(complaint(&fleet, "add-ledger other-0 --kind payments").await.contains("withdraw-ledger cash-0"));
+
+    fleet.run_admin("withdraw-ledger cash-0").await.unwrap();
+    fleet.all_is_well().await;
+    fleet.change("add-ledger cash-0 --kind payments").await;
+    fleet.all_is_well().await;
+    let single = crate::load::transaction(offered.name, Name::new("cash-0"), false);
+    let status = fleet.client().send_and_wait(single).await.unwrap().status;
+    assert!(matches!(status, sb_protocol::Status::Applied { .. }), "{status:?}");
+    load.check().await;
+}
+
+#[tokio::test]
+async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() {
+    let mut fleet = Fleet::found(3).await;
+    // Two of its replicas can no longer start.
+    let broken: Vec<NodeId> =
+        fleet.file().group(PAYMENTS).into_iter().filter(|&id| fleet.host_of(id) != 0).collect();
+    let key_of = |fleet: &Fleet, id: NodeId| {
+        fleet.path(&format!("machine-{}/nodes/{}.{}/group.key", fleet.host_of(id), id.group, id.number))
+    };
+    for &id in &broken {
+        fs::remove_file(key_of(&fleet, id)).unwrap();
+        fleet.admin().exit(id).await.unwrap();
+    }
+    let before = runs(&fleet).await;
+    let output = fleet.run_admin("restart").await.unwrap_err();
+    assert!(output.contains("payments-0 was not restarted"), "{output}");
+    let others = fleet.file().members().into_iter().filter(|id| id.group != PAYMENTS);
+    assert_eq!(restarted(&fleet, &before).await, others.collect());
+    assert!(fleet.run_admin("reload").await.unwrap_err().contains("reloaded all but"));
+
+    fleet.destroy(2).await;
+    assert!(complaint(&fleet, "replace-host h1").await.contains("no ready majority without"));
+    fleet.change(&format!("replace-host h2 --address {}", fleet.address(102))).await;
+    for group in [TICKETING, BUILDER] {
+        assert_eq!(fleet.voters(group).await.last(), Some(&3));
+    }
+    assert_eq!(fleet.file().network.members(PAYMENTS).unwrap(), [0, 1, 2], "none of it is revoked");
+
+    // Its key comes back, and the replica that moved is filled by its peers.
+    fleet.ship(1);
+    fleet.all_is_well().await;
+    Load::start(fleet.client()).await.check().await;
+}
+
+#[tokio::test]
+async fn a_host_is_not_run_twice_nor_founded_again() {
+    let mut fleet = Fleet::found(3).await;
+    let second = tokio::time::timeout(crate::GIVE_UP, fleet.run("host machine-0")).await;
+    assert!(second.expect("it ends").unwrap_err().contains("already running"));
+
+    fleet.change("grow gateway --replicas 3").await;
+    assert_eq!(fleet.statuses().await.iter().filter(|status| status.id.is_gateway()).count(), 3);
+    fleet.stop(0).await;
+    assert!(fleet.run("host machine-0 --found --no-start").await.unwrap_err().contains("very first start"));
+    fleet.destroy(1).await;
+    fleet.ship(1);
+    assert!(fleet.run("host machine-1 --found --no-start").await.unwrap_err().contains("very first start"));
+}
+
+#[tokio::test]
+async fn a_bad_edit_of_the_network_file_reaches_no_host_and_a_good_one_every_node() {
+    let fleet = Fleet::found(3).await;
+    let (path, before) = (fleet.path("operator/network.toml"), fleet.file());
+    let edit = |change: fn(&mut NetworkFile)| {
+        let mut file = before.clone();
+        change(&mut file);
+        file.save(&path).unwrap();
+    };
+    let load = Load::start(fleet.client()).await;
+    edit(|file| file.network.retention_s = Some(86_400));
+    assert!(complaint(&fleet, "finish").await.contains("`network.revision` must be above 1"));
+    edit(|file| (file.network.revision, file.network.slot_ms) = (2, 500));
+    assert!(complaint(&fleet, "finish").await.contains("never change"));
+    assert_eq!(NetworkFile::load(&fleet.path("hosts/h0/network.toml")).unwrap(), before);
+
+    edit(|file| {
+        (file.network.revision, file.network.retention_s, file.network.delay_ms) = (2, Some(86_400), 5)
+    });
+    fleet.run_admin("finish").await.unwrap();
+    assert!(fleet.statuses().await.iter().all(|status| status.revision == 2));
+    assert_eq!(fleet.client().call(api::GetNetwork {}).await.unwrap().network, fleet.file().network);
+    load.check().await;
+}
+
+#[tokio::test]
+async fn an_old_copy_of_the_operators_folder_changes_nothing() {
+    let mut fleet = Fleet::found(3).await;
+    std::process::Command::new("cp")
+        .args(["-a", "operator", "backup"])
+        .current_dir(fleet.path(""))
+        .status()
+        .unwrap();
+    fleet.change("grow gateway --replicas 3").await;
+    let output = complaint(&fleet, "add-ledger payments-1 --kind payments --operator backup").await;
+    assert!(output.contains("is out of date"), "{output}");
+    assert_eq!(NetworkFile::load(&fleet.path("hosts/h0/network.toml")).unwrap(), fleet.file());
+}
+
+#[tokio::test]
+async fn two_changes_at_once_both_take_effect() {
+    let fleet = Fleet::found(3).await;
+    let changes = ["add-ledger payments-1 --kind payments", "grow gateway --replicas 3"];
+    let changes = changes.map(|arguments| tokio::spawn(fleet.run_admin(arguments)));
+    eventually("both commands end", async || {
+        (0..3).for_each(|host| fleet.ship(host));
+        changes.iter().all(|change| change.is_finished()).then_some(())
+    })
+    .await;
+    for change in changes {
+        change.await.unwrap().unwrap();
+    }
+    let network = fleet.file().network;
+    assert_eq!((network.ledgers.len(), network.gateways.len()), (3, 3));
+    fleet.all_is_well().await;
+}
+
+#[tokio::test]
+async fn with_a_host_down_nothing_is_placed_on_it_and_no_lead_is_handed_to_it() {
+    let mut fleet = Fleet::found(4).await;
+    let spare = (0..4).find(|&host| fleet.nodes_on(host).iter().all(|id| id.group != PAYMENTS)).unwrap();
+    fleet.stop(spare).await;
+    let output = complaint(&fleet, "grow payments-0 --replicas 4").await;
+    assert!(output.contains(&format!("h{spare} may be down")), "{output}");
+    let dead = fleet.nodes_on(spare)[0];
+    assert!(complaint(&fleet, &format!("lead {dead}")).await.contains(&format!("{dead} to be ready")));
+}
+
+#[tokio::test]
+async fn an_override_is_refused_while_a_replica_with_a_longer_log_answers() {
+    let mut fleet = Fleet::found(3).await;
+    let [behind, ahead, last] = fleet.file().group(PAYMENTS)[..] else { unreachable!() };
+    let [behind_on, ahead_on, last_on] = [behind, ahead, last].map(|id| fleet.host_of(id));
+    fleet.stop(behind_on).await;
+    Load::start(fleet.client()).await.check().await;
+    fleet.stop(ahead_on).await;
+    fleet.stop(last_on).await;
+    // Restarted replicas wait for the one that stays away.
+    fleet.start(behind_on, "");
+    fleet.start(ahead_on, "");
+    let has_loaded = async |id| {
+        let replica = fleet.admin().status(id).await.ok()?.role.replica?;
+        (replica.standing != Standing::Loading).then_some(())
+    };
+    eventually("both have read their disks", async || has_loaded(behind).await.and(has_loaded(ahead).await))
+        .await;
+    let before = fleet.file();
+    let output = complaint(&fleet, &format!("override {behind} --accept-data-loss")).await;
+    assert!(output.contains(&format!("{ahead} holds more of the log")), "{output}");
+    assert_eq!(fleet.file(), before);
+}

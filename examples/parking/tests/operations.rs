@@ -1,0 +1,33 @@
+//! The operator adds a ledger of our kind to a running network.
+
+use std::{fs, process::Command, thread::sleep, time::Duration};
+
+#[test]
+fn a_ledger_of_our_kind_is_added_and_one_of_a_misspelt_kind_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let command = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_parking"));
+        command.args(arguments.split(' ')).args(["--parent", &std::process::id().to_string()]);
+        command.env("SUPERBUILDER_OPERATOR", "operator").current_dir(&folder);
+        command
+    };
+    let succeeds = |arguments| command(arguments).status().unwrap().success();
+    // A loopback address of its own, so that its ports are free.
+    let address = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+    let description = format!(
+        "issuer = '0x{}'\nnetwork = {{ ledgers = {{ payments = 1 }}, replicas = 1 }}\n\
+         [[host]]\nname = 'only'\naddress = '{address}'",
+        "11".repeat(20)
+    );
+    fs::write(folder.path().join("town.toml"), description).unwrap();
+    assert!(succeeds("init town.toml --out ."));
+    let mut host = command("host hosts/only --found").spawn().unwrap();
+    let all_is_well = || (0..600).map(|_| sleep(Duration::from_millis(100))).any(|()| succeeds("status"));
+    assert!(all_is_well());
+
+    assert!(!succeeds("admin add-ledger garage-0 --kind praking --replicas 1 --patience-s 1"));
+    assert!(succeeds("admin add-ledger garage-0 --kind parking --replicas 1 --patience-s 60"));
+    assert!(all_is_well());
+    host.kill().unwrap();
+    host.wait().unwrap();
+}
