@@ -63,6 +63,7 @@ The other mistakes found, each on real processes unless marked:
 - An old copy of the operator's folder could give a second meaning to a revision that the nodes already had.
 - A name that no certificate can hold, such as `shop-`, was saved before its certificate failed, and so would have failed every later command (by reading).
 - `lead` kept handing over to a dead replica, and `reload` stopped at the first node that was down (by reading).
+- A host that was replaced while it ran was never told, since only members were sent the new file. Its revoked nodes ran on.
 - When `add-builder-group` ran out of patience, the old groups went on to refuse the new group's share. It is now put off for as long as nobody waits for it.
 
 Requiring each ledger to be named after its kind would have been the simplest rule for names. It would forbid a second currency that is *not* in the family `payments`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{LedgerInfo, Name, NodeId};
 
-use super::{Deployment, Host, description, leaders};
+use super::{Deployment, Host, ROUND_PATIENCE, description, leaders};
 use crate::admin::{NodeStatus, Operation, Standing};
 
 impl Deployment {
@@ -66,7 +66,10 @@ impl Deployment {
         }
         // A config names the address to listen on, so those of the nodes that move are written anew.
         self.discard(&old_nodes)?;
-        self.save_revision().map(|()| added)
+        self.save_revision()?;
+        // If the old machine still runs, it learns from this to stop them. Nothing later would tell it.
+        self.publish(&admin.with_patience(ROUND_PATIENCE), replaced).await;
+        Ok(added)
     }
 
     /// Brings `group`, or the gateways, up to `replicas` nodes.
