@@ -17,6 +17,8 @@ use crate::transport::Envelope;
 
 /// With less room than this on its disk, a node calls itself degraded.
 const LOW_DISK_BYTES: u64 = 1 << 30;
+/// Turns of the core thread are measured from this length on. A leader's that passes 200 ms may cost an election.
+const LONG_TURN_MS: u64 = 10;
 
 /// What an operator can ask of a [`Process`].
 pub trait Hosted: Process + 'static {
@@ -97,10 +99,16 @@ impl<P: Hosted> Core<P> {
     }
 
     pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
+        let mut woke_ms = self.host.uptime_ms();
         loop {
             self.follow_veto_switch();
             let wake_at_ms = self.process.advance(&mut self.host)?;
+            let turn_ms = self.host.uptime_ms() - woke_ms;
+            if turn_ms >= LONG_TURN_MS {
+                self.host.observe("long_turn_ms", turn_ms);
+            }
             self.host.wait_until(wake_at_ms);
+            woke_ms = self.host.uptime_ms();
             for done in self.host.finished_jobs() {
                 self.process.complete(&mut self.host, done)?;
             }
