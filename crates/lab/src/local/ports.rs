@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// Below the range from which the kernel gives ports to outgoing connections.
-const PORTS: Range<u16> = 10_240..32_768;
+const USUAL_PORTS: Range<u16> = 10_240..32_768;
 const BLOCK_PORTS: u16 = 32;
 
 /// Ports are claimed in blocks. Listening on a block's first port is the claim on the rest: it is
@@ -29,7 +28,7 @@ impl Ports {
 
     /// Starts at random, so as to keep clear of a network that has only just been stopped.
     fn claim_block(&mut self) -> Result<()> {
-        let blocks = PORTS.step_by(BLOCK_PORTS.into());
+        let blocks = usable_ports().step_by(BLOCK_PORTS.into());
         let count = blocks.len();
         let mut firsts = blocks.cycle().skip(rand::random_range(0..count)).take(count);
         let (first, claim) =
@@ -38,6 +37,14 @@ impl Ports {
         self.spare = first + 1..first + BLOCK_PORTS;
         Ok(())
     }
+}
+
+/// Below the range from which the kernel gives ports to outgoing connections, if that leaves any.
+fn usable_ports() -> Range<u16> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let first_outgoing = range.split_whitespace().next().and_then(|first| first.parse::<u16>().ok());
+    let end = first_outgoing.map(|first| first - first % BLOCK_PORTS).filter(|&end| end > USUAL_PORTS.start);
+    USUAL_PORTS.start..end.unwrap_or(USUAL_PORTS.end).min(USUAL_PORTS.end)
 }
 
 pub(super) fn listen(port: u16) -> Option<TcpListener> {
