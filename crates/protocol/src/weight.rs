@@ -8,12 +8,10 @@ use crate::{Bundle, Name, Step};
 
 /// The most that one bundle may weigh.
 pub const MAX_WEIGHT: usize = 200;
-/// The most keys that a unit of weight touches.
+/// The most keys that a unit of weight touches, besides those that say whether its signer has a grant.
 pub const KEYS_PER_WEIGHT: usize = 4;
 /// The most bytes that a unit of weight is encoded in, with its share of the id and the signatures.
 pub const BYTES_PER_WEIGHT: usize = 320;
-/// A transaction that weighs more than this is *heavy*.
-const ORDINARY_WEIGHT: usize = 4;
 
 impl Step {
     /// One, and one more for each numbered seat and for every two names that it accepts.
@@ -39,15 +37,16 @@ impl Bundle {
 /// The weight in a queue, and the rule for taking more.
 ///
 /// Keys are free, so a limit for each sender stops nobody, and a few heavy transactions could fill any
-/// queue. Instead, the heavier a transaction is, the sooner a queue is full for it: one that weighs
-/// twice the ordinary is taken while heavy ones fill less than half of the queue, and so on.
+/// queue. Instead, the heavier a transaction is, the sooner a queue is full for it. One that weighs more
+/// than `ORDINARY` is *heavy*: at twice that it is taken while heavy ones fill less than half of the
+/// queue, and so on. By default a bundle of four steps is still ordinary.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Load {
+pub struct Load<const ORDINARY: usize = 4> {
     total: usize,
     heavy: usize,
 }
 
-impl Load {
+impl<const ORDINARY: usize> Load<ORDINARY> {
     /// All the weight in the queue.
     pub fn total(&self) -> usize {
         self.total
@@ -60,7 +59,7 @@ impl Load {
 
     /// Whether a transaction of this `weight` is heavy, and such transactions have had their share of `bound`.
     pub fn is_too_heavy(&self, weight: usize, bound: usize) -> bool {
-        weight > ORDINARY_WEIGHT && self.heavy * weight >= bound * ORDINARY_WEIGHT
+        weight > ORDINARY && self.heavy * weight >= bound * ORDINARY
     }
 
     /// Counts a transaction in.
@@ -75,11 +74,11 @@ impl Load {
     }
 
     fn of(weight: usize) -> Self {
-        Self { total: weight, heavy: if weight > ORDINARY_WEIGHT { weight } else { 0 } }
+        Self { total: weight, heavy: if weight > ORDINARY { weight } else { 0 } }
     }
 }
 
-impl std::ops::Add for Load {
+impl<const ORDINARY: usize> std::ops::Add for Load<ORDINARY> {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -87,7 +86,7 @@ impl std::ops::Add for Load {
     }
 }
 
-impl FromIterator<usize> for Load {
+impl<const ORDINARY: usize> FromIterator<usize> for Load<ORDINARY> {
     fn from_iter<I: IntoIterator<Item = usize>>(weights: I) -> Self {
         weights.into_iter().map(Self::of).fold(Self::default(), |sum, load| sum + load)
     }

@@ -51,7 +51,7 @@ impl Held {
                 mem::replace(length, *length + 1)
             });
         }
-        let (mut held, mut retried) = (Self { weight, ..Self::default() }, Load::default());
+        let (mut held, mut retried) = (Self { weight, ..Self::default() }, <Load>::default());
         for &Blocked { id, weight, ledger, step, .. } in by_place_in_line {
             let prospect = if retried.has_room(weight, MAX_RETRIED_WEIGHT) {
                 retried.insert(weight);

@@ -347,7 +347,7 @@ impl Chain {
         self.head.singles.len()
     }
 
-    pub(crate) fn singles_load(&self) -> Load {
+    pub(crate) fn singles_load(&self) -> Load<1> {
         self.head.singles.values().map(|single| single.bundle.bundle.weight()).collect()
     }
 

@@ -10,7 +10,8 @@ use crate::{Chain, chain::MAX_OWN_WEIGHT};
 #[derive(Clone, Copy, Default)]
 struct Singles {
     count: usize,
-    load: Load,
+    /// An ordinary single has one step. To fill a block with those takes more signatures than a leader checks.
+    load: Load<1>,
 }
 
 impl Singles {

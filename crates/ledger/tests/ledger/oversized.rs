@@ -57,7 +57,7 @@ fn heavy_singles_get_a_small_share_of_a_block_and_leave_the_rest_to_ordinary_one
         other => panic!("{other:?}"),
     });
     let refused = verdicts.filter(|verdict| matches!(verdict, Err(Refusal::Overloaded { .. }))).count();
-    assert!((20..30).contains(&refused), "{refused} of 60 were refused");
+    assert!((50..55).contains(&refused), "{refused} of 60 were refused");
 
     let gift = Step { from: BOB.address(), seat: 0, amount: 1, ..gifts_of_seats().remove(0) };
     let bundles = vec![net.sign(&BOB, vec![gift]).to_signed()];

@@ -38,7 +38,7 @@ fn weight_bounds_the_longest_encoding() {
 
 #[test]
 fn no_mix_of_heavy_transactions_fills_a_queue_for_ordinary_ones() {
-    let (bound, mut load) = (100_000, Load::default());
+    let (bound, mut load) = (100_000, Load::<4>::default());
     for weight in (5..=MAX_WEIGHT).rev() {
         while load.has_room(weight, bound) {
             load.insert(weight);
