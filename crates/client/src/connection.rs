@@ -10,7 +10,10 @@ use jsonrpsee::{
     types::SubscriptionId,
     ws_client::{WsClient, WsClientBuilder},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{
+    Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::net::TcpStream;
 
@@ -66,6 +69,11 @@ impl Connection {
     /// Makes one call.
     pub async fn call<M: Method>(&self, call: &M) -> Result<M::Output, CallError> {
         Ok(self.0.request(M::NAME, ByName(call)).await?)
+    }
+
+    /// Makes one call and skips over its result, which costs far less than parsing it.
+    pub async fn call_unparsed<M: Method>(&self, call: &M) -> Result<(), CallError> {
+        Ok(self.0.request(M::NAME, ByName(call)).await.map(|IgnoredAny| ())?)
     }
 
     /// Opens a subscription.

@@ -5,10 +5,10 @@ use futures_util::{FutureExt, future::BoxFuture};
 use rand::seq::IndexedRandom;
 use sb_client::{
     ApiError, CallError, Connection, Method,
-    api::{GetEvent, GetReceipt, Simulate},
+    api::{GetBlockBySlot, GetEvent, GetReceipt, Simulate},
 };
 use sb_protocol::{
-    Address, Genesis, MAX_STEPS, Name, SignedBundle, Step,
+    Address, BundleId, Genesis, MAX_STEPS, Name, SignedBundle, Step,
     action::{self, MAX_ADJACENT_SEATS, kind},
 };
 
@@ -19,7 +19,7 @@ use crate::scenario::{Attack, AttackKind};
 const FUNDS: u64 = 1_000_000_000;
 /// How many different payments a replay goes round.
 const REPLAYED: u64 = 4_000;
-/// The transactions in the block whose receipts are asked for, unless the scenario says.
+/// The transactions that are sent to make a large block, unless the scenario says.
 const LARGE_BLOCK: u32 = 5_000;
 
 /// What the strangers do for each number.
@@ -89,13 +89,12 @@ pub(super) async fn plan(stranger: &Stranger) -> Result<Plan> {
             Plan::Send(Box::new(move |_, number| payments[(number % REPLAYED) as usize].clone()))
         }
         AttackKind::Receipts => {
-            stranger.fund(1, &[money], FUNDS).await?;
-            let (key, count) = (stranger.key(0), attack.size.unwrap_or(LARGE_BLOCK) as usize);
-            let mut landed = stranger.land(&key, vec![full(|| payment(money, key.address)); count]).await?;
-            landed.sort_unstable();
-            let blocks = landed.chunk_by(|one, other| one.0 == other.0);
-            let largest = blocks.max_by_key(|block| block.len()).context("nothing landed")?.to_vec();
-            calls(move || GetReceipt { id: largest.choose(&mut rand::rng()).expect("it is not empty").1 })
+            let block = large_block(stranger, money).await?;
+            calls(move || GetReceipt { id: block.choose(&mut rand::rng()).expect("it is not empty").1 })
+        }
+        AttackKind::Blocks => {
+            let (slot, _) = large_block(stranger, money).await?[0];
+            calls(move || GetBlockBySlot { ledger: money, slot })
         }
     })
 }
@@ -113,7 +112,7 @@ fn signed(
 fn calls<M: Method>(call: impl Fn() -> M + Send + Sync + 'static) -> Plan {
     Plan::Call(Box::new(move |connection| {
         let call = call();
-        async move { connection.call(&call).await.map(drop) }.boxed()
+        async move { connection.call_unparsed(&call).await }.boxed()
     }))
 }
 
@@ -125,6 +124,16 @@ async fn ring(stranger: &Stranger, ledgers: Vec<Name>) -> Result<ByNumber<Signed
         let to = stranger.key(number + 1).address;
         ledgers.iter().map(|&ledger| Step::transfer(ledger, from, to, FUNDS)).collect()
     }))
+}
+
+/// Sends many singles at once, and returns the slot and the ids of the block that got most of them.
+async fn large_block(stranger: &Stranger, ledger: Name) -> Result<Vec<(u64, BundleId)>> {
+    stranger.fund(1, &[ledger], FUNDS).await?;
+    let (key, count) = (stranger.key(0), stranger.attack.size.unwrap_or(LARGE_BLOCK) as usize);
+    let mut landed = stranger.land(&key, vec![full(|| payment(ledger, key.address)); count]).await?;
+    landed.sort_unstable();
+    let blocks = landed.chunk_by(|one, other| one.0 == other.0);
+    Ok(blocks.max_by_key(|block| block.len()).context("nothing landed")?.to_vec())
 }
 
 /// Buys seats, and returns their owner and the steps by which it hands them all to itself.

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// How many transactions are under way at a time while an attack is prepared.
-const LANDING_AT_ONCE: usize = 1_000;
+const LANDING_AT_ONCE: usize = 5_000;
 
 /// The strangers of one attack.
 pub(super) struct Stranger {

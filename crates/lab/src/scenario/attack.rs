@@ -39,6 +39,8 @@ pub enum AttackKind {
     Watches,
     /// `sb_getReceipt` for the transactions of one large block.
     Receipts,
+    /// `sb_getBlock` for such a block.
+    Blocks,
 }
 
 /// Strangers who try to harm the other clients, through the public API alone.
@@ -71,7 +73,7 @@ pub struct Attack {
     pub on: Vec<Name>,
     /// The numbered event whose seats a heavy single or simulation hands on.
     pub event: Option<Name>,
-    /// The seats in a heavy transaction, or the transactions in the block whose receipts are asked for.
+    /// The seats in a heavy transaction, or the transactions in a large block.
     pub size: Option<u32>,
     /// For how long its transactions live.
     #[serde(default = "Attack::default_expires_s")]
@@ -127,7 +129,7 @@ impl Attack {
 
     /// `place` is its own among the scenario's attacks.
     pub(super) fn check(&self, scenario: &Scenario, place: usize) -> Result<(), BadScenario> {
-        use AttackKind::{HeavyBundles, HeavySimulations, HeavySingles, NewEvents, Receipts};
+        use AttackKind::{Blocks, HeavyBundles, HeavySimulations, HeavySingles, NewEvents, Receipts};
         let shape = &scenario.network;
         require(!self.name.is_empty(), "name", "is empty")?;
         require(self.rate > 0.0 && self.rate <= MAX_RATE, "rate", "must be a number above 0")?;
@@ -144,7 +146,7 @@ impl Attack {
             (HeavyBundles | HeavySingles | HeavySimulations, Some(size)) => {
                 within("size", size, Self::MAX_SEATS)?
             }
-            (Receipts, Some(size)) => within("size", size, 1_000_000)?,
+            (Receipts | Blocks, Some(size)) => within("size", size, 1_000_000)?,
             _ => require(false, "size", "this kind of attack has none")?,
         }
         require(self.on.iter().all(|&name| shape.has_ledger(name)), "on", "names no ledger of this network")?;
