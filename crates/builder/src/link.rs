@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use sb_protocol::{
-    Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, LinkId,
-    Name, Network, Proof, Share, Tree, Veto, Vote, root, sabotage::Bug,
+    Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, Hash,
+    LinkId, Name, Network, Share, Tree, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -64,6 +64,18 @@ struct Candidate {
     /// Its vote's tree. Made anew for each peer, the work would grow with the cube of the ledgers.
     #[serde(skip)]
     tree: OnceLock<Tree>,
+    /// Made for the first receipt, when all is decided.
+    #[serde(skip)]
+    commits: OnceLock<Commits>,
+}
+
+/// What the receipts that rest on one certificate have in common.
+#[derive(Debug)]
+struct Commits {
+    ids: Vec<BundleId>,
+    tree: Tree,
+    void: Hash,
+    signature: GroupSignature,
 }
 
 /// One slot's bundles, the votes on them, and the decisions so far.
@@ -90,6 +102,7 @@ impl Link {
             undecided: 0,
             ballot: Ballot::Awaited,
             tree: OnceLock::new(),
+            commits: OnceLock::new(),
         };
         let mut link =
             Self { id, bundles: Vec::new(), candidates: bases.into_iter().map(candidate).collect() };
@@ -230,10 +243,15 @@ impl Link {
         let bundle = self.bundles.iter().find(|bundle| bundle.id == id)?;
         let ledgers: Vec<_> =
             bundle.ledgers.iter().map(|&place| self.candidates[usize::from(place)].ledger).collect();
-        let certificate = self.certificate(network, key, ledgers[0])?;
-        let index = certificate.ids(Decision::Committed).position(|&committed| committed == id)?;
-        let proof = Proof::new(certificate.ids(Decision::Committed), index);
-        let void = root(certificate.ids(Decision::Void));
-        Some((ledgers, CommitProof { link: self.id, proof, void, signature: certificate.signature }))
+        assert!(self.is_decided(), "a receipt rests on a whole certificate");
+        let commits = self.candidates[usize::from(bundle.ledgers[0])].commits.get_or_init(|| {
+            let certificate = self.certificate(network, key, ledgers[0]).expect("one of its ledgers");
+            let ids: Vec<_> = certificate.ids(Decision::Committed).copied().collect();
+            let void = root(certificate.ids(Decision::Void));
+            Commits { tree: Tree::new(&ids), ids, void, signature: certificate.signature }
+        });
+        let Commits { ref ids, ref tree, void, signature } = *commits;
+        let proof = tree.proof(ids.iter().position(|&committed| committed == id)?);
+        Some((ledgers, CommitProof { link: self.id, proof, void, signature }))
     }
 }

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use sb_protocol::{
     Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, sabotage::Bug, wire,
 };
-use sb_service::{Change, Core, FIRST_FREE_STREAM};
+use sb_service::{Cache, Change, Core, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,7 @@ pub struct Queue {
     /// The last link on the shelf, whose certificates are the ones usually wanted.
     last_decided: Option<Link>,
     decided: Shelf,
+    read_lately: Cache<u64, Link>,
 }
 
 impl Core for Queue {
@@ -99,7 +100,16 @@ impl Core for Queue {
         let weight = head.line.values().map(Pending::weight).sum();
         let linked_weight = head.line.values().map(Pending::linked_weight).sum();
         let decided = Shelf::open(store, StreamId(FIRST_FREE_STREAM))?;
-        Ok(Self { setup: setup.clone(), head, turns, weight, linked_weight, last_decided: None, decided })
+        Ok(Self {
+            setup: setup.clone(),
+            head,
+            turns,
+            weight,
+            linked_weight,
+            last_decided: None,
+            decided,
+            read_lately: Cache::default(),
+        })
     }
 
     fn head(&self) -> Vec<u8> {
@@ -286,7 +296,7 @@ impl Queue {
 
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
-        Archive(self.decided.reader(store))
+        Archive(self.decided.reader(store), self.read_lately.clone())
     }
 }
 
@@ -305,13 +315,21 @@ impl Pending {
 }
 
 /// The decided links as of one moment.
-pub struct Archive(ShelfReader);
+pub struct Archive(ShelfReader, Cache<u64, Link>);
 
 impl Archive {
-    /// The link of `slot`. This reads the disk.
-    pub fn get(&self, slot: u64) -> Result<Found<Link>, StoreError> {
-        Ok(match self.0.get(slot)? {
-            Found::Present(record) => Found::Present(wire::decode(&record).expect("a checked record")),
+    /// The link of `slot`. This may read the disk.
+    pub fn get(&self, slot: u64) -> Result<Found<Arc<Link>>, StoreError> {
+        let Self(shelf, cache) = self;
+        if let Some(link) = cache.get(&slot).filter(|_| !shelf.is_pruned(slot)) {
+            return Ok(Found::Present(link));
+        }
+        Ok(match shelf.get(slot)? {
+            Found::Present(record) => {
+                let link = wire::decode(&record).expect("a checked record");
+                // With its trees, it takes about three times its encoding.
+                Found::Present(cache.insert(slot, link, 3 * record.len()))
+            }
             Found::Absent => Found::Absent,
             Found::Pruned => Found::Pruned,
         })

@@ -149,11 +149,11 @@ impl Gateway {
             }
             Request::WatchOutcomes(it) => {
                 let feed = self.feeds.with_room(origin, it.subscription, it.ids.len())?;
-                self.watch_outcomes(feed, &it.ids)?;
+                self.watch_outcomes(host, origin, feed, &it.ids)?;
                 self.answer(call, Ok(Reply::WatchOutcomes(())));
             }
-            Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, &it)?,
-            Request::WaitForHeight(it) => self.wait_for_height(host, call, &it)?,
+            Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, origin, &it)?,
+            Request::WaitForHeight(it) => self.wait_for_height(host, call, origin, &it)?,
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
             Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
             Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
@@ -167,7 +167,7 @@ impl Gateway {
                 if matches!(request, Request::Cancel(_)) {
                     self.senders.admit_cancellation(origin)?;
                 }
-                self.pursue(host, call, plans::plan(&self.config, request));
+                self.pursue(host, call, origin, plans::plan(&self.config, request));
             }
         }
         Ok(())
@@ -289,6 +289,7 @@ impl Process for Gateway {
         self.end_overdue_waits(host);
         self.senders.advance(self.advanced_ms);
         self.renew_watches(host);
+        self.send_reads(host);
         self.review_probations(host);
         let batch_due_ms = self.send_due_batches(host);
         self.give_up_overdue_calls(host);

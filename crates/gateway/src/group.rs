@@ -3,8 +3,8 @@
 use sb_protocol::Network;
 
 use crate::{
-    Seed, backlog::Backlog, outcomes::HeightWait, probation::Probation, reach::Reach, sends::Batch,
-    watches::Watches,
+    Seed, backlog::Backlog, inquiries::Reads, outcomes::HeightWait, probation::Probation, reach::Reach,
+    sends::Batch, shares::Shares, watches::Watches,
 };
 
 /// For how long a client's call waits for a leader's answer. It outlasts an election.
@@ -12,6 +12,8 @@ const PATIENCE_MS: u64 = 2_000;
 /// The same once the group has had no leader for longer than that. An array is answered only when all
 /// its items are, so such a group must not hold it up for long.
 const PATIENCE_WHILE_DOWN_MS: u64 = 250;
+/// The calls that wait for one ledger's next block, which clients share.
+const MAX_HEIGHT_WAITS: usize = 65_536;
 
 /// All that waits on one group. Each part has its own bound.
 pub(crate) struct Group {
@@ -23,10 +25,10 @@ pub(crate) struct Group {
     pub(crate) probation: Probation,
     /// The bundles on probation, in the batch, or handed on and not yet answered.
     pub(crate) saving: Backlog,
-    /// The reads not yet answered.
-    pub(crate) asking: usize,
+    pub(crate) reads: Reads,
     pub(crate) watches: Watches,
     pub(crate) height_waits: Vec<HeightWait>,
+    pub(crate) height_shares: Shares,
 }
 
 impl Group {
@@ -37,9 +39,10 @@ impl Group {
             batch: Batch::default(),
             probation: Probation::default(),
             saving: Backlog::default(),
-            asking: 0,
+            reads: Reads::default(),
             watches: Watches::new(seed),
             height_waits: Vec::new(),
+            height_shares: Shares::new(MAX_HEIGHT_WAITS, seed),
         }
     }
 

@@ -17,6 +17,8 @@
 //!   that would wait too long for its acknowledgement is refused, heavy senders' first. Senders
 //!   whose bundles are mostly wrongly signed or unfunded share one small rate, and those of
 //!   whom nothing is known yet share one small window at each leader.
+//! - **No client takes all.** Waits are held for long, so each client has a share of the room for them.
+//!   Reads are brief, so they queue for a window at each leader, and clients take turns by their cost.
 
 mod backlog;
 mod feeds;
@@ -29,6 +31,7 @@ mod probation;
 mod reach;
 mod senders;
 mod sends;
+mod shares;
 mod status;
 mod wait_counts;
 mod watches;

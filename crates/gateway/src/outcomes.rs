@@ -11,44 +11,55 @@ use sb_protocol::{BundleId, Name, NodeId, Status};
 use sb_service::{Message, Request, Response};
 
 use crate::{
-    CallId, FeedId, Gateway,
+    CallId, FeedId, Gateway, Origin,
     gateway::Purpose,
+    group::Group,
     plans,
     watches::{Question, Sent, Watcher},
 };
 
-/// The most calls that wait for one ledger's next block.
-const MAX_HEIGHT_WAITS: usize = 65_536;
 const HEIGHT_WAIT_MS: u64 = 5_000;
 
 /// The calls that wait for an outcome.
 #[derive(Default)]
 pub(crate) struct Waits {
     by_deadline: BTreeSet<(u64, CallId)>,
-    by_call: BTreeMap<CallId, (u64, BundleId)>,
+    by_call: BTreeMap<CallId, (u64, BundleId, Origin)>,
 }
 
 impl Waits {
-    fn end(&mut self, call: CallId) -> BundleId {
-        let (deadline_ms, id) = self.by_call.remove(&call).expect("a call that waits");
+    fn end(&mut self, call: CallId) -> (BundleId, Origin) {
+        let (deadline_ms, id, origin) = self.by_call.remove(&call).expect("a call that waits");
         self.by_deadline.remove(&(deadline_ms, call));
-        id
+        (id, origin)
     }
 }
 
 /// A call that waits for a block.
 pub(crate) struct HeightWait {
     call: CallId,
+    connection: u64,
     height: u64,
     deadline_ms: u64,
 }
 
 impl Gateway {
     /// Adds all the ids to a subscription, or none.
-    pub(crate) fn watch_outcomes(&mut self, feed: FeedId, ids: &[BundleId]) -> Result<(), ApiError> {
-        let homes: Vec<_> = ids.iter().map(|id| self.home_with_room(id)).collect::<Result<_, _>>()?;
+    pub(crate) fn watch_outcomes(
+        &mut self,
+        host: &dyn Host,
+        origin: Origin,
+        feed: FeedId,
+        ids: &[BundleId],
+    ) -> Result<(), ApiError> {
+        let homes: Vec<_> = ids.iter().map(|id| self.config.network.home(id)).collect();
+        let mut counts = BTreeMap::<Name, usize>::new();
+        homes.iter().flatten().for_each(|&home| *counts.entry(home).or_default() += 1);
+        counts.into_iter().try_for_each(|(home, count)| self.check_share(home, origin, count))?;
+        let time_ms = host.wall_ms();
         for (&id, home) in ids.iter().zip(homes) {
-            if home.is_none_or(|home| self.group(home).watches.add(id, Watcher::Feed(feed))) {
+            if home.is_none_or(|home| self.group(home).watches.add(id, origin, Watcher::Feed(feed), time_ms))
+            {
                 self.feeds.expect(feed);
             }
             if home.is_none() {
@@ -62,28 +73,29 @@ impl Gateway {
         &mut self,
         host: &dyn Host,
         call: CallId,
+        origin: Origin,
         wait: &WaitForOutcome,
     ) -> Result<(), ApiError> {
         let WaitForOutcome { id, timeout_ms } = *wait;
-        let Some(home) = self.home_with_room(&id)? else {
+        let Some(home) = self.config.network.home(&id) else {
             self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status: Status::Unknown })));
             return Ok(());
         };
         self.check_reach(home)?;
-        self.group(home).watches.add(id, Watcher::Call(call));
+        self.check_share(home, origin, 1)?;
+        let watcher = Watcher::Call { call, connection: origin.connection };
+        self.group(home).watches.add(id, origin, watcher, host.wall_ms());
         let deadline_ms = host.uptime_ms() + timeout_ms.unwrap_or(MAX_WAIT_MS).min(MAX_WAIT_MS);
         self.waits.by_deadline.insert((deadline_ms, call));
-        self.waits.by_call.insert(call, (deadline_ms, id));
+        self.waits.by_call.insert(call, (deadline_ms, id, origin));
         Ok(())
     }
 
-    fn home_with_room(&self, id: &BundleId) -> Result<Option<Name>, ApiError> {
-        match self.config.network.home(id) {
-            Some(home) if !self.groups[&home].watches.has_room() => {
-                Err(ApiError::OverLimit(format!("too many bundles of {home} are watched")))
-            }
-            home => Ok(home),
+    fn check_share(&self, home: Name, origin: Origin, more: usize) -> Result<(), ApiError> {
+        if self.groups[&home].watches.has_room(origin, more) {
+            return Ok(());
         }
+        Err(ApiError::OverLimit(format!("this client watches too many bundles of {home}")))
     }
 
     /// Tells everyone who watches the bundle `id` that it is no longer pending.
@@ -95,10 +107,10 @@ impl Gateway {
             self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
             self.senders.note_outcome(origin, weight, &status);
         }
-        for watcher in watch.watchers {
+        for watcher in watch.watchers() {
             match watcher {
                 Watcher::Feed(feed) => self.feeds.tell(feed, Report { id, status }),
-                Watcher::Call(call) => {
+                Watcher::Call { call, .. } => {
                     self.waits.end(call);
                     self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status })));
                 }
@@ -115,7 +127,7 @@ impl Gateway {
                 let is_there = |watcher| !matches!(watcher, Watcher::Feed(id) if !self.feeds.is_open(id));
                 group.watches.keep_watchers(is_there);
             }
-            for question in group.watches.next_round(now_ms, 4 * network.delay_ms) {
+            for question in group.watches.next_round(now_ms, host.wall_ms(), 4 * network.delay_ms) {
                 let request = Request::Status { ids: question.ids.clone(), watch: true };
                 self.caller.call(host, name, request, Purpose::Watch(question));
             }
@@ -137,7 +149,7 @@ impl Gateway {
         match response {
             Some(Response::Statuses(statuses)) if statuses.len() == question.ids.len() => {
                 watches
-                    .answered(question, statuses)
+                    .answered(question, statuses, host.wall_ms())
                     .into_iter()
                     .for_each(|(id, status)| self.tell(id, status));
             }
@@ -151,10 +163,17 @@ impl Gateway {
         while let Some(&(deadline_ms, call)) = self.waits.by_deadline.first()
             && deadline_ms <= now_ms
         {
-            let id = self.waits.end(call);
+            let (id, origin) = self.waits.end(call);
             let home = self.config.network.home(&id).expect("an id keeps its home");
-            self.group(home).watches.remove_watcher(&id, Watcher::Call(call));
-            self.pursue(host, call, Ok(plans::status(&self.config.network, id, Reply::WaitForOutcome)));
+            self.group(home)
+                .watches
+                .remove_watcher(&id, Watcher::Call { call, connection: origin.connection });
+            self.pursue(
+                host,
+                call,
+                origin,
+                Ok(plans::status(&self.config.network, id, Reply::WaitForOutcome)),
+            );
         }
         let is_overdue = |waits: &[HeightWait]| waits.first().is_some_and(|wait| wait.deadline_ms <= now_ms);
         let overdue = self.groups.iter().filter(|(_, group)| is_overdue(&group.height_waits));
@@ -167,6 +186,7 @@ impl Gateway {
         &mut self,
         host: &dyn Host,
         call: CallId,
+        origin: Origin,
         wait: &WaitForHeight,
     ) -> Result<(), ApiError> {
         let WaitForHeight { ledger, height } = *wait;
@@ -175,13 +195,19 @@ impl Gateway {
         if sealed < height {
             self.check_reach(ledger)?;
         }
-        let waits = &mut self.group(ledger).height_waits;
+        let Group { height_waits: waits, height_shares: shares, .. } = self.group(ledger);
         if sealed >= height {
             self.answer(call, Ok(Reply::WaitForHeight(sealed)));
-        } else if waits.len() < MAX_HEIGHT_WAITS {
-            waits.push(HeightWait { call, height, deadline_ms: host.uptime_ms() + HEIGHT_WAIT_MS });
+        } else if shares.has_room(origin, 1) {
+            shares.take(origin);
+            waits.push(HeightWait {
+                call,
+                connection: origin.connection,
+                height,
+                deadline_ms: host.uptime_ms() + HEIGHT_WAIT_MS,
+            });
         } else {
-            return Err(ApiError::OverLimit(format!("too many calls wait for {ledger}")));
+            return Err(ApiError::OverLimit(format!("too many of this client's calls wait for {ledger}")));
         }
         Ok(())
     }
@@ -189,8 +215,19 @@ impl Gateway {
     pub(crate) fn answer_height_waits(&mut self, host: &dyn Host, ledger: Name) {
         let (sealed, now_ms) = (self.sealed_height(ledger), host.uptime_ms());
         let is_over = |wait: &mut HeightWait| wait.height <= sealed || wait.deadline_ms <= now_ms;
-        let over: Vec<_> = self.group(ledger).height_waits.extract_if(.., is_over).collect();
-        over.into_iter().for_each(|wait| self.answer(wait.call, Ok(Reply::WaitForHeight(sealed))));
+        self.end_height_waits(ledger, is_over, &Ok(Reply::WaitForHeight(sealed)));
+    }
+
+    fn end_height_waits(
+        &mut self,
+        ledger: Name,
+        is_over: impl Fn(&mut HeightWait) -> bool,
+        answer: &Result<Reply, ApiError>,
+    ) {
+        for wait in self.group(ledger).height_waits.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.group(ledger).height_shares.give_back(wait.connection);
+            self.answer(wait.call, answer.clone());
+        }
     }
 
     fn check_reach(&self, group: Name) -> Result<(), ApiError> {
@@ -199,18 +236,14 @@ impl Gateway {
 
     /// Ends the calls that wait for an outcome or a block from any of `groups`.
     pub(crate) fn fail_waits(&mut self, groups: &[Name]) {
-        let mut calls = Vec::new();
-        for (call, (_, id)) in self.waits.by_call.clone() {
+        for (call, (_, id, Origin { connection, .. })) in self.waits.by_call.clone() {
             if let Some(home) = self.config.network.home(&id).filter(|home| groups.contains(home)) {
                 self.waits.end(call);
-                self.group(home).watches.remove_watcher(&id, Watcher::Call(call));
-                calls.push(call);
+                self.group(home).watches.remove_watcher(&id, Watcher::Call { call, connection });
+                self.answer(call, Err(ApiError::Unavailable));
             }
         }
-        for &group in groups {
-            calls.extend(self.group(group).height_waits.drain(..).map(|wait| wait.call));
-        }
-        calls.into_iter().for_each(|call| self.answer(call, Err(ApiError::Unavailable)));
+        groups.iter().for_each(|&group| self.end_height_waits(group, |_| true, &Err(ApiError::Unavailable)));
     }
 
     fn sealed_height(&self, ledger: Name) -> u64 {

@@ -1,23 +1,27 @@
 //! The bundles of one group whose outcomes a gateway waits for.
 
+use std::{collections::BTreeSet, net::IpAddr};
+
 use sb_protocol::{BundleId, Status};
-use sb_service::{Message, Request};
-use smallvec::SmallVec;
+use sb_service::{FairQueue, Message, Request, Turn};
 
-use crate::{CallId, FeedId, Map, Origin, Seed};
+use crate::{CallId, FeedId, Map, Origin, Seed, shares::Shares};
 
-/// Beyond this many watchers of one group's bundles, clients can add none but by sending.
+/// The watchers of one group's bundles that clients share. Beyond its share, a client can add none but by sending.
 const MAX_WATCHERS: usize = 1 << 20;
+/// What one round may cost the leader: so much for the ids in doubt, and so much more for new ones.
+const DOUBTED_COST: usize = Request::READ_WINDOW;
+const UNASKED_COST: usize = Request::READ_WINDOW / 2;
 /// The pause after a leader could not answer.
 const ASK_AGAIN_AFTER_MS: u64 = 50;
 /// Between two polls of a group's replicas, and before the first, beyond what a round must take.
 const POLL_GAP_MS: u64 = 60;
 
 /// Who waits for an outcome.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Watcher {
     Feed(FeedId),
-    Call(CallId),
+    Call { call: CallId, connection: u64 },
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +33,11 @@ pub(crate) struct Sent {
 
 #[derive(Default)]
 pub(crate) struct Watch {
-    pub(crate) watchers: SmallVec<[Watcher; 1]>,
+    /// Most have one, which needs no allocation. A client can give one a great many, so the rest are a set.
+    first: Option<Watcher>,
+    others: BTreeSet<Watcher>,
+    /// Its place in line, until it is put to the leader.
+    turn: Option<Turn>,
     /// How it first came through this gateway.
     pub(crate) sender: Option<Sent>,
     /// The last round that had begun when it was last added to.
@@ -46,8 +54,11 @@ pub(crate) struct Question {
 /// deposed. So ids that it may not know are put to it in rounds, one round at a time.
 pub(crate) struct Watches {
     by_id: Map<BundleId, Watch>,
-    watchers: usize,
-    unasked: Vec<BundleId>,
+    shares: Shares,
+    /// Those that clients have added.
+    unasked: FairQueue<IpAddr, BundleId>,
+    /// Those that the leader may have forgotten.
+    doubted: Vec<BundleId>,
     all_in_doubt: bool,
     round: u64,
     questions_open: usize,
@@ -59,8 +70,9 @@ impl Watches {
     pub(crate) fn new(seed: &Seed) -> Self {
         Self {
             by_id: Map::with_hasher(seed.clone()),
-            watchers: 0,
-            unasked: Vec::new(),
+            shares: Shares::new(MAX_WATCHERS, seed),
+            unasked: FairQueue::default(),
+            doubted: Vec::new(),
             all_in_doubt: false,
             round: 0,
             questions_open: 0,
@@ -73,8 +85,8 @@ impl Watches {
         self.by_id.len()
     }
 
-    pub(crate) fn has_room(&self) -> bool {
-        self.watchers.max(self.unasked.len()) < MAX_WATCHERS
+    pub(crate) fn has_room(&self, origin: Origin, more: usize) -> bool {
+        self.shares.has_room(origin, more)
     }
 
     /// Whether the bundle is pending, and came through this gateway.
@@ -88,40 +100,49 @@ impl Watches {
         watch.sender.get_or_insert(sender);
         watch.round = self.round;
         let is_new = watcher.is_some_and(|watcher| watch.join(watcher));
-        self.watchers += usize::from(is_new);
+        if is_new {
+            self.shares.take(sender.origin);
+        }
         is_new
     }
 
     /// Adds a bundle of which the leader may know nothing. Returns whether `watcher` is new.
-    pub(crate) fn add(&mut self, id: BundleId, watcher: Watcher) -> bool {
+    pub(crate) fn add(&mut self, id: BundleId, origin: Origin, watcher: Watcher, time_ms: u64) -> bool {
         let watch = self.by_id.entry(id).or_insert_with(|| {
-            self.unasked.push(id);
-            Watch::default()
+            let turn =
+                self.unasked.push(origin.address, origin.connection, Request::status_cost(&id, time_ms), id);
+            Watch { turn: Some(turn), ..Watch::default() }
         });
         watch.round = self.round;
         let is_new = watch.join(watcher);
-        self.watchers += usize::from(is_new);
+        if is_new {
+            self.shares.take(origin);
+        }
         is_new
     }
 
     pub(crate) fn remove(&mut self, id: &BundleId) -> Option<Watch> {
-        self.by_id.remove(id).inspect(|watch| self.watchers -= watch.watchers.len())
+        let watch = self.by_id.remove(id)?;
+        watch.watchers().for_each(|watcher| self.shares.give_back(watcher.connection()));
+        watch.turn.and_then(|turn| self.unasked.remove(turn));
+        Some(watch)
     }
 
     pub(crate) fn remove_watcher(&mut self, id: &BundleId, gone: Watcher) {
-        if let Some(watch) = self.by_id.get_mut(id) {
-            self.watchers -= watch.keep(|watcher| watcher != gone);
-            if watch.is_idle() {
-                self.by_id.remove(id);
-            }
+        let Some(watch) = self.by_id.get_mut(id) else { return };
+        if watch.first.take_if(|first| *first == gone).is_some() || watch.others.remove(&gone) {
+            self.shares.give_back(gone.connection());
+        }
+        if watch.sender.is_none() && watch.watchers().next().is_none() {
+            self.remove(id);
         }
     }
 
     pub(crate) fn keep_watchers(&mut self, is_there: impl Fn(Watcher) -> bool) {
-        self.by_id.retain(|_, watch| {
-            self.watchers -= watch.keep(&is_there);
-            !watch.is_idle()
-        });
+        let all =
+            self.by_id.iter().flat_map(|(id, watch)| watch.watchers().map(move |watcher| (id, watcher)));
+        let gone: Vec<_> = all.filter(|&(_, watcher)| !is_there(watcher)).map(|(&id, it)| (id, it)).collect();
+        gone.into_iter().for_each(|(id, watcher)| self.remove_watcher(&id, watcher));
     }
 
     /// Notes that a notice may have been lost.
@@ -130,13 +151,18 @@ impl Watches {
     }
 
     /// Begins a round, if one is needed and the last is over. It should take about `round_ms`.
-    pub(crate) fn next_round(&mut self, now_ms: u64, round_ms: u64) -> Vec<Question> {
+    pub(crate) fn next_round(&mut self, now_ms: u64, time_ms: u64, round_ms: u64) -> Vec<Question> {
         if self.questions_open > 0 || now_ms < self.next_round_ms {
             return Vec::new();
         }
-        let mut ids = std::mem::take(&mut self.unasked);
-        if std::mem::take(&mut self.all_in_doubt) {
-            ids = self.by_id.keys().copied().collect();
+        if self.doubted.is_empty() && std::mem::take(&mut self.all_in_doubt) {
+            let asked = self.by_id.iter().filter(|(_, watch)| watch.turn.is_none() || watch.sender.is_some());
+            self.doubted = asked.map(|(&id, _)| id).collect();
+        }
+        let mut ids = take_for(DOUBTED_COST, time_ms, || self.doubted.pop());
+        for id in take_for(UNASKED_COST, time_ms, || self.unasked.pop()) {
+            self.by_id.get_mut(&id).expect("a watch leaves the line when it ends").turn = None;
+            ids.push(id);
         }
         self.next_poll_ms = now_ms + round_ms + POLL_GAP_MS;
         self.round += u64::from(!ids.is_empty());
@@ -154,42 +180,77 @@ impl Watches {
     }
 
     /// Takes the answer to `question`, and returns the statuses that the watchers are to hear.
-    pub(crate) fn answered(&mut self, question: &Question, statuses: Vec<Status>) -> Vec<(BundleId, Status)> {
+    pub(crate) fn answered(
+        &mut self,
+        question: &Question,
+        statuses: Vec<Status>,
+        time_ms: u64,
+    ) -> Vec<(BundleId, Status)> {
         self.questions_open -= 1;
         let mut ended = Vec::new();
         for (&id, status) in question.ids.iter().zip(statuses) {
             match (status, self.by_id.get(&id)) {
                 (Status::Pending(_), _) | (_, None) => {}
                 // It may have been saved since, and a later watcher may know that.
-                (Status::Unknown, Some(watch)) if watch.round >= question.round => self.unasked.push(id),
+                (Status::Unknown, Some(watch)) if watch.round >= question.round => {
+                    self.ask_again(id, time_ms)
+                }
                 _ => ended.push((id, status)),
             }
         }
         ended
     }
 
+    /// Puts `id` back in line as a watcher's, since a client can bring this about at will.
+    fn ask_again(&mut self, id: BundleId, time_ms: u64) {
+        let watch = self.by_id.get_mut(&id).expect("it is watched");
+        let watcher = watch.watchers().next().filter(|_| watch.sender.is_none());
+        let Some(Origin { connection, address }) = watcher.map(|it| self.shares.holder(it.connection()))
+        else {
+            return self.doubted.push(id);
+        };
+        let cost = Request::status_cost(&id, time_ms);
+        watch.turn.get_or_insert_with(|| self.unasked.push(address, connection, cost, id));
+    }
+
     pub(crate) fn unanswered(&mut self, question: &Question, now_ms: u64) {
         self.questions_open -= 1;
-        self.unasked.extend(&question.ids);
+        self.doubted.extend(&question.ids);
         self.next_round_ms = now_ms + ASK_AGAIN_AFTER_MS;
     }
 }
 
+/// Takes ids until they cost `budget`.
+fn take_for(budget: usize, time_ms: u64, mut next: impl FnMut() -> Option<BundleId>) -> Vec<BundleId> {
+    let (mut ids, mut spent) = (Vec::new(), 0);
+    while spent < budget
+        && let Some(id) = next()
+    {
+        spent += Request::status_cost(&id, time_ms);
+        ids.push(id);
+    }
+    ids
+}
+
+impl Watcher {
+    fn connection(self) -> u64 {
+        match self {
+            Self::Feed(FeedId { connection, .. }) | Self::Call { connection, .. } => connection,
+        }
+    }
+}
+
 impl Watch {
+    pub(crate) fn watchers(&self) -> impl Iterator<Item = Watcher> {
+        self.first.iter().chain(&self.others).copied()
+    }
+
+    /// Returns whether `watcher` is new.
     fn join(&mut self, watcher: Watcher) -> bool {
-        let is_new = !self.watchers.contains(&watcher);
-        self.watchers.extend(is_new.then_some(watcher));
-        is_new
-    }
-
-    /// Returns how many watchers it dropped.
-    fn keep(&mut self, is_there: impl Fn(Watcher) -> bool) -> usize {
-        let before = self.watchers.len();
-        self.watchers.retain(|watcher| is_there(*watcher));
-        before - self.watchers.len()
-    }
-
-    fn is_idle(&self) -> bool {
-        self.watchers.is_empty() && self.sender.is_none()
+        if self.first.is_none() && self.others.is_empty() {
+            self.first = Some(watcher);
+            return true;
+        }
+        self.first != Some(watcher) && self.others.insert(watcher)
     }
 }

@@ -28,6 +28,11 @@ steps = ["pay", "ticket"]
 rate = 500
 event = "opera"
 
+[[attack]]
+name = "fat"
+do = "heavy_bundles"
+rate = 10
+
 [[fault]]
 at_s = 20
 do = "pause"
@@ -79,6 +84,12 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("traffic.checkout.on=['payments-0']", "traffic[0].on"),
         ("traffic.checkout.on=['loyalty-0', '']", "traffic[0].on"),
         ("traffic.returns.rate=1", "traffic.returns.rate"),
+        ("attack.fat.do=explode", "attack[0].do"),
+        ("attack.fat.do=heavy_singles", "attack[0].event"),
+        ("attack.fat.size=961", "attack[0].size"),
+        ("attack.fat.keys=0", "attack[0].keys"),
+        ("attack.fat.on=['payments-2']", "attack[0].on"),
+        ("expect.attacks.thin.sent=1", "expect.attacks.thin.sent"),
         ("fault.0.do=explode", "fault[0].do"),
         ("fault.0.do=delay", "fault[0].ms"),
         ("fault.0.percent=5", "fault[0].percent"),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_host::{Host, Lane};
+use sb_host::Host;
 use sb_protocol::{
     Bundle, BundleId, CheckedBundle, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
 };
@@ -10,12 +10,9 @@ use sb_replica::{Machine, Replica, Ticket};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Trouble,
-    Verdicts, checker::Checker, desk::Desk, lead::Checking,
+    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
+    checker::Checker, desk::Desk, lead::Checking, reads::DiskReads,
 };
-
-/// The most reads from disk that a leader has under way for its callers.
-const MAX_READS: usize = 256;
 
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
 #[allow(unused_variables, reason = "a role overrides what it needs")]
@@ -92,7 +89,7 @@ pub(crate) struct ReadDone {
 pub(crate) struct Office {
     pub(crate) desk: Desk,
     pub(crate) checker: Checker<Checking>,
-    pub(crate) reads: usize,
+    pub(crate) reads: DiskReads,
     /// The group's time, and the uptime at which it was taken.
     pub(crate) clock: (u64, u64),
     pub(crate) slot_shift_ms: i64,
@@ -206,11 +203,8 @@ impl<L: Leader> Context<'_, L> {
         call: Call,
         read: impl FnOnce() -> Result<Response, StoreError> + Send + 'static,
     ) {
-        if self.office.reads >= MAX_READS {
-            return self.answer(call, Response::Trouble(Trouble::Unavailable));
-        }
-        self.office.reads += 1;
-        self.host.spawn(Lane::Read, Box::new(move || Box::new(ReadDone { call, result: read() })));
+        let job = Box::new(move || Box::new(ReadDone { call, result: read() }) as _);
+        self.office.reads.add(self.host, call.from, self.office.desk.cost_of(call), job);
     }
 
     /// Has the replica mend what a read found damaged.

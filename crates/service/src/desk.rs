@@ -7,7 +7,7 @@ use sb_host::Host;
 use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
-use crate::{Message, Pulse, Response, Route, Stamp};
+use crate::{Message, Pulse, Response, Route, Stamp, reads::CALLER_ALLOWANCE};
 
 /// How many calls are remembered, to know a message that the network has repeated.
 const MAX_REMEMBERED_CALLS: usize = 8192;
@@ -43,10 +43,19 @@ impl RecentCalls {
     }
 }
 
+#[derive(Default)]
+struct Open {
+    /// The stamp that its answer is to carry, if not that of the moment when it is sent.
+    stamp: Option<Stamp>,
+    /// What it has been charged, if it is a read.
+    cost: usize,
+}
+
 pub(crate) struct Desk {
     session: u64,
-    /// With the stamp that its answer is to carry, if not that of the moment when it is sent.
-    open: HashMap<Call, Option<Stamp>>,
+    open: HashMap<Call, Open>,
+    /// What each caller's open reads cost.
+    charged: BTreeMap<NodeId, usize>,
     /// The numbers of the gateways that watch each pending bundle.
     watchers: HashMap<BundleId, SmallVec<[u16; 4]>>,
     notices: BTreeMap<NodeId, u64>,
@@ -59,6 +68,7 @@ impl Desk {
         Self {
             session: host.random(),
             open: HashMap::new(),
+            charged: BTreeMap::new(),
             watchers: HashMap::new(),
             notices: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -66,20 +76,36 @@ impl Desk {
     }
 
     pub(crate) fn accept(&mut self, call: Call, route: Route) {
-        self.open.insert(call, None);
+        self.open.entry(call).or_default();
         self.routes.insert(call.from, route);
+    }
+
+    /// Charges a read to its caller until it is answered, unless that caller's allowance is spent.
+    pub(crate) fn charge(&mut self, call: Call, cost: usize) -> bool {
+        let charged = self.charged.entry(call.from).or_default();
+        let is_allowed = *charged < CALLER_ALLOWANCE;
+        if is_allowed && let Some(open) = self.open.get_mut(&call) {
+            *charged += cost;
+            open.cost += cost;
+        }
+        is_allowed
+    }
+
+    pub(crate) fn cost_of(&self, call: Call) -> usize {
+        self.open.get(&call).map_or(0, |open| open.cost)
     }
 
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
     /// that a notice sent in between has overtaken it.
     pub(crate) fn stamp_now(&mut self, call: Call) {
         let stamp = self.stamp(call.from);
-        self.open.entry(call).and_modify(|own| *own = Some(stamp));
+        self.open.entry(call).and_modify(|open| open.stamp = Some(stamp));
     }
 
     /// Answers `call`, unless it was made to an earlier leader.
     pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
-        if let Some(stamp) = self.open.remove(&call) {
+        if let Some(Open { stamp, cost }) = self.open.remove(&call) {
+            self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
             let stamp = stamp.unwrap_or_else(|| self.stamp(call.from));
             self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
         }

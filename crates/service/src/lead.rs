@@ -12,13 +12,12 @@ use crate::{
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
+    reads::CALL_COST,
 };
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 /// The most weight that may be waiting for its signatures to be checked.
 const MAX_UNCHECKED_WEIGHT: usize = 1 << 18;
-/// The most reads that may be waiting for the group to confirm its leader.
-const MAX_UNCONFIRMED: usize = 1 << 14;
 /// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
 const ANNOUNCEMENTS: u32 = 3;
 const ANNOUNCE_MS: u64 = 60;
@@ -84,11 +83,17 @@ impl<L: Leader> Lead<L> {
         match request {
             Request::Save { bundles, watch } => self.take_in(cx, call, bundles, watch),
             request if !request.reads() => self.role.request(cx, call, request),
-            _ if self.unconfirmed.len() >= MAX_UNCONFIRMED => {
-                cx.answer(call, Response::Trouble(Trouble::Unavailable));
-            }
-            request => self.unconfirmed.extend(cx.replica.barrier().map(|barrier| (barrier, call, request))),
+            request => self.confirm(cx, call, request),
         }
+    }
+
+    /// Has a read wait until the group has confirmed its leader.
+    fn confirm(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
+        let cost = if call.from.is_gateway() { request.read_cost(cx.time_ms()) } else { CALL_COST };
+        if !cx.office.desk.charge(call, cost) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        self.unconfirmed.extend(cx.replica.barrier().map(|barrier| (barrier, call, request)));
     }
 
     /// Serves the reads that waited for `passed`.
@@ -261,6 +266,10 @@ impl<L: Leader> Lead<L> {
         }
         if known.iter().all(Option::is_some) {
             return cx.answer(call, respond(known.into_iter().flatten().collect()));
+        }
+        // A save has not been charged as a read yet.
+        if cx.office.desk.cost_of(call) == 0 && !cx.office.desk.charge(call, CALL_COST + ids.len()) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
         }
         if watch {
             cx.office.desk.stamp_now(call);

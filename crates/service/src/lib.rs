@@ -17,6 +17,11 @@
 //! - a [`Leader`]: what its leader does and remembers. It is dropped when the lead is lost, and the
 //!   next one starts from the core alone.
 //!
+//! # Reads
+//!
+//! Each read has a [cost](Request::read_cost). Each caller has an allowance of its own for unanswered
+//! reads, and callers take turns at the disk, so none can crowd out another.
+//!
 //! # What is persisted
 //!
 //! Final statuses, in stream 0 of the store, the group's time, and how many builder groups its
@@ -24,24 +29,29 @@
 
 mod answers;
 mod bounds;
+mod cache;
 mod caller;
 mod checker;
 mod context;
 mod desk;
+mod fair_queue;
 mod health;
 mod intake;
 mod lead;
 mod lobby;
 mod machine;
 mod message;
+mod reads;
 mod route;
 mod server;
 mod statuses;
 
+pub use cache::Cache;
 pub use caller::{CallEvent, CallId, Caller};
 pub use checker::Verdicts;
 pub use context::{Context, Leader};
 pub use desk::Call;
+pub use fair_queue::{FairQueue, Turn};
 pub use health::{Gauge, ServerStatus};
 pub use intake::FULL_ENTRY_WEIGHT;
 pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};

@@ -153,7 +153,8 @@ impl<L: Leader> Server<L> {
         let clock = (replica.time_ms(host).max(logged.time_ms), host.uptime_ms());
         let lobby = self.lobby.take().filter(|lobby| lobby.term == replica.term());
         let (desk, calls) = lobby.map_or_else(|| (Desk::new(host), Vec::new()), |it| (it.desk, it.calls));
-        let mut office = Office { desk, checker: Checker::new(host), reads: 0, clock, slot_shift_ms: 0 };
+        let mut office =
+            Office { desk, checker: Checker::new(host), reads: Default::default(), clock, slot_shift_ms: 0 };
         let lead =
             Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
         self.lead = Some((lead, office));
@@ -304,7 +305,7 @@ impl<L: Leader> Process for Server<L> {
                     Response::Trouble(Trouble::Unavailable)
                 });
                 self.as_leader(host, |_, cx| {
-                    cx.office.reads = cx.office.reads.saturating_sub(1);
+                    cx.office.reads.end(cx.host);
                     cx.answer(call, response);
                 });
             }

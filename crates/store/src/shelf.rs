@@ -200,7 +200,8 @@ impl ShelfReader {
         }
     }
 
-    pub(crate) fn is_pruned(&self, key: u64) -> bool {
+    /// Whether `key` is below those that are kept.
+    pub fn is_pruned(&self, key: u64) -> bool {
         key < self.pruned_below
     }
 

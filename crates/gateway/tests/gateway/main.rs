@@ -7,4 +7,5 @@ mod overload;
 mod partitions;
 mod reads;
 mod sends;
+mod sharing;
 mod stage;

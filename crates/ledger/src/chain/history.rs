@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, LinkedSection, PartProof, Proof, SignedHeader, wire};
-use sb_service::{BlockAt, FIRST_FREE_STREAM, Trouble};
+use sb_protocol::{
+    BYTES_PER_WEIGHT, Bundle, BundleId, CheckedBundle, LinkedSection, PartProof, SignedHeader, Tree, wire,
+};
+use sb_service::{BlockAt, Cache, FIRST_FREE_STREAM, Trouble};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::de::DeserializeOwned;
 
@@ -17,12 +19,41 @@ pub(crate) struct History {
     headers: Shelf,
     own: Shelf,
     linked: Shelf,
+    opened: Opened,
+}
+
+/// The sections of the blocks that receipts were last asked of, by slot and by whether they are the own.
+type Opened = Cache<(u64, bool), Vec<Section>>;
+
+/// A section, ready to prove what it holds.
+struct Section {
+    ids: Vec<BundleId>,
+    tree: Tree,
+    bundles: Vec<Arc<CheckedBundle>>,
+    /// The ids of `bundles`, which are those of `ids` that were not void. They are quicker to search.
+    landed: Vec<BundleId>,
+}
+
+impl Section {
+    fn new(ids: Vec<BundleId>, bundles: Vec<Arc<CheckedBundle>>) -> Self {
+        Self { tree: Tree::new(&ids), ids, landed: ids_of(&bundles), bundles }
+    }
+}
+
+fn ids_of(bundles: &[Arc<CheckedBundle>]) -> Vec<BundleId> {
+    bundles.iter().map(|bundle| bundle.id).collect()
 }
 
 impl History {
     pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
         let mut shelf = |number: u8| Shelf::open(store, StreamId(FIRST_FREE_STREAM + 8 + 4 * number));
-        Ok(Self { slots: shelf(0)?, headers: shelf(1)?, own: shelf(2)?, linked: shelf(3)? })
+        Ok(Self {
+            slots: shelf(0)?,
+            headers: shelf(1)?,
+            own: shelf(2)?,
+            linked: shelf(3)?,
+            opened: Opened::default(),
+        })
     }
 
     pub(crate) fn put_own(&mut self, store: &mut Store, slot: u64, singles: &[&CheckedBundle]) {
@@ -49,7 +80,7 @@ impl History {
     pub(crate) fn reader(&self, store: &Store) -> HistoryReader {
         let [slots, headers, own, linked] =
             [&self.slots, &self.headers, &self.own, &self.linked].map(|shelf| shelf.reader(store));
-        HistoryReader { slots, headers, own, linked }
+        HistoryReader { slots, headers, own, linked, opened: self.opened.clone() }
     }
 }
 
@@ -71,6 +102,7 @@ pub(crate) struct HistoryReader {
     headers: ShelfReader,
     own: ShelfReader,
     linked: ShelfReader,
+    opened: Opened,
 }
 
 impl HistoryReader {
@@ -102,19 +134,32 @@ impl HistoryReader {
     /// The body of the bundle `id`, and the proof that it is in the block of `slot`.
     pub(crate) fn prove(&self, id: BundleId, slot: u64) -> Result<(Bundle, PartProof), Miss> {
         let block = self.header(BlockAt::Slot(slot))?;
-        let sections: Vec<(Vec<BundleId>, Vec<Arc<CheckedBundle>>)> = if id.single_on().is_some() {
-            let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, slot)?;
-            vec![(own.iter().map(|single| single.id).collect(), own)]
-        } else {
-            let linked: Vec<LinkedSection> = decode(&self.linked(&block)?);
-            linked.into_iter().map(|section| (section.accepted(), section.committed)).collect()
-        };
-        let found = sections.into_iter().find_map(|(ids, bundles)| {
-            let bundle = bundles.iter().find(|bundle| bundle.id == id)?.bundle.clone();
-            Some((bundle, Proof::new(&ids, ids.iter().position(|&other| other == id)?)))
+        let sections = self.sections(&block, id.single_on().is_some())?;
+        let place = |ids: &[BundleId]| ids.iter().position(|&other| other == id);
+        let found = sections.iter().find_map(|section| {
+            let bundle = section.bundles[place(&section.landed)?].bundle.clone();
+            Some((bundle, section.tree.proof(place(&section.ids)?)))
         });
         let (bundle, proof) = found.expect("an applied bundle is in the block of its slot");
         Ok((bundle, PartProof { block, proof }))
+    }
+
+    /// A block's own section, or else its linked ones.
+    fn sections(&self, seal: &SignedHeader, is_own: bool) -> Result<Arc<Vec<Section>>, Miss> {
+        let key = (seal.header.slot, is_own);
+        if let Some(sections) = self.opened.get(&key) {
+            return Ok(sections);
+        }
+        let sections = if is_own {
+            let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, seal.header.slot)?;
+            vec![Section::new(ids_of(&own), own)]
+        } else {
+            let linked: Vec<LinkedSection> = decode(&self.linked(seal)?);
+            linked.into_iter().map(|section| Section::new(section.accepted(), section.committed)).collect()
+        };
+        let bundles = sections.iter().flat_map(|section| &section.bundles);
+        let bytes = bundles.map(|checked| checked.bundle.weight() * BYTES_PER_WEIGHT).sum();
+        Ok(self.opened.insert(key, sections, bytes))
     }
 }
 

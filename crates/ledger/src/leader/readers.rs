@@ -12,20 +12,18 @@ use sb_service::{BlockAt, Call, Request, Response, Trouble};
 use super::Context;
 use crate::chain::{HistoryReader, Miss};
 
-/// The most reads that may wait at once. Any more hear *in doubt* straight away.
-const MAX_WAITING: usize = 1 << 14;
 /// A read waits for as long as a builder waits for votes, and this much more.
 const PATIENCE_MS: u64 = 100;
 
 #[derive(Default)]
 pub(super) struct Readers {
-    /// Each with the uptime at which its patience ends, soonest first.
+    /// Each with the uptime at which its patience ends, soonest first. Their callers' allowances bound them.
     waiting: VecDeque<(u64, Call, Request)>,
 }
 
 impl Readers {
     pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
-        if self.waiting.len() < MAX_WAITING && is_in_doubt(cx, &request) {
+        if is_in_doubt(cx, &request) {
             let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms + PATIENCE_MS;
             self.waiting.push_back((until_ms, call, request));
         } else {

@@ -4,6 +4,7 @@ mod cast;
 mod divergence;
 mod faulty_certificates;
 mod faulty_offers;
+mod greedy_gateways;
 mod holds;
 mod link;
 mod net;

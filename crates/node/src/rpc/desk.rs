@@ -11,7 +11,10 @@ use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::NodeId;
 use tokio::sync::{mpsc, oneshot};
 
-use super::door::Door;
+use super::{
+    door::Door,
+    turns::{Held, Room},
+};
 use crate::Remote;
 
 /// An outcome subscription whose reader is this many notifications behind is ended.
@@ -76,16 +79,24 @@ impl Process for Desk {
 pub(super) struct Counter {
     pub(super) desk: Remote<Desk>,
     pub(super) door: Arc<Door>,
+    pub(super) room: Arc<Room>,
 }
 
 impl Counter {
-    pub(super) async fn call(&self, origin: Origin, request: Request) -> Result<Reply, ApiError> {
+    /// `held` is given back once the gateway's thread has taken the call.
+    pub(super) async fn call(
+        &self,
+        origin: Origin,
+        request: Request,
+        held: Held<'_>,
+    ) -> Result<Reply, ApiError> {
         let (caller, answer) = oneshot::channel();
         let bundles = match &request {
             Request::SendBundle(_) => 1,
             Request::SendBundles(it) => it.bundles.len(),
             _ => 0,
         };
+        let (taking, taken) = (!held.is_empty()).then(oneshot::channel::<()>).unzip();
         let door = self.door.clone();
         door.enter(bundles, Instant::now());
         self.desk.send(move |desk, host| {
@@ -93,7 +104,12 @@ impl Counter {
             desk.next_call += 1;
             desk.callers.insert(CallId(desk.next_call), caller);
             desk.gateway.call(host, CallId(desk.next_call), origin, request);
+            drop(taking);
         });
+        if let Some(taken) = taken {
+            let _ = taken.await;
+        }
+        drop(held);
         // Only a node that is stopping drops a call, and it may have passed it on.
         answer.await.unwrap_or(Err(ApiError::OutcomeUnknown))
     }

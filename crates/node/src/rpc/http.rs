@@ -35,6 +35,7 @@ use super::{
     seats::{Seat, Seats},
     session::{LEAST_CALL_BYTES, Session},
     socket::Socket,
+    turns::Room,
 };
 use crate::{Remote, SetupError, monitor};
 
@@ -89,7 +90,7 @@ impl Server {
         Ok(Self {
             limits,
             tls: config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?,
-            counter: Counter { desk, door: Arc::default() },
+            counter: Counter { desk, door: Arc::default(), room: Room::of_gateway().into() },
             pages,
             methods: methods::all().into(),
             json_rpc: jsonrpsee::server::Server::builder().set_config(json_rpc.build()).to_service_builder(),
@@ -130,8 +131,8 @@ impl Server {
         seat: Seat,
     ) -> Result<(), BoxError> {
         stream.set_nodelay(true)?;
-        let session = Arc::new(Session::new(origin, self.counter.clone(), &self.limits));
-        let socket = Socket::new(stream, session.clone(), &self.limits, seat);
+        let session = Arc::new(Session::new(origin, self.counter.clone(), &self.limits, seat));
+        let socket = Socket::new(stream, session.clone(), &self.limits);
         match &self.tls {
             Some(tls) => {
                 self.speak_http(timeout(GREETING_TIMEOUT, tls.accept(socket)).await??, session).await

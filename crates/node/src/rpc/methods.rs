@@ -50,7 +50,7 @@ impl MethodVisitor for Module {
             }
             let call: M = parse(&params)?;
             drop(params);
-            session.call(call).await.map_err(ErrorObjectOwned::from)
+            session.call_for_json(call).await.map_err(ErrorObjectOwned::from)
         });
         added.expect("no two methods share a name");
     }

@@ -20,6 +20,7 @@ mod seats;
 mod session;
 mod socket;
 mod subscriptions;
+mod turns;
 
 pub use config::{Limits, PublicTls, RpcConfig};
 pub use http::{Page, Pages};

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use super::Limits;
+use super::{Limits, turns::Room};
 
 /// Who is connected.
 #[derive(Clone, Default)]
@@ -15,27 +15,30 @@ pub(super) struct Seats(Arc<Mutex<Taken>>);
 #[derive(Default)]
 struct Taken {
     total: usize,
-    by_address: HashMap<IpAddr, usize>,
+    by_address: HashMap<IpAddr, (usize, Arc<Room>)>,
 }
 
 /// One connection's place, which is free again when this is dropped.
 pub(super) struct Seat {
     seats: Seats,
     address: IpAddr,
+    /// That of its address.
+    pub(super) room: Arc<Room>,
 }
 
 impl Seats {
     pub(super) fn take(&self, address: IpAddr, limits: &Limits) -> Option<Seat> {
         let mut taken = self.taken();
-        let its_own = taken.by_address.get(&address).copied().unwrap_or(0);
+        let its_own = taken.by_address.get(&address).map_or(0, |&(count, _)| count);
         if taken.total >= limits.connections
             || (its_own >= limits.connections_per_address && !address.is_loopback())
         {
             return None;
         }
         taken.total += 1;
-        taken.by_address.insert(address, its_own + 1);
-        Some(Seat { seats: self.clone(), address })
+        let (count, room) = taken.by_address.entry(address).or_insert_with(|| (0, Room::of_address().into()));
+        *count += 1;
+        Some(Seat { seats: self.clone(), address, room: room.clone() })
     }
 
     fn taken(&self) -> MutexGuard<'_, Taken> {
@@ -47,8 +50,8 @@ impl Drop for Seat {
     fn drop(&mut self) {
         let mut taken = self.seats.taken();
         taken.total -= 1;
-        if let Some(count @ 2..) = taken.by_address.remove(&self.address) {
-            taken.by_address.insert(self.address, count - 1);
+        if let Some((count @ 2.., room)) = taken.by_address.remove(&self.address) {
+            taken.by_address.insert(self.address, (count - 1, room));
         }
     }
 }

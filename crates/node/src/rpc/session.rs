@@ -5,21 +5,28 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use jsonrpsee::{Extensions, types::Params};
+use jsonrpsee::{Extensions, core::to_json_raw_value, types::Params};
 use sb_client::{
     ApiError, Method,
-    api::{self, Request},
+    api::{self, GetBlock, GetBlockBySlot, GetCertificate, GetEncodedBlock},
 };
 use sb_gateway::Origin;
-use serde::de::DeserializeOwned;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit, watch},
+    task::spawn_blocking,
+};
 
-use super::{Limits, desk::Counter};
+use super::{
+    Limits,
+    desk::Counter,
+    seats::Seat,
+    turns::{self, Room},
+};
 
 /// What even the smallest call holds: its task, and its entries in the gateway.
 pub(super) const LEAST_CALL_BYTES: u32 = 4 << 10;
-/// Blocks are large and the requests for them small, so one connection reads only this many at once.
-const MAX_BLOCK_READS: usize = 4;
 
 /// What a connection's socket, calls and subscriptions share.
 pub(super) struct Session {
@@ -30,18 +37,21 @@ pub(super) struct Session {
     /// Whether the socket is full because the client does not read.
     pub(super) stalled: watch::Sender<bool>,
     unanswered_bytes: Semaphore,
-    block_reads: Semaphore,
+    room: Room,
+    /// A connection counts until its calls have ended too, or a client could leave any number behind.
+    seat: Seat,
 }
 
 impl Session {
-    pub(super) fn new(origin: Origin, counter: Counter, limits: &Limits) -> Self {
+    pub(super) fn new(origin: Origin, counter: Counter, limits: &Limits, seat: Seat) -> Self {
         Self {
             origin,
             counter,
             uncharged_bytes: AtomicUsize::new(0),
             stalled: watch::Sender::new(false),
             unanswered_bytes: Semaphore::new(limits.unanswered_bytes as usize),
-            block_reads: Semaphore::new(MAX_BLOCK_READS),
+            room: Room::of_connection(),
+            seat,
         }
     }
 
@@ -65,16 +75,26 @@ impl Session {
 
     /// Puts a call to the gateway.
     pub(super) async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
-        use Request::{GetBlock, GetBlockBySlot, GetCertificate, GetEncodedBlock, GetReceipt};
         let request = call.into();
-        let _turn = match request {
-            GetBlock(_) | GetBlockBySlot(_) | GetEncodedBlock(_) | GetCertificate(_) | GetReceipt(_) => {
-                Some(self.block_reads.acquire().await)
-            }
-            _ => None,
-        };
         self.until_flowing().await;
-        self.counter.call(self.origin, request).await.map(M::output)
+        let held = turns::for_items([&self.room, &self.seat.room, &self.counter.room], &request).await;
+        self.counter.call(self.origin, request, held).await.map(M::output)
+    }
+
+    /// The same, with the result as JSON. Writing a block out takes long, so it is done on another thread.
+    pub(super) async fn call_for_json<M: Method>(&self, call: M) -> Result<Box<RawValue>, ApiError> {
+        if ![GetBlock::NAME, GetBlockBySlot::NAME, GetEncodedBlock::NAME, GetCertificate::NAME]
+            .contains(&M::NAME)
+        {
+            return self.call(call).await.map(|output| json(&output));
+        }
+        let _connection = turns::for_block([&self.room]).await;
+        // A client that does not read must hold nothing of its address's.
+        self.until_flowing().await;
+        let _address = turns::for_block([&self.seat.room]).await;
+        let output = self.counter.call(self.origin, call.into(), Vec::new()).await.map(M::output)?;
+        let _gateway = turns::for_block([&self.counter.room]).await;
+        spawn_blocking(move || json(&output)).await.or(Err(ApiError::Unavailable))
     }
 }
 
@@ -88,4 +108,8 @@ impl Drop for Session {
 pub(super) fn parse<T: DeserializeOwned>(params: &Params) -> Result<T, ApiError> {
     serde_json::from_str(params.as_str().unwrap_or("{}"))
         .map_err(|error| ApiError::InvalidRequest(api::complaint(&error)))
+}
+
+pub(super) fn json(value: &impl Serialize) -> Box<RawValue> {
+    to_json_raw_value(value).expect("the API's types are JSON")
 }

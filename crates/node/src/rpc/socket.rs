@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 
-use super::{Limits, seats::Seat, session::Session};
+use super::{Limits, session::Session};
 
 /// A TCP stream that tells its [`Session`] what it reads, and when it is full.
 pub(super) struct Socket {
@@ -22,9 +22,6 @@ pub(super) struct Socket {
     session: Arc<Session>,
     silence: Patience,
     stall: Patience,
-    /// Kept here because an upgrade to WebSocket takes
-    /// the socket out of the task that accepted it.
-    _seat: Seat,
 }
 
 /// Runs out once an operation has been pending for too long.
@@ -54,9 +51,16 @@ impl Patience {
 }
 
 impl Socket {
-    pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits, seat: Seat) -> Self {
+    pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits) -> Self {
         let (silence, stall) = (Patience::new(limits.silence_ms), Patience::new(limits.stall_ms));
-        Self { stream, session, silence, stall, _seat: seat }
+        Self { stream, session, silence, stall }
+    }
+}
+
+impl Drop for Socket {
+    /// Calls that wait for the client to read must end, since the session keeps its seat until they have.
+    fn drop(&mut self) {
+        self.session.stalled.send_replace(false);
     }
 }
 

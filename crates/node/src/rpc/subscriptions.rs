@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use jsonrpsee::{
     PendingSubscriptionSink, RpcModule, SubscriptionSink,
-    core::{SubscriptionError, to_json_raw_value},
+    core::SubscriptionError,
     types::{ErrorObjectOwned, SubscriptionId},
 };
 use sb_client::{
@@ -18,9 +18,9 @@ use sb_client::{
 };
 use sb_gateway::FeedId;
 use sb_protocol::Name;
-use serde::Serialize;
+use serde_json::value::RawValue;
 
-use super::session::{Session, parse};
+use super::session::{Session, json, parse};
 
 /// The pause before asking again for a block that a ledger could not give.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -91,7 +91,7 @@ async fn outcomes(
     let Some(((), sink)) = subscriber.accept_after(watched).await else { return Ok(()) };
     until_closed(&sink, async {
         while let Some(reports) = feed.outcomes.recv().await {
-            send(&session, &sink, reports?).await;
+            send(&session, &sink, json(&reports?)).await;
         }
         Err(ApiError::OverLimit("the subscription's reader fell too far behind".into()))
     })
@@ -118,7 +118,7 @@ async fn follow<M: Method>(
             if sealed.is_ok_and(|sealed_height| sealed_height < height) {
                 continue;
             }
-            match session.call(read(height)).await {
+            match session.call_for_json(read(height)).await {
                 Ok(item) => {
                     send(&session, &sink, item).await;
                     height += 1;
@@ -142,12 +142,8 @@ async fn until_closed(
     }
 }
 
-async fn send(session: &Session, sink: &SubscriptionSink, item: impl Serialize) {
+async fn send(session: &Session, sink: &SubscriptionSink, item: Box<RawValue>) {
     session.until_flowing().await;
     // It fails only once the sink is closed, which `until_closed` sees.
-    let _ = sink.send(json(&item)).await;
-}
-
-fn json(value: &impl Serialize) -> Box<serde_json::value::RawValue> {
-    to_json_raw_value(value).expect("the API's types are JSON")
+    let _ = sink.send(item).await;
 }

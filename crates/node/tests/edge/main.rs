@@ -129,6 +129,19 @@ async fn a_client_that_does_not_read_is_cut_off() {
 }
 
 #[tokio::test]
+async fn a_client_that_was_cut_off_with_calls_under_way_frees_its_place() {
+    let port = Port::with_limits(Limits { stall_ms: 200, connections: 1, ..Limits::default() }).await;
+    let (mut deaf, calls) = (port.bare_websocket().await, frame(&call("rpc.discover", json!([]))).repeat(20));
+    at_last(async {
+        while deaf.write_all(&calls).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        while open(&port).await.is_err() {}
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_client_that_answers_no_ping_is_cut_off_and_one_that_does_is_not() {
     let port = Port::with_limits(Limits { silence_ms: 3_000, ..Limits::default() }).await;
     let idle = open(&port).await.unwrap();

@@ -1,0 +1,36 @@
+use std::{
+    pin::pin,
+    task::{Context, Poll, Waker},
+};
+
+use sb_client::api::GetStatuses;
+
+use super::*;
+
+fn statuses(count: usize) -> Request {
+    GetStatuses { ids: vec![Default::default(); count] }.into()
+}
+
+fn at_once<T>(waiting: impl Future<Output = T>) -> Option<T> {
+    match pin!(waiting).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(held) => Some(held),
+        Poll::Pending => None,
+    }
+}
+
+#[test]
+fn a_connection_leaves_room_to_its_address_and_an_address_to_the_others() {
+    let [first, second, third] = [(); 3].map(|()| Room::of_connection());
+    let (address, other_address, gateway) = (Room::of_address(), Room::of_address(), Room::of_gateway());
+    let (full, few) = (statuses(MAX_ITEMS), statuses(1));
+    let enter = |connection, address, request| at_once(for_items([connection, address, &gateway], request));
+
+    let held = enter(&first, &address, &full).unwrap();
+    assert!(enter(&first, &address, &full).is_none());
+    let _held = enter(&second, &address, &full).unwrap();
+    assert!(enter(&third, &address, &full).is_none());
+    assert!(enter(&third, &address, &few).is_some());
+    assert!(enter(&third, &other_address, &full).is_some());
+    drop(held);
+    assert!(enter(&third, &address, &full).is_some());
+}

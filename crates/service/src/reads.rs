@@ -1,0 +1,70 @@
+//! What reads cost a leader, and how it shares its disk among its callers.
+
+use sb_host::{Host, Job, Lane};
+use sb_protocol::{BundleId, NodeId};
+
+use crate::{FairQueue, Request};
+
+/// The cost of any call, which is all that a builder's read counts for: its slot bounds those.
+pub(crate) const CALL_COST: usize = 4;
+/// The most that one caller's unanswered reads may cost. Each caller has this to itself, and it has
+/// room for what a gateway has under way, for its watches, and for reads that it has given up.
+pub(crate) const CALLER_ALLOWANCE: usize = 4 * Request::READ_WINDOW;
+/// The reads from disk that run at a time. Those that wait can still be put in a fair order.
+const MAX_RUNNING: usize = 4;
+
+impl Request {
+    /// A gateway asks a leader no more while its unanswered reads cost this much.
+    pub const READ_WINDOW: usize = 1 << 15;
+
+    /// Roughly what answering it costs at `time_ms`, where looking up one key in memory costs 1.
+    pub fn read_cost(&self, time_ms: u64) -> usize {
+        CALL_COST
+            + match self {
+                Self::Look { keys, .. } => keys.len(),
+                Self::Status { ids, .. } => ids.iter().map(|id| Self::status_cost(id, time_ms)).sum(),
+                Self::Part(id) => Self::status_cost(id, time_ms),
+                Self::Header(_) | Self::Summaries { .. } => 16,
+                // Its signature is checked on the core thread.
+                Self::Cancel(_) => 128,
+                Self::PartProof(_) | Self::CommitProof(_) => 512,
+                Self::Block(_) | Self::Certificate { .. } => 2048,
+                _ => 0,
+            }
+    }
+
+    /// What looking up one id costs. Once it has expired, that may take the disk.
+    pub fn status_cost(id: &BundleId, time_ms: u64) -> usize {
+        if id.is_expired_at(time_ms) { 8 } else { 1 }
+    }
+}
+
+/// The reads from disk that a leader has been asked for.
+#[derive(Default)]
+pub(crate) struct DiskReads {
+    waiting: FairQueue<NodeId, Job>,
+    running: usize,
+}
+
+impl DiskReads {
+    pub(crate) fn add(&mut self, host: &mut dyn Host, caller: NodeId, cost: usize, read: Job) {
+        // Reads of one cost form a flow, so that a caller's small ones do not wait behind its blocks.
+        self.waiting.push(caller, cost as u64, cost, read);
+        self.start(host);
+    }
+
+    /// Notes that one has ended. It may be one that an earlier lead started.
+    pub(crate) fn end(&mut self, host: &mut dyn Host) {
+        self.running = self.running.saturating_sub(1);
+        self.start(host);
+    }
+
+    fn start(&mut self, host: &mut dyn Host) {
+        while self.running < MAX_RUNNING
+            && let Some(read) = self.waiting.pop()
+        {
+            self.running += 1;
+            host.spawn(Lane::Read, read);
+        }
+    }
+}
