@@ -241,3 +241,36 @@ fn the_report_says_which_code_checked_the_signatures() {
         assert!(String::from_utf8_lossy(&output.stdout).contains(&format!("were checked with {code}")));
     }
 }
+
+#[test]
+fn every_kind_of_attack_is_made_and_costs_the_honest_nothing_but_time() {
+    // With what must come of each: the figure in its report that cannot be 0.
+    let attacks = [
+        ("heavy_bundles", "", "failed"),
+        ("heavy_singles", "event = 'arena'", "applied"),
+        ("heavy_simulations", "event = 'arena'", "accepted"),
+        ("conflicting_programmes", "keys = 2", "accepted"),
+        ("conflicting_transfers", "keys = 2", "applied"),
+        ("watches", "keys = 2", "applied"),
+        ("receipts", "size = 100", "accepted"),
+        ("blocks", "size = 100", "accepted"),
+        ("new_events", "", "accepted"),
+        ("dust", "addresses = 2", "applied"),
+        ("forged", "", "refused"),
+        ("unfunded", "", "failed"),
+        ("replayed", "", "applied"),
+    ];
+    let mut tables =
+        "[[event]]\nname = 'arena'\nledger = 'ticketing-0'\nseats = 5000\nnumbered = true\nprice = 1\n"
+            .to_owned();
+    for (kind, more, _) in attacks {
+        tables +=
+            &format!("[[attack]]\nname = '{kind}'\ndo = '{kind}'\nrate = 20\nconnections = 2\n{more}\n");
+    }
+    let report = passing_run(5, &tables);
+    for (kind, _, figure) in attacks {
+        assert!(count(&report["attacks"][kind][figure]) > 0, "{kind}: {}", report["attacks"][kind]);
+    }
+    assert_eq!([&report["singles"]["failed"], &report["bundles"]["failed"]], [0, 0]);
+    assert!(count(&report["driver"]["receipts"]) > count(&report["driver"]["receipts_failed"]));
+}
