@@ -17,3 +17,7 @@ it hears any leader, since otherwise one team's outage would take every gateway 
 The errors are the existing 2001 and 2002, on which every client already moves on. Ours now do so without a pause until each gateway has had its turn.
 
 An outcome subscription is ended only when every group is lost. Ending it for one group would let a ledger that is down disturb those who wait for the others.
+
+**Measured** once, on real processes and a busy machine, with a throwaway client that sends 110 singles a second and tries the other gateway on any error.
+There were five partitions of each sort. The longest single took 1.39 s with its gateway cut off from everything, 1.02 s with it cut off from that ledger alone,
+1.38 s with it left beside one follower, and 1.45 s with it left beside the leader. Nothing was measured under overload, where a starved follower may look like a lost one.
