@@ -9,7 +9,7 @@ use sb_client::{
 use sb_execution::Rulebook;
 use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, eip712};
-use sb_service::{CallEvent, Caller, Message, Response, Route};
+use sb_service::{CallEvent, Caller, Message, Response, Route, Witness};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
@@ -56,6 +56,7 @@ pub struct Gateway {
     pub(crate) senders: Senders,
     pub(crate) counts: Counts,
     pub(crate) wait_counts: WaitCounts,
+    witness: Witness,
     outputs: Vec<Output>,
     seed: Seed,
     pub(crate) advanced_ms: u64,
@@ -78,6 +79,7 @@ impl Gateway {
             senders: Senders::new(&seed, now_ms),
             counts: Counts::default(),
             wait_counts: WaitCounts::default(),
+            witness: Witness::default(),
             outputs: Vec::new(),
             seed,
             advanced_ms: now_ms,
@@ -265,6 +267,7 @@ impl Process for Gateway {
         {
             match (message, self.groups.get_mut(&route.peer.group)) {
                 (Message::NotLeading, Some(group)) => group.reach.hear(route.peer.number, host.uptime_ms()),
+                (Message::Testimony(testimony), _) => self.witness.receive(host, route.peer, &testimony),
                 (message, _) => self.caller.receive(host, route, message),
             }
         }

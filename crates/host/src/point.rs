@@ -72,6 +72,8 @@ points! {
     RejoinedByLeader = "rejoined_by_leader",
     /// A restarted replica has heard from every other member.
     RejoinedByProbe = "rejoined_by_probe",
+    /// A replica has found that its group must stop, since acknowledged data may be gone.
+    StoppedForLoss = "stopped_for_loss",
     /// A checkpoint is durable.
     Checkpointed = "checkpointed",
     /// A replica has installed a peer's checkpoint.

@@ -112,10 +112,11 @@ impl<L: Governed> Hosted for Server<L> {
 impl From<ServerStatus> for RoleStatus {
     fn from(ServerStatus { replica, gauges, mut troubles, .. }: ServerStatus) -> Self {
         troubles.extend(troubles_of(&replica));
-        let health = match &replica.waiting_for {
-            Some(awaited) => Health::Down(format!("it waits for {awaited}")),
-            None if troubles.is_empty() => Health::Good,
-            None => Health::Degraded(troubles.join("; ")),
+        let health = match (&replica.stoppage, &replica.waiting_for) {
+            (Some(stoppage), _) => Health::Down(stoppage.to_string()),
+            (None, Some(awaited)) => Health::Down(format!("it waits for {awaited}")),
+            (None, None) if troubles.is_empty() => Health::Good,
+            (None, None) => Health::Degraded(troubles.join("; ")),
         };
         let series = |Gauge { name, ledger, value }| match ledger {
             Some(ledger) => (format!("{name}{{ledger=\"{ledger}\"}}"), value as f64),
@@ -158,6 +159,7 @@ fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
         ("good_voters", good_voters.count() as f64),
         ("diverged", u8::from(replica.standing == Standing::Diverged).into()),
         ("disputed_by", replica.disputed_by.len() as f64),
+        ("stopped_for_loss", f64::from(replica.stoppage.is_some())),
         ("commit_index", replica.commit_index as f64),
         ("applied_index", replica.applied_index as f64),
         ("checkpoint_index", replica.checkpoint_index as f64),

@@ -8,7 +8,8 @@ use sb_store::StoreConfig;
 pub struct ReplicaConfig {
     /// This replica.
     pub id: NodeId,
-    /// Whom to ask first, and who founds the group. The real membership is in the log.
+    /// The members by the network file: who founds the group, and whom a restarted replica must hear
+    /// whatever its disk says. The real membership is in the log.
     pub members: Vec<u16>,
     /// Names the network, so that another network's data directory is refused.
     pub network: Name,

@@ -5,16 +5,18 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// A group's members, as one entry of the log sets them.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Membership {
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    /// Rises with each override.
+    pub epoch: u64,
     /// The index of that entry; 0 on a replica that has not yet learnt of any.
-    pub(crate) index: u64,
+    pub index: u64,
     /// Those that vote and count towards a quorum.
-    pub(crate) voters: BTreeSet<u16>,
+    pub voters: BTreeSet<u16>,
     /// Those that are sent the log, and become voters when they have caught up.
-    pub(crate) learners: BTreeSet<u16>,
+    pub learners: BTreeSet<u16>,
     /// Former members. They are never listened to again, since their logs may have forked.
-    pub(crate) retired: BTreeSet<u16>,
+    pub retired: BTreeSet<u16>,
 }
 
 impl Membership {
@@ -23,6 +25,11 @@ impl Membership {
         let members = Self::deserialize(deserializer)?;
         let has_voter = !members.voters.is_subset(&members.learners);
         has_voter.then_some(members).ok_or_else(|| de::Error::custom("a group needs a voter"))
+    }
+
+    /// Greater for a newer membership.
+    pub(crate) fn recency(&self) -> (u64, u64) {
+        (self.epoch, self.index)
     }
 
     /// The voters and the learners.

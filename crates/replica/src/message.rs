@@ -1,7 +1,5 @@
 //! What replicas of one group say to each other.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use sb_host::{Channel, Host};
@@ -9,10 +7,11 @@ use sb_protocol::{NodeId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Membership, Standing,
+    Standing,
     consensus::Digest,
     keeper::Transfer,
     log::{Entry, Payload, Position},
+    probe::Answer,
 };
 
 /// A random number that names one run of a replica's process. Never 0.
@@ -81,25 +80,21 @@ impl Pong {
     /// Whether its terms leave room for another election.
     pub(crate) fn is_sound(&self) -> bool {
         let admitted_term = self.admitted_at.map_or(0, |position| position.term);
-        self.report.term.max(self.report.last.term).max(admitted_term) < MAX_COUNT
+        let Answer { term, last, .. } = self.report.answer;
+        term.max(last.term).max(admitted_term) < MAX_COUNT
     }
 }
 
-/// How a replica stands. To a restarted peer, it is the answer to a probe.
+/// How a replica stands.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub(crate) term: u64,
-    /// Where its log ends, or ended before it was damaged.
-    pub(crate) last: Position,
+    pub(crate) answer: Answer,
+    /// Where its log ends, without any part that damage has cut off.
+    pub(crate) last_index: u64,
     /// How much of its log it knows to be committed.
     pub(crate) commit: Position,
-    /// The highest index that it has heard was committed, whether or not it has the entry.
-    pub(crate) heard_commit: u64,
     /// The index of its last checkpoint.
     pub(crate) checkpoint: u64,
-    pub(crate) members: Membership,
-    /// The voters of any membership in its log that it does not know to be committed.
-    pub(crate) nominees: BTreeSet<u16>,
     pub(crate) standing: Standing,
     pub(crate) has_floor: bool,
     pub(crate) fsync_ms: u64,

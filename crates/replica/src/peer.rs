@@ -3,6 +3,7 @@
 use crate::{
     Standing,
     message::{Incarnation, Ping, Pong, Report},
+    probe::Progress,
     samples::Samples,
 };
 
@@ -24,6 +25,8 @@ pub(crate) struct Peer {
     /// 0 until it has answered.
     pub(crate) incarnation: Incarnation,
     pub(crate) report: Option<Report>,
+    /// The most of the committed log that any of its incarnations has said it held.
+    pub(crate) held: Progress,
     /// Its steady clock less this process's uptime. Kept while it is silent.
     pub(crate) clock_offset_ms: Option<i64>,
     pub(crate) pinged_at_ms: u64,
@@ -80,6 +83,7 @@ impl Peer {
         }
         self.newest_answer = number;
         self.heard_at_ms = now_ms;
+        self.held = self.held.max(pong.report.answer.held);
         self.report = Some(pong.report.clone());
         self.round_trips_ms.push(now_ms - sent_ms);
         self.read_clock(pong, now_ms, own_offset_ms);

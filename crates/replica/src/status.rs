@@ -1,8 +1,14 @@
 //! What a replica says about itself to operators.
 
+use std::fmt;
+
+use sb_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Consensus, Local};
+use crate::{
+    consensus::{Consensus, Local},
+    probe::Loss,
+};
 
 /// How far a replica has come since it started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,13 +34,15 @@ pub enum Standing {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// This replica, as `group/number`.
-    pub id: sb_protocol::NodeId,
+    pub id: NodeId,
     /// How far it has come.
     pub standing: Standing,
     /// What it waits for, in words. `None` in good standing under a leader.
     pub waiting_for: Option<String>,
     /// The members whose state differs from its own, while no majority has shown who is right.
     pub disputed_by: Vec<u16>,
+    /// Present while its group is stopped because acknowledged data may be gone.
+    pub stoppage: Option<Stoppage>,
     /// Whether it leads.
     pub leading: bool,
     /// The leader, as far as it knows.
@@ -61,6 +69,30 @@ pub struct ReplicaStatus {
     pub clock_ahead_of_group_ms: i64,
     /// How far the group's time is ahead of this machine's wall clock.
     pub group_ahead_of_wall_ms: i64,
+}
+
+/// Why a group has stopped rather than go back, and what an operator can do. It displays as just that.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stoppage {
+    /// What is known.
+    pub loss: Loss,
+    /// The replica to override, which has the longest log. `None` if no replica has a state.
+    pub survivor: Option<NodeId>,
+}
+
+impl fmt::Display for Stoppage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "its group has stopped, because acknowledged data may be gone: {}. ", self.loss)?;
+        match self.survivor {
+            Some(id) => {
+                write!(
+                    f,
+                    "Otherwise the only way on is `superbuilder admin override {id} --accept-data-loss`"
+                )
+            }
+            None => write!(f, "No replica has a state to go on from, so an override needs a backup first"),
+        }
+    }
 }
 
 /// One member, as a replica sees it.
@@ -101,6 +133,7 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
              that is down, or correct the wrong ones and run `superbuilder admin rebuild` on them"
         ),
         Standing::Good if consensus.leader().is_some() => return None,
+        _ if consensus.stoppage().is_some() => "a disk that it has lost, or an operator's override".into(),
         Standing::Good => "a leader, which takes a majority in good standing".into(),
         Standing::Retired => "nothing: it has been removed from its group".into(),
         Standing::Loading => "its state to load".into(),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use sb_host::Host;
 use sb_protocol::{
-    Bundle, BundleId, CheckedBundle, Name, Network, NodeId, Refusal, SignedBundle, Status, WaitingFor, wire,
+    Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
+    WaitingFor, wire,
 };
 use sb_replica::{Machine, Replica, Ticket};
 use sb_store::{Store, StoreError};
@@ -69,6 +70,9 @@ pub trait Leader: Sized {
 
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::Core) -> Pulse;
+
+    /// The key with which the group signs.
+    fn key(core: &Self::Core) -> &GroupKey;
 
     /// Adds to a node's gauges.
     fn gauges(&self, core: &Self::Core, gauges: &mut Vec<Gauge>) {}

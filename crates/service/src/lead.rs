@@ -8,7 +8,7 @@ use sb_replica::{Barrier, Ticket};
 
 use crate::{
     BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route,
-    Trouble, Verdicts,
+    Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
@@ -47,6 +47,7 @@ enum Awaited {
 
 pub(crate) struct Lead<L> {
     pub(crate) role: L,
+    pub(crate) witness: Witness,
     senders: Senders,
     gathered: Gathered,
     /// The weight that has been taken in, and is not yet in the core.
@@ -63,6 +64,7 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         Self {
             role: L::new(cx),
+            witness: Witness { marks: cx.machine().0.marks.clone() },
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -335,6 +337,9 @@ impl<L: Leader> Lead<L> {
             self.tidied_second = second;
             let kept_ms = cx.network.retention_s.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
             let prune_before_ms = time_ms.saturating_sub(kept_ms);
+            if self.witness.marks != cx.machine().0.marks {
+                cx.propose_any(&Command::Witness(self.witness.marks.clone()));
+            }
             cx.propose_any(&Command::Tidy { prune_before_ms, builder_groups: cx.network.builders.len() });
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms

@@ -24,7 +24,7 @@
 //!
 //! # What is persisted
 //!
-//! Final statuses, in stream 0 of the store, the group's time, and how many builder groups its
+//! Final statuses, in stream 0 of the store, the group's time, other groups' marks (see [`Witness`]), and how many builder groups its
 //! leaders have known of. A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod answers;
@@ -45,6 +45,7 @@ mod reads;
 mod route;
 mod server;
 mod statuses;
+mod witness;
 
 pub use cache::Cache;
 pub use caller::{CallEvent, CallId, Caller};
@@ -60,6 +61,7 @@ pub use route::Route;
 pub use sb_protocol::Pulse;
 pub use server::Server;
 pub use statuses::{StatusReader, Statuses};
+pub use witness::{Marks, SignedMark, Testimony, Witness};
 
 /// The target under which leaders log each bundle's steps, at the level `debug`.
 pub const BUNDLE_LOG: &str = "bundle";

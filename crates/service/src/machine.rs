@@ -7,7 +7,7 @@ use sb_replica::Machine;
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Statuses;
+use crate::{Marks, Statuses};
 
 /// The first stream of the store that a [`Core`] may use.
 pub const FIRST_FREE_STREAM: u8 = 4;
@@ -60,6 +60,8 @@ pub enum Command<C> {
         /// How many builder groups the leader knows of.
         builder_groups: usize,
     },
+    /// Keeps these marks of other groups, in place of their earlier ones.
+    Witness(Marks),
     /// One of the role's own.
     Own(C),
 }
@@ -112,12 +114,15 @@ pub struct GroupMachine<C> {
     pub time_ms: u64,
     /// The most builder groups that any leader has known of.
     pub(crate) builder_groups: usize,
+    /// What it has witnessed of other groups.
+    pub(crate) marks: Marks,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head<'a> {
     time_ms: u64,
     builder_groups: usize,
+    marks: Marks,
     ledgers: Vec<Name>,
     core: Option<&'a [u8]>,
 }
@@ -125,8 +130,8 @@ struct Head<'a> {
 impl<C: Core> GroupMachine<C> {
     fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers)?;
-        let Head { time_ms, builder_groups, core, .. } = head;
-        Ok(Self { core: C::open(setup, store, core)?, statuses, time_ms, builder_groups })
+        let Head { time_ms, builder_groups, marks, core, .. } = head;
+        Ok(Self { core: C::open(setup, store, core)?, statuses, time_ms, builder_groups, marks })
     }
 
     /// Applies a command that a leader gave at `time_ms`.
@@ -160,6 +165,7 @@ impl<C: Core> GroupMachine<C> {
                 change.statuses.tidy(change.store, time_ms.saturating_sub(RETIRE_AFTER_MS), prune_before_ms);
                 tidied = true;
             }
+            Command::Witness(marks) => self.marks = marks,
             Command::Own(command) => event = Some(core.apply(&mut change, command)),
         }
         Applied { outcomes: change.outcomes, event, tidied }
@@ -187,6 +193,6 @@ impl<C: Core> Machine for GroupMachine<C> {
         let core = self.core.head();
         // As `Bytes`, so that it is copied whole and not byte by byte.
         let core = Some(bytes::Bytes::from(core));
-        wire::encode(&(self.time_ms, self.builder_groups, &self.statuses.ledgers, core))
+        wire::encode(&(self.time_ms, self.builder_groups, &self.marks, &self.statuses.ledgers, core))
     }
 }

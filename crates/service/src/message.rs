@@ -11,6 +11,8 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Testimony;
+
 /// A message between roles.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
@@ -38,6 +40,8 @@ pub enum Message {
     Relayed { behind: Vec<NodeId>, ahead: Vec<NodeId>, message: Bytes },
     /// Any other replica's answer to a gateway's ping. By these a gateway tells an election from being cut off.
     NotLeading,
+    /// Between a group and the witnesses of how far it has come.
+    Testimony(Testimony),
 }
 
 impl Message {

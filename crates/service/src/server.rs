@@ -7,13 +7,15 @@ use sb_protocol::{BundleId, Name, Network, NodeId};
 use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
-    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus, Trouble,
+    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus,
+    Testimony, Trouble,
     checker::{CheckedHere, Checker, check_here},
     context::{Office, ReadDone},
     desk::{Desk, RecentCalls},
     health,
     lead::Lead,
     lobby::Lobby,
+    witness::{self, Marking},
 };
 
 /// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
@@ -30,6 +32,7 @@ pub struct Server<L: Leader> {
     recent_calls: RecentCalls,
     /// Answers to gateways' polls, each with the index of the state that it was read from.
     unconfirmed_polls: VecDeque<(u64, NodeId, Message)>,
+    marking: Marking,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
     log_ahead_ms: u64,
 }
@@ -53,6 +56,7 @@ impl<L: Leader> Server<L> {
             lead: None,
             recent_calls: RecentCalls::default(),
             unconfirmed_polls: VecDeque::new(),
+            marking: Marking::default(),
             log_ahead_ms: 0,
         })
     }
@@ -75,6 +79,7 @@ impl<L: Leader> Server<L> {
     /// Takes another description of the network, if it is newer.
     pub fn set_network(&mut self, network: Arc<Network>) {
         if network.revision > self.network.revision {
+            self.replica.set_listed(network.members(self.group).unwrap_or_default());
             self.network = network;
         }
     }
@@ -218,6 +223,7 @@ impl<L: Leader> Server<L> {
             Message::Check { job, bundles } if from.group == self.group => {
                 return check_here(host, &self.network, (job, Some(from)), bundles);
             }
+            Message::Testimony(testimony) => return self.hear_testimony(host, from, &testimony),
             Message::Poll { ids } if from.is_gateway() => return self.answer_poll(from, &ids),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
             _ => {}
@@ -225,6 +231,17 @@ impl<L: Leader> Server<L> {
         match &mut self.lobby {
             Some(lobby) => lobby.keep(route, message),
             None => self.serve_as_leader(host, route, message),
+        }
+    }
+
+    fn hear_testimony(&mut self, host: &mut dyn Host, from: NodeId, testimony: &Testimony) {
+        match (testimony, &mut self.lead, self.replica.machine()) {
+            (&Testimony::Show(shown), ..) => {
+                self.marking.check(host, &self.network, &mut self.replica, (from, shown))
+            }
+            (_, Some((lead, _)), _) => lead.witness.receive(host, from, testimony),
+            (Testimony::Ask, None, Some((machine, _))) => witness::show(host, &machine.marks, from),
+            _ => {}
         }
     }
 
@@ -321,6 +338,8 @@ impl<L: Leader> Process for Server<L> {
                 lead.advance(cx)
             });
             if !self.drain(host)? {
+                let key = self.replica.machine().map(|(machine, _)| L::key(&machine.core));
+                self.marking.advance(host, &self.network, &self.replica, key);
                 return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
             }
         }

@@ -22,7 +22,9 @@ fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass(0..400, &Focus::default());
     // Only a faulty builder sends a bad certificate, and only a ledger's own rules can be broken.
-    for point in Point::ALL.iter().filter(|&&point| point != Point::BadCertificate) {
+    for point in
+        Point::ALL.iter().filter(|point| ![Point::BadCertificate, Point::StoppedForLoss].contains(point))
+    {
         assert!(tally.points.contains_key(point), "{point:?} was never reached");
     }
     for reason in Reason::ALL.iter().filter(|&&reason| reason != Reason::RuleBroken) {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use sb_execution::Rulebook;
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Refusal, Status, WaitingFor};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, GroupKey, Name, Refusal, Status, WaitingFor};
 use sb_replica::Ticket;
 use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response, Route};
 
@@ -161,6 +161,10 @@ impl Leader for BuilderLeader {
             None if self.round.held.prospect(id).is_some() => WaitingFor::Hold,
             None => WaitingFor::Slot,
         }
+    }
+
+    fn key(queue: &Queue) -> &GroupKey {
+        &queue.setup.key
     }
 
     fn pulse(queue: &Queue) -> Pulse {

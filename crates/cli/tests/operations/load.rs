@@ -66,16 +66,27 @@ impl Load {
         .await;
     }
 
+    /// Stops sending, and asks no more about what was sent.
+    pub(crate) fn abandon(self) {
+        self.sending.abort();
+    }
+
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
     pub(crate) async fn check(self) -> Vec<Ended> {
         self.stop.send_replace(true);
         self.sending.await.unwrap();
         let ended = self.ended.lock().unwrap().clone();
+        Self::still_stands(&self.client, self.money, &ended).await;
+        ended
+    }
+
+    /// The check, of all the traffic that has paid on `money`.
+    pub(crate) async fn still_stands(client: &Client, money: Name, ended: &[Ended]) {
         for chunk in ended.chunks(100) {
             let mut checks = JoinSet::new();
             for Ended { id, bundle, status } in chunk.iter().cloned() {
-                let client = self.client.clone();
+                let client = client.clone();
                 checks.spawn(async move {
                     assert_eq!(client.send(bundle).await, Ok(id));
                     assert_eq!(client.wait(id).await.unwrap().status, status);
@@ -85,14 +96,12 @@ impl Load {
         }
         let applied = ended.iter().filter(|ended| matches!(ended.status, Status::Applied { .. }));
         let tickets = applied.clone().filter(|ended| ended.id.single_on().is_none()).count() as u64;
-        let (event, account) = merchant(self.money);
-        let takings = self.client.call(api::GetBalance { ledger: self.money, account }).await.unwrap().value;
+        let (event, account) = merchant(money);
+        let takings = client.call(api::GetBalance { ledger: money, account }).await.unwrap().value;
         // A scenario's merchant opens with 1, so that its account is stored.
         assert_eq!(takings, 1 + applied.count() as u64 * Genesis::MERCHANT_PRICE);
-        let event =
-            self.client.call(api::GetEvent { ledger: TICKETING, event }).await.unwrap().value.unwrap();
+        let event = client.call(api::GetEvent { ledger: TICKETING, event }).await.unwrap().value.unwrap();
         assert_eq!(event.seats - event.seats_left, tickets);
-        ended
     }
 }
 

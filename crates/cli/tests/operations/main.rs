@@ -8,6 +8,7 @@ mod interruptions;
 mod load;
 mod local;
 mod logs;
+mod losses;
 mod mistakes;
 mod nodes;
 mod state;

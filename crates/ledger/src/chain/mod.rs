@@ -175,7 +175,7 @@ pub struct Chain {
     network: Name,
     ledger: Name,
     slot_ms: u64,
-    key: GroupKey,
+    pub(crate) key: GroupKey,
     rules: Arc<dyn Rules>,
     head: Head,
     state: HeldState,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use sb_execution::Rulebook;
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, NodeId, Refusal, WaitingFor};
+use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, GroupKey, NodeId, Refusal, WaitingFor};
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
 
@@ -132,6 +132,10 @@ impl Leader for LedgerLeader {
 
     fn waiting_for(&self, _: &Context, _: &BundleId) -> WaitingFor {
         WaitingFor::Slot
+    }
+
+    fn key(chain: &Chain) -> &GroupKey {
+        &chain.key
     }
 
     fn pulse(chain: &Chain) -> Pulse {

@@ -101,7 +101,7 @@ impl Consensus {
     }
 
     pub(super) fn hear_leader(&mut self, leader: u16, now_ms: u64) {
-        self.mend.has_followed = true;
+        (self.mend.has_followed, self.vigil.has_served) = (true, true);
         (self.election.leader, self.election.overdue_at_ms) =
             (Some((leader, now_ms)), Some(now_ms + MISSED_HEARTBEAT_MS));
         (self.election.round, self.election.has_stood, self.election.campaigns) = (Round::Waiting, false, 0);

@@ -37,9 +37,8 @@ impl Consensus {
     fn acquaintances(&self) -> BTreeSet<u16> {
         let members = self.newest_members();
         let mut numbers: BTreeSet<u16> = members.all().chain(self.nominees()).collect();
-        if !self.has_reached_floor() {
-            numbers.extend(&self.config.members);
-            numbers.extend(self.reports().flat_map(|report| &report.nominees));
+        if !self.has_reached_floor() || self.leader().is_none() {
+            numbers.extend(self.awaited());
         }
         numbers.retain(|number| *number != self.me() && !members.retired.contains(number));
         numbers
@@ -83,13 +82,10 @@ impl Consensus {
 
     pub(super) fn report(&self, now_ms: u64) -> Report {
         Report {
-            term: self.raft.term,
-            last: self.claimed_last(),
+            answer: self.answer(),
+            last_index: self.log().last().index,
             commit: self.log().position(self.commit()).expect("the log holds its commit"),
-            heard_commit: self.heard_commit(),
             checkpoint: self.local.checkpoint,
-            members: self.members.clone(),
-            nominees: self.nominees(),
             standing: self.standing(),
             has_floor: self.floor.is_some(),
             fsync_ms: self.writer.fsync_ms(now_ms),
@@ -111,14 +107,17 @@ impl Consensus {
                 self.probe(host);
             }
         }
-        if pong.report.members.retired.contains(&self.me()) {
+        if pong.report.answer.members.retired.contains(&self.me()) {
             self.is_retired = true;
             self.step_aside(0);
         }
         self.hear_digest(from, pong.digest, now_ms);
+        self.hear_evidence(&pong.report.answer);
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
         // There may be no leader to say so, as when one has just committed its own removal.
-        if self.lead.is_none() && self.log().passes_through(pong.report.commit) {
+        // After a fork, the same position may name another entry.
+        let is_same_history = !pong.report.answer.evidence.has_forked && !self.evidence.has_forked;
+        if self.lead.is_none() && is_same_history && self.log().passes_through(pong.report.commit) {
             self.raft.raft_log.commit_to(pong.report.commit.index);
             self.absorb();
         }

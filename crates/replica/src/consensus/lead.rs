@@ -98,6 +98,8 @@ impl Consensus {
             check_quorum_at_ms: now_ms + self.quorum_timeout_ms(now_ms) + self.writer.fsync_ms(now_ms),
             hand_over_until_ms: None,
         });
+        self.vigil.has_served = true;
+        self.append(&Payload::Lead(host.random()));
     }
 
     /// The entry that opened the present lead, unless there is none or it is being handed over.

@@ -12,6 +12,7 @@ use super::{Consensus, raft_id};
 use crate::{
     Membership, Operation, OperationError, Standing,
     log::{Payload, Position},
+    probe::Evidence,
 };
 
 impl Consensus {
@@ -19,7 +20,7 @@ impl Consensus {
     fn memberships_after(&self, index: u64) -> impl Iterator<Item = &Membership> {
         self.log().after(index).filter_map(|entry| match &entry.payload {
             Payload::Members(members) => Some(members),
-            Payload::Blank | Payload::Command(_) => None,
+            Payload::Blank | Payload::Command(_) | Payload::Lead(_) => None,
         })
     }
 
@@ -63,6 +64,11 @@ impl Consensus {
             // Until followers hear of the commit, they need a majority of the old voters to elect.
             self.raft.bcast_heartbeat();
         }
+    }
+
+    /// Takes the members that a newer network file lists.
+    pub(crate) fn set_listed(&mut self, members: &[u16]) {
+        self.config.members = members.to_vec();
     }
 
     pub(crate) fn operate(
@@ -158,11 +164,12 @@ impl Consensus {
         if self.is_loyal(now_ms) {
             return Err(OperationError::HasLeader);
         }
-        self.step_aside(self.reports().map(|report| report.term).fold(self.raft.term, u64::max) + 1);
+        self.step_aside(self.reports().map(|report| report.answer.term).fold(self.raft.term, u64::max) + 1);
         let position = Position { term: self.raft.term, index: self.log().last().index + 1 };
         let known = self.memberships_after(self.commit()).chain([&self.members, self.newest_members()]);
         let known = known.flat_map(|members| members.all().chain(members.retired.iter().copied()));
         let members = Membership {
+            epoch: self.with_probe(|peer| peer.report.as_ref(), |probe| probe.next_epoch()),
             index: position.index,
             voters: [self.me()].into(),
             learners: BTreeSet::new(),
@@ -172,6 +179,7 @@ impl Consensus {
         self.raft.raft_log.append(&[Payload::Members(members).to_raft(position)]);
         self.raft.raft_log.commit_to(position.index);
         self.absorb();
+        self.evidence = Evidence::default();
         self.trust_disk();
         Ok(())
     }

@@ -12,6 +12,7 @@ use super::Consensus;
 use crate::{
     log::{Chain, Entry, Position, Salvage},
     message::Message,
+    peer::Peer,
     wal::{Claim, Summary},
 };
 
@@ -64,6 +65,12 @@ impl Consensus {
         self.mend.wanted.as_ref().map(|(position, _)| position.index)
     }
 
+    /// The index of an entry that every peer has said it lacks.
+    pub(super) fn lost_index(&self) -> Option<u64> {
+        let (position, lacking) = self.mend.wanted.as_ref()?;
+        (self.awaited().is_subset(lacking) && !self.is_stranded()).then_some(position.index)
+    }
+
     /// Joins loose entries to the log if they reach the floor, and otherwise asks for what is missing.
     pub(super) fn mend_log(&mut self, host: &mut dyn Host) {
         let Some(floor) = self.floor.filter(|_| !self.has_reached_floor() && self.leader().is_none()) else {
@@ -75,7 +82,7 @@ impl Consensus {
             Chain::Gap(gap) => {
                 self.mend.wanted.take_if(|(wanted, _)| *wanted != gap);
                 self.mend.wanted.get_or_insert((gap, BTreeSet::new()));
-                for number in self.witnesses() {
+                for number in self.awaited() {
                     Message::WantEntries(gap).send(host, self.config.id, number);
                 }
             }
@@ -126,7 +133,7 @@ impl Consensus {
         }
         lacking.insert(from);
         let lacking = lacking.clone();
-        if self.witnesses().is_subset(&lacking) {
+        if self.awaited().is_subset(&lacking) {
             self.give_up_on(host, gap);
         }
     }
@@ -136,7 +143,7 @@ impl Consensus {
         if self.reports().any(|report| report.checkpoint >= gap.index) {
             self.dropped_up_to = self.dropped_up_to.max(gap.index);
         } else if let Some(claim) = self.mend.claim.filter(|claim| claim.last >= gap)
-            && !self.may_be_committed(gap)
+            && !self.with_probe(Peer::fresh_report, |probe| probe.may_be_committed(gap))
         {
             let last = self.mend.salvage.newest_before(gap).unwrap_or(Position::EMPTY);
             self.mend.claim = Some(Claim { last, ..claim });
@@ -144,17 +151,5 @@ impl Consensus {
             self.notice_progress();
             self.probe(host);
         }
-    }
-
-    /// Whether a majority may once have held the entry, counting damaged and empty disks as holders.
-    fn may_be_committed(&self, entry: Position) -> bool {
-        let may_have_held = |number: &u16| {
-            let report = self.peers.get(number).and_then(|peer| peer.fresh_report());
-            report.is_none_or(|report| report.last >= entry || report.last == Position::EMPTY)
-        };
-        let holders = 1 + self.witnesses().into_iter().filter(may_have_held).count();
-        entry.index <= self.heard_commit()
-            || self.reports().any(|report| entry.index <= report.heard_commit)
-            || holders >= self.newest_members().majority()
     }
 }

@@ -8,6 +8,7 @@ mod election;
 mod fitness;
 mod gossip;
 mod lead;
+mod loss;
 mod members;
 mod mend;
 mod outbox;
@@ -24,7 +25,8 @@ use sb_protocol::sabotage::Bug;
 
 pub(crate) use self::divergence::Digest;
 use self::{
-    divergence::Comparisons, election::Election, lead::Lead, mend::Mend, outbox::Outbox, rejoin::Floor,
+    divergence::Comparisons, election::Election, lead::Lead, loss::Vigil, mend::Mend, outbox::Outbox,
+    rejoin::Floor,
 };
 use crate::{
     Membership, ReplicaConfig, Standing,
@@ -32,8 +34,9 @@ use crate::{
     log::{Anchor, Entry, Log, Payload, Position},
     message::{Incarnation, Message, RaftMessage},
     peer::Peer,
+    probe::Evidence,
     samples::Peak,
-    wal::{Recovered, Summary, Writer, Written},
+    wal::{Recovered, Writer, Written},
 };
 
 /// The most appends that a follower may leave unacknowledged.
@@ -70,6 +73,8 @@ pub(crate) struct Consensus {
     local: Local,
     /// `None` until the replica knows what it may have forgotten.
     floor: Option<Floor>,
+    evidence: Evidence,
+    vigil: Vigil,
     mend: Mend,
     comparisons: Comparisons,
     election: Election,
@@ -128,6 +133,8 @@ impl Consensus {
             clock: Clock::new(host),
             local: Local { absence: Some(Standing::Loading), applied: 0, digest: None, checkpoint: 0 },
             floor: None,
+            evidence: Evidence::default(),
+            vigil: Vigil::default(),
             mend: Mend::default(),
             comparisons: Comparisons::default(),
             election: Election::default(),
@@ -151,6 +158,7 @@ impl Consensus {
         self.writer.inherit(segments);
         self.writer.summarize();
         (self.raft.term, self.raft.vote) = (summary.term, summary.vote);
+        self.evidence = summary.evidence;
         self.replace_log(entries.log_up_to(anchor.position), anchor);
         self.rebuild_log(entries, &summary);
         if is_damaged || self.mend.claim.is_some() {
@@ -304,6 +312,7 @@ impl Consensus {
             self.ping_all(host);
             self.compact(host);
             self.mend_log(host);
+            self.watch_for_loss(host);
             self.promote_learner();
             self.consider_fitness(host);
         }
@@ -329,11 +338,6 @@ impl Consensus {
         let last = self.writer.written(host, written);
         self.raft.on_persist_entries(last.index, last.term);
         self.absorb();
-    }
-
-    fn summary(&self) -> Summary {
-        let (term, vote) = (self.raft.term, self.raft.vote);
-        Summary { term, vote, commit: self.commit(), last: self.log().last(), claim: self.mend.claim }
     }
 
     /// Drops the entries that every member's checkpoint covers, and any beyond the bound.

@@ -9,7 +9,7 @@ use sb_protocol::sabotage::Bug;
 use super::{Consensus, number_of};
 use crate::{
     message::{Incarnation, Message, RaftMessage},
-    wal::BatchNumber,
+    wal::{BatchNumber, Summary},
 };
 
 /// The most messages that wait for the disk. More are dropped, as the network might drop them.
@@ -76,6 +76,11 @@ impl Consensus {
         for Held { message, .. } in due {
             self.send_raft(host, &message);
         }
+    }
+
+    fn summary(&self) -> Summary {
+        let (term, vote, claim, evidence) = (self.raft.term, self.raft.vote, self.mend.claim, self.evidence);
+        Summary { term, vote, commit: self.commit(), last: self.log().last(), claim, evidence }
     }
 
     fn batch_that_bears_out(&self, message: &eraftpb::Message) -> BatchNumber {

@@ -8,7 +8,13 @@ use std::collections::BTreeSet;
 use sb_host::{Host, Point};
 
 use super::Consensus;
-use crate::{Membership, Standing, log::Position, message::Report};
+use crate::{
+    Membership, Standing,
+    log::Position,
+    message::Report,
+    peer::Peer,
+    probe::{Answer, Probe, Progress, Verdict},
+};
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Floor {
@@ -45,6 +51,7 @@ impl Consensus {
     pub(super) fn has_floor_on_disk(&self) -> bool {
         let is_durable = |index: u64| index.min(self.log().last().index) <= self.raft.raft_log.persisted;
         self.floor.is_some_and(|floor| floor.is_reached && is_durable(floor.last.index))
+            && self.writer.durable() >= self.vigil.restored_batch
     }
 
     /// The index that the log must come up to, if it has not yet.
@@ -62,6 +69,10 @@ impl Consensus {
         {
             floor.is_reached = true;
             self.mend.finish();
+            if std::mem::take(&mut self.evidence.has_forgotten) {
+                self.writer.summarize();
+                self.vigil.restored_batch = self.writer.latest();
+            }
         }
     }
 
@@ -85,10 +96,10 @@ impl Consensus {
 
     /// Sets or lowers the floor if the answers so far allow it, or a leader's admission does.
     pub(super) fn seek_floor(&mut self, host: &mut dyn Host, admitted_at: Option<Position>) {
-        if self.has_reached_floor() || self.is_retired {
+        if self.has_reached_floor() || self.is_retired || self.evidence.has_forked {
             return;
         }
-        match (self.floor_from_answers(host.uptime_ms()), admitted_at, &mut self.floor) {
+        match (self.floor_from_answers(), admitted_at, &mut self.floor) {
             (Some((term, floor)), _, None) => {
                 host.reach(Point::RejoinedByProbe);
                 self.set_floor(term, floor);
@@ -120,49 +131,58 @@ impl Consensus {
         self.floor = Some(Floor { last: self.log().last(), commit: self.commit(), is_reached: true });
     }
 
-    fn floor_from_answers(&self, now_ms: u64) -> Option<(u64, Floor)> {
-        if self.newest_members().voters.is_empty() || !self.unanswered().is_empty() {
-            return None;
+    /// The answer that this replica gives to a probe.
+    pub(super) fn answer(&self) -> Answer {
+        let held = self.log().position(self.commit().min(self.raft.raft_log.persisted));
+        Answer {
+            term: self.raft.term,
+            last: self.claimed_last(),
+            heard_commit: self.heard_commit(),
+            held: Progress { epoch: self.members.epoch, position: held.unwrap_or_default() },
+            seen: self.peers.iter().map(|(&number, peer)| (number, peer.held)).collect(),
+            evidence: self.evidence,
+            members: self.members.clone(),
+            nominees: self.nominees(),
+            listed: self.config.members.iter().copied().collect(),
         }
-        let own = self.report(now_ms);
-        let answers: Vec<&Report> = self.answers().chain([&own]).collect();
-        let term = answers.iter().map(|answer| answer.term).max()?;
-        let last = answers.iter().map(|answer| answer.last).max()?;
-        let commit = answers.iter().map(|answer| answer.heard_commit).max()?;
-        // Otherwise committed entries are gone from every disk, and only an operator may accept that.
-        let holds_commit = answers.iter().any(|answer| answer.last.index >= commit);
-        holds_commit.then_some((term, Floor { last, commit: commit.min(last.index), is_reached: false }))
     }
 
-    fn answers(&self) -> impl Iterator<Item = &Report> {
-        self.witnesses().into_iter().filter_map(|number| self.peers.get(&number)?.fresh_report())
+    /// Asks something of this replica's own answer, together with each peer's `chosen` report.
+    pub(super) fn with_probe<T>(
+        &self,
+        chosen: impl Fn(&Peer) -> Option<&Report>,
+        ask: impl FnOnce(&Probe) -> T,
+    ) -> T {
+        let own = self.answer();
+        let heard = self.peers.iter().filter_map(|(&number, peer)| Some((number, &chosen(peer)?.answer)));
+        ask(&Probe { me: self.me(), answers: heard.chain([(self.me(), &own)]).collect() })
+    }
+
+    fn floor_from_answers(&self) -> Option<(u64, Floor)> {
+        match self.with_probe(Peer::fresh_report, |probe| probe.verdict()) {
+            Verdict::Floor { term, last, commit } if self.unanswered().is_empty() => {
+                Some((term, Floor { last, commit, is_reached: false }))
+            }
+            _ => None,
+        }
     }
 
     /// The members whose answer to the probe is still missing.
     pub(crate) fn unanswered(&self) -> Vec<u16> {
         let is_missing = |number: &u16| self.peers.get(number).and_then(|peer| peer.fresh_report()).is_none();
-        self.witnesses().into_iter().filter(is_missing).collect()
+        self.awaited().into_iter().filter(is_missing).collect()
     }
 
-    /// Every other replica that may have been in a quorum since the newest committed membership.
-    pub(super) fn witnesses(&self) -> BTreeSet<u16> {
-        let members = self.newest_members();
-        let mut witnesses = self.nominees();
-        witnesses.extend(&members.voters);
-        // The disk may be from a time when this replica was alone, as after an override. Then only
-        // the operator's list can say who else may know better.
-        if members.voters.len() == 1 {
-            witnesses.extend(&self.config.members);
-        }
-        let reports = members.voters.iter().filter_map(|voter| self.peers.get(voter)?.report.as_ref());
-        witnesses.extend(reports.flat_map(|report| &report.nominees));
-        witnesses.retain(|number| *number != self.me() && !members.retired.contains(number));
-        witnesses
+    /// Every other replica that may hold what this one lacks, by all that it has heard.
+    pub(super) fn awaited(&self) -> BTreeSet<u16> {
+        let mut awaited = self.with_probe(|peer| peer.report.as_ref(), |probe| probe.awaited());
+        awaited.remove(&self.me());
+        awaited
     }
 
     /// The newest membership that this replica or any peer knows to be committed.
     pub(super) fn newest_members(&self) -> &Membership {
-        let heard = self.reports().map(|report| &report.members);
-        heard.chain([&self.members]).max_by_key(|members| members.index).unwrap_or(&self.members)
+        let heard = self.reports().map(|report| &report.answer.members);
+        heard.chain([&self.members]).max_by_key(|members| members.recency()).unwrap_or(&self.members)
     }
 }

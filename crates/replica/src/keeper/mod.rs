@@ -179,7 +179,7 @@ impl<M: Machine> Keeper<M> {
         }
         if started.has_diverged {
             self.state = State::Diverged;
-        } else if self.checkpoint.is_some() || (self.founding.position == Position::FOUNDED && !was_lost) {
+        } else if self.checkpoint.is_some() || (self.is_founder() && !was_lost) {
             self.load(host);
         } else {
             self.begin_fetch(host);
@@ -324,9 +324,10 @@ impl<M: Machine> Keeper<M> {
         let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
         assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
         running.applied.position = entry.position;
+        running.applied.lineage.extend(entry);
         running.fresh_bytes += entry.bytes();
         match &entry.payload {
-            Payload::Blank => {}
+            Payload::Blank | Payload::Lead(_) => {}
             Payload::Members(members) => running.applied.members = members.clone(),
             Payload::Command(command) => {
                 let applied = running.machine.apply(&mut running.store, command);
@@ -348,6 +349,16 @@ impl<M: Machine> Keeper<M> {
     pub(crate) fn machine(&self) -> Option<(&M, &Store)> {
         let State::Running(running) = &self.state else { return None };
         Some((&running.machine, &running.store))
+    }
+
+    /// What the machine has applied.
+    pub(crate) fn applied(&self) -> Option<&Anchor> {
+        let State::Running(running) = &self.state else { return None };
+        Some(&running.applied)
+    }
+
+    pub(crate) fn is_founder(&self) -> bool {
+        self.founding.position == Position::FOUNDED
     }
 
     pub(crate) fn local(&self) -> Local {

@@ -5,13 +5,15 @@ use raft::eraftpb::{self, EntryType};
 use sb_protocol::wire;
 use serde::{Deserialize, Serialize};
 
-use crate::Membership;
+use crate::{Membership, lineage::Lineage};
 
 /// Names one entry, and with it the whole log up to it. Newer logs end at greater positions.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
-    pub(crate) term: u64,
-    pub(crate) index: u64,
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The term of the leader that wrote it.
+    pub term: u64,
+    /// Its place in the log, from 1.
+    pub index: u64,
 }
 
 impl Position {
@@ -27,6 +29,7 @@ pub(crate) struct Anchor {
     pub(crate) position: Position,
     #[serde(deserialize_with = "Membership::decode_with_voter")]
     pub(crate) members: Membership,
+    pub(crate) lineage: Lineage,
 }
 
 /// What an entry says.
@@ -38,6 +41,8 @@ pub(crate) enum Payload {
     Command(Bytes),
     /// The members from here on.
     Members(#[serde(deserialize_with = "Membership::decode_with_voter")] Membership),
+    /// The random number of the lead that has just begun.
+    Lead(u64),
 }
 
 /// One entry. It names the one before it, so a log can be rebuilt from entries found in any order.
@@ -53,6 +58,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
 /// Tells a command, which may be empty, from the blank entries that `raft` makes.
 const COMMAND_CONTEXT: Bytes = Bytes::from_static(b"command");
+const LEAD_CONTEXT: Bytes = Bytes::from_static(b"lead");
 
 impl Entry {
     pub(crate) fn previous(&self) -> Position {
@@ -62,7 +68,7 @@ impl Entry {
     pub(crate) fn bytes(&self) -> u64 {
         match &self.payload {
             Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len() as u64,
-            Payload::Blank | Payload::Members(_) => ENTRY_OVERHEAD_BYTES,
+            Payload::Blank | Payload::Members(_) | Payload::Lead(_) => ENTRY_OVERHEAD_BYTES,
         }
     }
 }
@@ -73,6 +79,7 @@ impl Payload {
         match self {
             Self::Blank => {}
             Self::Command(command) => (entry.context, entry.data) = (COMMAND_CONTEXT, command.clone()),
+            Self::Lead(lead) => (entry.context, entry.data) = (LEAD_CONTEXT, wire::encode(lead).into()),
             Self::Members(members) => {
                 (entry.entry_type, entry.data) = (EntryType::EntryConfChange, wire::encode(members).into());
             }
@@ -85,6 +92,8 @@ impl Payload {
             Self::Members(wire::decode(&entry.data).expect("`to_raft` encoded it"))
         } else if entry.context.is_empty() {
             Self::Blank
+        } else if entry.context == LEAD_CONTEXT {
+            Self::Lead(wire::decode(&entry.data).expect("`to_raft` encoded it"))
         } else {
             Self::Command(entry.data.clone())
         }

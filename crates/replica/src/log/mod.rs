@@ -5,7 +5,8 @@ mod salvage;
 
 use std::collections::VecDeque;
 
-pub(crate) use entry::{Anchor, Entry, Payload, Position};
+pub use entry::Position;
+pub(crate) use entry::{Anchor, Entry, Payload};
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 pub(crate) use salvage::{Chain, Salvage};
 

@@ -99,7 +99,7 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anch
     }
     let position = Position::FOUNDED;
     let members = Membership { index: position.index, voters: marker.founders, ..Membership::default() };
-    Ok(Anchor { position, members })
+    Ok(Anchor { position, members, ..Anchor::default() })
 }
 
 fn write(disk: &dyn Disk, marker: &Marker) -> Result<(), Fatal> {

@@ -18,7 +18,10 @@ pub(crate) use recovery::{Recovered, recover};
 use serde::{Deserialize, Serialize};
 pub(crate) use writer::{BatchNumber, Writer, Written};
 
-use crate::log::{Entry, Position};
+use crate::{
+    log::{Entry, Position},
+    probe::Evidence,
+};
 
 /// All that a replica remembers beside its entries.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,7 @@ pub(crate) struct Summary {
     pub(crate) commit: u64,
     pub(crate) last: Position,
     pub(crate) claim: Option<Claim>,
+    pub(crate) evidence: Evidence,
 }
 
 /// How far the log went before damage cut it short.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngCore;
 use sb_host::{Disk, Fatal, MemoryDisk, Point};
 use sb_protocol::Name;
-use sb_replica::{Replica, ReplicaConfig};
+use sb_replica::{Replica, ReplicaConfig, probe::Loss};
 
 use crate::{
     storm::for_seeds,
@@ -57,6 +57,7 @@ fn the_group_waits_when_no_copy_of_a_committed_entry_is_left() {
     let mut world = damage_last_command(2, &[0, 1]);
     assert_eq!(world.time_to_commit_ms(10_000), None);
     assert!(world.status(2).waiting_for.unwrap().contains("override"));
+    assert!(matches!(world.status(2).stoppage.unwrap().loss, Loss::Missing { .. }));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod damage;
 mod divergence;
 mod elections;
+mod loss;
 mod members;
 mod node;
 mod rejoining;

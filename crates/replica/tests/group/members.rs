@@ -15,7 +15,7 @@ fn voters(world: &World) -> Vec<u16> {
     members.iter().filter(|member| member.voter).map(|member| member.number).collect()
 }
 
-fn grow(world: &mut World) {
+pub(crate) fn grow(world: &mut World) {
     let number = world.add_node();
     world.operate(world.leader().unwrap(), Operation::AddMember(number)).unwrap();
     world.run_until(2_000, |world| voters(world).contains(&number)).expect("the learner is promoted");

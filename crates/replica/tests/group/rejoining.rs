@@ -98,20 +98,6 @@ fn a_power_loss_of_all_loses_nothing() {
 }
 
 #[test]
-fn two_empty_disks_follow_the_one_that_is_left() {
-    let mut world = World::running(1, 3);
-    world.assert_recovers();
-    world.load_every_ms = None;
-    world.run(100);
-    world.numbers().for_each(|number| world.kill(number));
-    world.node(0).disk.wipe();
-    world.node(1).disk.wipe();
-    world.numbers().for_each(|number| world.start(number));
-    world.load_every_ms = Some(20);
-    world.assert_recovers();
-}
-
-#[test]
 fn empty_disks_never_found_a_group() {
     let mut world = World::empty(1, 3);
     world.numbers().for_each(|number| world.start(number));

@@ -189,6 +189,7 @@ impl Storm {
         self.heal();
         self.world.weather = Weather::default();
         self.world.assert_recovers();
+        assert_eq!(self.world.reached(Point::StoppedForLoss), 0, "a loss was announced where none can be");
         self.world
     }
 }

@@ -39,7 +39,8 @@ pub(crate) struct World {
     pub(crate) messages: u64,
     pub(crate) turns: u64,
     pub(crate) host: TestHost,
-    founders: u16,
+    /// The network file lists the replicas below this number, to those that start from now on.
+    pub(crate) listed: u16,
     in_flight: BTreeMap<(u64, u64), (u16, u16, Bytes)>,
     load_at_ms: u64,
     sequence: u64,
@@ -49,10 +50,10 @@ pub(crate) fn id(number: u16) -> NodeId {
     NodeId { group: Name::new("tally"), number }
 }
 
-pub(crate) fn config(number: u16, founders: u16) -> ReplicaConfig {
+pub(crate) fn config(number: u16, listed: u16) -> ReplicaConfig {
     ReplicaConfig {
         message_bytes: 1 << 10,
-        ..ReplicaConfig::tiny(id(number), (0..founders).collect(), Name::new("test"))
+        ..ReplicaConfig::tiny(id(number), (0..listed).collect(), Name::new("test"))
     }
 }
 
@@ -71,7 +72,7 @@ impl World {
             messages: 0,
             turns: 0,
             host: TestHost { now_ms: 0, started_ms: 0, skew_ms: 0, random, sent, spawned, reached },
-            founders: replicas,
+            listed: replicas,
             in_flight: BTreeMap::new(),
             load_at_ms: 0,
             sequence: 0,
@@ -147,7 +148,7 @@ impl World {
         self.enter(number);
         let (disk, build) = (self.node(number).disk.clone(), self.node(number).build);
         let replica =
-            Replica::new(config(number, self.founders), disk, Arc::new(build), &mut self.host).unwrap();
+            Replica::new(config(number, self.listed), disk, Arc::new(build), &mut self.host).unwrap();
         self.node(number).process = Some(Process::new(replica, build, self.host.now_ms));
         self.carry_out(number);
     }

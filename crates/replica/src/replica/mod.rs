@@ -1,5 +1,7 @@
 //! The replica, as its role drives it.
 
+mod marks;
+
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use sb_host::{Bytes, Disk, Done, Fatal, Host, Lane, MAX_MESSAGE_BYTES};
@@ -7,13 +9,14 @@ use sb_protocol::{NodeId, wire};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Barrier, Event, Machine, Operation, OperationError, ReplicaConfig, ReplicaStatus, Standing, Ticket,
+    Barrier, Event, Machine, Mark, Operation, OperationError, ReplicaConfig, ReplicaStatus, Standing, Ticket,
     consensus::Consensus,
     job::{self, Finished, Outcome, Started},
     keeper::{self, Checkpoint, Keeper},
     log::{Payload, Position},
     message::Message,
-    status, wal,
+    status,
+    wal::{self, Summary},
 };
 
 /// The largest command, which leaves room in a message for others before it.
@@ -48,6 +51,8 @@ struct Tenure {
     tickets: VecDeque<(u64, Ticket)>,
     /// Each confirmed round of barriers, with the index that must be applied first.
     barriers: VecDeque<(Barrier, u64)>,
+    /// A mark that is not of this log's past. A later leader may have made it, unless the barrier passes.
+    suspect: Option<(Barrier, Mark)>,
 }
 
 impl<M: Machine> Replica<M> {
@@ -110,7 +115,11 @@ impl<M: Machine> Replica<M> {
         match outcome? {
             Finished::Started(started) => {
                 let anchor = self.keeper.start(host, &started);
-                self.consensus.start(host, &anchor, self.keeper.local(), started.log);
+                let mut log = started.log;
+                // Only a founder that has yet to begin has a right to an empty log.
+                log.summary.evidence.has_forgotten |= log.summary == Summary::default()
+                    && !(self.keeper.is_founder() && anchor.position == Position::FOUNDED);
+                self.consensus.start(host, &anchor, self.keeper.local(), log);
                 self.has_started = true;
             }
             Finished::Written(written) => self.consensus.written(host, written),
@@ -167,7 +176,8 @@ impl<M: Machine> Replica<M> {
         let Some(tenure) = &mut self.tenure else {
             let opening =
                 opening.filter(|opening| local.absence.is_none() && opening.index <= local.applied)?;
-            self.tenure = Some(Tenure { opening, tickets: VecDeque::new(), barriers: VecDeque::new() });
+            self.tenure =
+                Some(Tenure { opening, tickets: VecDeque::new(), barriers: VecDeque::new(), suspect: None });
             self.consensus.forget_stranding();
             return Some(Event::Leading);
         };
@@ -178,7 +188,15 @@ impl<M: Machine> Replica<M> {
         tenure.barriers.extend(confirmed);
         let passed =
             std::iter::from_fn(|| tenure.barriers.pop_front_if(|(_, index)| *index <= local.applied));
-        passed.last().map(|(barrier, _)| Event::Confirmed(barrier))
+        let (passed, _) = passed.last()?;
+        if let Some((_, mark)) = tenure.suspect.take_if(|(barrier, _)| *barrier <= passed)
+            && !self.accounts_for(&mark)
+        {
+            self.consensus.stop_forked(mark.progress);
+            self.tenure = None;
+            return Some(Event::Deposed);
+        }
+        Some(Event::Confirmed(passed))
     }
 
     /// The uptime at which to poll again if nothing arrives.
@@ -210,6 +228,11 @@ impl<M: Machine> Replica<M> {
             self.consensus.raise(Barrier(self.barriers));
         }
         Some(Barrier(self.barriers))
+    }
+
+    /// Takes the members that a newer network file lists.
+    pub fn set_listed(&mut self, members: &[u16]) {
+        self.consensus.set_listed(members);
     }
 
     /// `None` while loading or fetching. Always `Some` while leading.
@@ -307,6 +330,7 @@ impl<M: Machine> Replica<M> {
             standing: consensus.standing(),
             waiting_for: status::waiting_for(consensus, local, self.keeper.bytes_to_fetch()),
             disputed_by: consensus.disputed_by(),
+            stoppage: consensus.stoppage().cloned(),
             leading: self.is_leading(),
             leader: self.leader(),
             term: self.term(),

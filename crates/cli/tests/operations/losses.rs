@@ -1,0 +1,144 @@
+//! A group that may have lost acknowledged data stops, and tells its operator what to do.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use sb_node::admin::Standing;
+use sb_protocol::{NodeId, Status};
+
+use crate::fleet::Fleet;
+use crate::load::{Load, transaction};
+use crate::{PAYMENTS, eventually};
+
+const STOPPED: &str = "is down: its group has stopped, because acknowledged data may be gone";
+
+fn replica(number: u16) -> NodeId {
+    NodeId { group: PAYMENTS, number }
+}
+
+fn data(fleet: &Fleet, number: u16) -> PathBuf {
+    fleet.path(&format!("machine-{}/nodes/{PAYMENTS}.{number}/data", fleet.host_of(replica(number))))
+}
+
+/// Copies the data directory of a replica that is stopped.
+fn back_up(fleet: &Fleet, number: u16) -> PathBuf {
+    let backup = fleet.path(&format!("backup-{}", rand::random::<u64>()));
+    assert!(Command::new("cp").arg("-a").arg(data(fleet, number)).arg(&backup).status().unwrap().success());
+    backup
+}
+
+/// Gives a replica that is stopped the `disk`, or an empty one, and returns the one that it had.
+fn swap_disk(fleet: &Fleet, number: u16, disk: Option<PathBuf>) -> PathBuf {
+    let (path, had) = (data(fleet, number), back_up(fleet, number));
+    fs::remove_dir_all(&path).unwrap();
+    disk.into_iter().for_each(|disk| fs::rename(disk, &path).unwrap());
+    had
+}
+
+async fn stop(fleet: &mut Fleet, numbers: impl IntoIterator<Item = u16>) {
+    for number in numbers {
+        fleet.stop(fleet.host_of(replica(number))).await;
+    }
+}
+
+fn start(fleet: &mut Fleet, numbers: impl IntoIterator<Item = u16>) {
+    numbers.into_iter().for_each(|number| fleet.start(fleet.host_of(replica(number)), ""));
+}
+
+/// Waits until `superbuilder status` fails, with `words` in the line of each of the first three replicas.
+async fn status_says(fleet: &Fleet, words: &str) -> String {
+    let said = eventually(words, async || {
+        let said = fleet.run("status").await.err()?;
+        let says = |id: String| said.lines().any(|line| line.starts_with(&id) && line.contains(words));
+        (0..3).all(|number| says(replica(number).to_string())).then_some(said)
+    })
+    .await;
+    println!("{said}");
+    for status in fleet.statuses().await.into_iter().filter(|status| status.id.group == PAYMENTS) {
+        assert!(!status.role.ready && !status.role.leading);
+    }
+    said
+}
+
+/// Replicas 0 and 1 commit without 2, and come back empty. Returns the traffic, and the disk that 0 had.
+async fn two_disks_are_lost() -> (Fleet, Load, PathBuf) {
+    let mut fleet = Fleet::found(3).await;
+    let load = Load::start(fleet.client()).await;
+    stop(&mut fleet, [2]).await;
+    load.flows().await;
+    stop(&mut fleet, 0..2).await;
+    let [lost, _] = [0, 1].map(|number| swap_disk(&fleet, number, None));
+    start(&mut fleet, 0..3);
+    let said = status_says(&fleet, "`superbuilder admin override payments-0/2 --accept-data-loss`").await;
+    assert!(said.contains(&format!("{STOPPED}: replicas [0, 1] came back on empty or old disks")));
+    (fleet, load, lost)
+}
+
+#[tokio::test]
+async fn two_empty_disks_stop_a_ledger_until_one_of_the_lost_ones_is_back() {
+    let (mut fleet, load, lost) = two_disks_are_lost().await;
+    let log = fs::read_to_string(data(&fleet, 2).with_file_name("node.log")).unwrap();
+    assert!(log.contains("--accept-data-loss"));
+    stop(&mut fleet, [0]).await;
+    swap_disk(&fleet, 0, Some(lost));
+    start(&mut fleet, [0]);
+    fleet.all_is_well().await;
+    load.flows().await;
+    load.check().await;
+}
+
+#[tokio::test]
+async fn the_override_that_status_names_lets_the_ledger_go_on() {
+    let (fleet, load, _) = two_disks_are_lost().await;
+    load.abandon();
+    fleet.run_admin("override payments-0/2 --accept-data-loss").await.unwrap();
+    let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
+    assert!(matches!(report.unwrap().status, Status::Applied { .. }));
+    fleet.all_is_well().await;
+}
+
+/// Every process has restarted, so only the builder's log can show that the ledger has gone back.
+#[tokio::test]
+async fn a_ledger_that_is_restored_from_backups_stops() {
+    let mut fleet = Fleet::found(3).await;
+    stop(&mut fleet, 0..3).await;
+    let backups = [0, 1, 2].map(|number| back_up(&fleet, number));
+    start(&mut fleet, 0..3);
+    let load = Load::start(fleet.client()).await;
+    load.flows().await;
+    load.flows().await;
+    load.check().await;
+    stop(&mut fleet, 0..3).await;
+    (0..).zip(backups).for_each(|(number, backup)| drop(swap_disk(&fleet, number, Some(backup))));
+    start(&mut fleet, 0..3);
+    status_says(&fleet, STOPPED).await;
+}
+
+#[tokio::test]
+async fn disks_from_before_a_group_grew_wait_for_its_newer_replicas() {
+    let mut fleet = Fleet::found(3).await;
+    stop(&mut fleet, [0]).await;
+    let backup = back_up(&fleet, 0);
+    start(&mut fleet, [0]);
+    for host in [3, 4] {
+        fleet.run_admin(&format!("add-host h{host} {}", fleet.address(host))).await.unwrap();
+    }
+    fleet.change("grow payments-0 --replicas 5").await;
+    let load = Load::start(fleet.client()).await;
+    let ended = load.check().await;
+
+    stop(&mut fleet, (0..5).rev()).await;
+    [Some(backup), None, None]
+        .into_iter()
+        .zip(0..)
+        .for_each(|(disk, number)| drop(swap_disk(&fleet, number, disk)));
+    start(&mut fleet, 0..3);
+    status_says(&fleet, "it waits for an answer from replicas [3, 4]").await;
+    let replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
+    assert!(replicas.filter(|it| it.id.group == PAYMENTS).all(|it| it.standing == Standing::Probing));
+
+    start(&mut fleet, 3..5);
+    fleet.all_is_well().await;
+    Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
+}

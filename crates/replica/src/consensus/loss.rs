@@ -1,0 +1,137 @@
+//! Noticing that acknowledged data may be gone, and stopping.
+//!
+//! An empty disk shows itself. An old one looks intact, and only a witness can tell: a peer that
+//! kept running, or a node of another group that holds one of this group's marks.
+
+use sb_host::{Host, Point};
+
+use super::Consensus;
+use crate::{
+    Standing, Stoppage,
+    message::Report,
+    probe::{Answer, Loss, Progress, Verdict},
+    wal::BatchNumber,
+};
+
+/// A loss is announced once it has shown for this long. Answers that crossed can feign one for a moment.
+const ANNOUNCE_AFTER_MS: u64 = 500;
+
+#[derive(Debug, Default)]
+pub(super) struct Vigil {
+    /// Whether this incarnation has followed a leader, or been one.
+    pub(super) has_served: bool,
+    /// The batch that records that the replica has made up for what it had forgotten.
+    pub(super) restored_batch: BatchNumber,
+    shown_since_ms: Option<u64>,
+    announced: Option<Stoppage>,
+}
+
+impl Consensus {
+    /// Learns from a peer's answer what this replica was seen to hold, and whether the group has forked.
+    pub(super) fn hear_evidence(&mut self, answer: &Answer) {
+        let seen = answer.seen.get(&self.me()).copied().unwrap_or_default();
+        let is_news = !self.evidence.has_forgotten || seen > self.evidence.witnessed;
+        if is_news && !self.has_reached_floor() && self.answer().falls_short_of(seen) {
+            tracing::warn!(node = %self.config.id, index = seen.position.index, "this disk holds less than a peer saw on it");
+            self.evidence.has_forgotten = true;
+            self.record(seen);
+        }
+        // One that has no floor has taken no part in the fork, and may hold the history from before it.
+        if answer.evidence.has_forked && self.floor.is_some() && answer.members.epoch >= self.members.epoch {
+            self.stop_forked(answer.evidence.witnessed);
+        }
+    }
+
+    /// Whether a witness's word could still keep this replica from going on from an old disk.
+    pub(crate) fn wants_witnesses(&self) -> bool {
+        !self.vigil.has_served && !self.is_retired
+    }
+
+    /// Takes a witness's word that the group has come this far.
+    pub(crate) fn hear_witness(&mut self, host: &mut dyn Host, progress: Progress) {
+        if !self.wants_witnesses() || progress <= self.evidence.witnessed {
+            return;
+        }
+        self.record(progress);
+        if self.floor.is_some() && matches!(self.recent_verdict(host.uptime_ms()), Verdict::Stop(_)) {
+            self.leave();
+            self.probe(host);
+        }
+    }
+
+    /// Stops for good: the group has been led from a log that lacks what it had committed by `lost`.
+    pub(crate) fn stop_forked(&mut self, lost: Progress) {
+        self.evidence.has_forked = true;
+        self.record(lost);
+        self.leave();
+    }
+
+    fn record(&mut self, witnessed: Progress) {
+        self.evidence.witnessed = self.evidence.witnessed.max(witnessed);
+        self.writer.summarize();
+    }
+
+    fn leave(&mut self) {
+        (self.floor, self.has_caught_up) = (None, false);
+        self.step_aside(0);
+        self.raft.leader_id = raft::INVALID_ID;
+    }
+
+    /// Tells the operator when the group stops for a loss, and when that is over.
+    pub(super) fn watch_for_loss(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        let loss = self.loss(now_ms);
+        self.vigil.shown_since_ms = self.vigil.shown_since_ms.or(Some(now_ms)).filter(|_| loss.is_some());
+        let has_lasted =
+            self.vigil.shown_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ANNOUNCE_AFTER_MS);
+        let stoppage =
+            loss.filter(|_| has_lasted).map(|loss| Stoppage { loss, survivor: self.survivor(now_ms) });
+        if stoppage != self.vigil.announced {
+            match &stoppage {
+                Some(stoppage) => tracing::error!(node = %self.config.id, "{stoppage}"),
+                None => {
+                    tracing::info!(node = %self.config.id, "the replicas that answer no longer show a loss")
+                }
+            }
+            if self.vigil.announced.is_none() {
+                host.reach(Point::StoppedForLoss);
+            }
+            self.vigil.announced = stoppage;
+        }
+    }
+
+    pub(crate) fn stoppage(&self) -> Option<&Stoppage> {
+        self.vigil.announced.as_ref()
+    }
+
+    fn loss(&self, now_ms: u64) -> Option<Loss> {
+        if self.is_retired || self.leader().is_some() {
+            return None;
+        }
+        match self.recent_verdict(now_ms) {
+            Verdict::Stop(loss) => Some(loss),
+            _ => self.lost_index().map(|index| Loss::Missing { index }),
+        }
+    }
+
+    fn recent_verdict(&self, now_ms: u64) -> Verdict {
+        self.with_probe(|peer| peer.recent_report(now_ms), |probe| probe.verdict())
+    }
+
+    /// The replica with which an override would lose least, if any has a state to go on from.
+    fn survivor(&self, now_ms: u64) -> Option<sb_protocol::NodeId> {
+        let own = self.report(now_ms);
+        let heard = self
+            .awaited()
+            .into_iter()
+            .filter_map(|it| Some((it, self.peers.get(&it)?.recent_report(now_ms)?)));
+        let has_state = |report: &Report| {
+            !matches!(report.standing, Standing::Loading | Standing::Fetching | Standing::Diverged)
+        };
+        let candidates = heard.chain([(self.me(), &own)]).filter(|(_, report)| has_state(report));
+        let (number, _) = candidates.max_by_key(|&(number, report)| {
+            (report.last_index, !report.answer.evidence.has_forgotten, number)
+        })?;
+        Some(sb_protocol::NodeId { number, ..self.config.id })
+    }
+}

@@ -1,0 +1,54 @@
+//! Which leaders wrote a log, so that a group can tell whether a mark is of its own past.
+//!
+//! A group that has gone back uses its terms and indexes a second time. So each leader draws a
+//! random number for its lead, and a checkpoint remembers those of the entries that it replaces.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    log::{Entry, Payload, Position},
+    probe::Progress,
+};
+
+/// Leads are remembered this far back. A witness gets a new mark in every lead that it hears of.
+const MAX_LEADS: usize = 128;
+
+/// A leader's word that its group has committed its log up to here.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// How far.
+    pub progress: Progress,
+    /// The random number of its lead.
+    pub lead: u64,
+}
+
+/// Each lead's random number and last entry, oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage(VecDeque<(u64, Position)>);
+
+impl Lineage {
+    /// Takes the next committed entry.
+    pub(crate) fn extend(&mut self, entry: &Entry) {
+        if let Payload::Lead(lead) = entry.payload {
+            self.0.drain(..self.0.len().saturating_sub(MAX_LEADS - 1));
+            self.0.push_back((lead, entry.position));
+        } else if let Some((_, last)) = self.0.back_mut().filter(|(_, last)| last.term == entry.position.term)
+        {
+            *last = entry.position;
+        }
+    }
+
+    /// The mark of the last entry that a leader wrote.
+    pub(crate) fn mark(&self, epoch: u64) -> Option<Mark> {
+        self.0.back().map(|&(lead, position)| Mark { progress: Progress { epoch, position }, lead })
+    }
+
+    /// Whether `mark` is of this log's past, or was given up by an override, or is too old to tell.
+    pub(crate) fn accounts_for(&self, mark: &Mark, epoch: u64) -> bool {
+        mark.progress.epoch < epoch
+            || self.0.iter().any(|&(lead, last)| lead == mark.lead && last >= mark.progress.position)
+            || (self.0.len() == MAX_LEADS && mark.progress.position.term < self.0[0].1.term)
+    }
+}

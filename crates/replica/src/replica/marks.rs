@@ -1,0 +1,37 @@
+//! The marks that a replica gives its group's witnesses, and takes from them.
+
+use sb_host::Host;
+
+use super::Replica;
+use crate::{Machine, Mark};
+
+impl<M: Machine> Replica<M> {
+    /// How far the group has come, for witnesses to keep. `None` unless leading.
+    pub fn mark(&self) -> Option<Mark> {
+        let applied = self.keeper.applied().filter(|_| self.is_leading())?;
+        applied.lineage.mark(applied.members.epoch).filter(|mark| mark.progress.position.term == self.term())
+    }
+
+    /// Whether `mark` is of the past that this replica has applied, or no longer counts.
+    pub fn accounts_for(&self, mark: &Mark) -> bool {
+        self.keeper.applied().is_some_and(|applied| applied.lineage.accounts_for(mark, applied.members.epoch))
+    }
+
+    /// Whether it has started and has had no leader yet. Witnesses should be asked for marks meanwhile.
+    pub fn wants_marks(&self) -> bool {
+        self.has_started && self.consensus.wants_witnesses()
+    }
+
+    /// Takes a mark that the group really made. If the group has lost what it marks, it stops.
+    pub fn hear_mark(&mut self, host: &mut dyn Host, mark: Mark) {
+        self.is_stirred = true;
+        if self.wants_marks() {
+            self.consensus.hear_witness(host, mark.progress);
+        } else if !self.accounts_for(&mark)
+            && let Some(barrier) = self.barrier()
+            && let Some(tenure) = &mut self.tenure
+        {
+            tenure.suspect.get_or_insert((barrier, mark));
+        }
+    }
+}
