@@ -166,11 +166,7 @@ impl Bundle {
         if self.steps.is_empty() {
             return Err(Refusal::Malformed { detail: "a bundle needs a step".into() });
         }
-        let accepts_too_many = |step: &Step| step.accepts.len() > MAX_ACCEPTS;
-        if self.steps.len() > MAX_STEPS
-            || self.steps.iter().any(accepts_too_many)
-            || self.weight() > MAX_WEIGHT
-        {
+        if self.steps.len() > MAX_STEPS || self.steps.iter().any(|step| step.accepts.len() > MAX_ACCEPTS) {
             return Err(Refusal::TooLarge);
         }
         for (number, step) in (1..).zip(&self.steps) {
@@ -184,7 +180,7 @@ impl Bundle {
             }
             self.check_payment(number, step)?;
         }
-        Ok(())
+        if self.weight() > MAX_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
     }
 
     /// A payment pays for at most one purchase, and earns points at most once.
