@@ -53,3 +53,7 @@ always free some room, which singles take at the next cut, and the bundle would 
 
 `full-ledgers.toml`, a development build on a busy machine, one run: 86,475 transactions, 18,999 of them `state_full`, none expired, and no
 violation, through seven failovers. The audit works out every size by itself, to the byte.
+
+The property test of the cap, which replays every fate of the open parts, passed 256 histories with a real fault in the code. An open part that
+lists and delists as many changes a listing's length and holds no counter, and listings were measured only through held counters. Planting
+faults showed that 256 were too few: one of three got through. With 60,000 the real one showed, and they pass now that it is mended. The test runs 4,000.

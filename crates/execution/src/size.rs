@@ -124,8 +124,11 @@ impl Growth {
 /// The size of the state, whichever way the open parts go.
 fn size(state: &impl SizedState) -> Range {
     let mut growth = Growth::default();
-    for key in state.holds().keys() {
-        growth.add(key_bytes(state.settled(), key), key_bytes(state, key));
+    // A part that lists and delists as many holds the listing, and not the counter that it is measured with.
+    let is_not_held = |counter: &Key| state.view(counter).is_certain();
+    for &key in state.holds().keys() {
+        let key = Marketplace::counter_of(&key).filter(is_not_held).unwrap_or(key);
+        growth.add(key_bytes(state.settled(), &key), key_bytes(state, &key));
     }
     let with = |change| state.settled_bytes().strict_add_signed(change);
     Range { low: with(growth.least), high: with(growth.most) }

@@ -16,7 +16,7 @@ use sb_execution::{
     kinds::{Marketplace, Money},
     size::{COUNTER_BYTES, Room, SizedState, cap_bytes, cell_bytes},
 };
-use sb_protocol::{Address, Name, Step};
+use sb_protocol::{Address, Genesis, Name, Step};
 
 use crate::{books::Books, rule_two::joined, steps::*};
 
@@ -148,7 +148,7 @@ fn check(books: Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
         any::<(Index, bool)>().prop_map(|(which, committed)| Move::Settle { which, committed }),
     ];
     let tally = RefCell::new(Tally::default());
-    let outcome = TestRunner::default().run(&vec(next, 1..50), |moves| {
+    let outcome = TestRunner::new(ProptestConfig::with_cases(4000)).run(&vec(next, 1..50), |moves| {
         let mut ledger = Ledger { held: opening.clone(), settled: opening.clone(), chain: Vec::new() };
         for next in moves {
             match (next, ledger.open_places()) {
@@ -196,4 +196,18 @@ fn listings() {
         ]),
     ];
     check(Books::open(MARKET, Marketplace).after(&[create_item(BOB, HAT, 5), list(BOB, HAT, 2, 1)]), action);
+}
+
+#[test]
+fn an_open_part_that_changes_only_a_listings_terms_keeps_its_room() {
+    const HAT: Name = Name::new("hat");
+    let books = Books::open(MARKET, Marketplace).after(&[create_item(BOB, HAT, 5), list(BOB, HAT, 2, 1)]);
+    let room_for_one = set_cap(MARKET, ISSUER, bytes(&books) + COUNTER_BYTES);
+    let settled = books.after(&[room_for_one]);
+    // The higher price takes a byte more, and the number listed stays as it is.
+    let held = settled.clone().holding(&[list(BOB, HAT, 1, 1000), delist(BOB, HAT, 1)]);
+    let ledger = Ledger { held, settled, chain: Vec::new() };
+    let opens_an_account =
+        ledger.held.effects(&[pay(SHOP, SHOP, 20), buy_item(SHOP, SHOP, Genesis::merchant_asset(0), 1)]);
+    assert_eq!(Room::for_singles(&ledger).take(&ledger, &opens_an_account), Err(Halt::Depends));
 }
