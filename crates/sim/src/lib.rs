@@ -9,6 +9,7 @@
 //! | `world` | delivers messages, runs jobs and wakes processes, one millisecond at a time |
 //! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
 //! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
+//! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
@@ -31,6 +32,7 @@ mod plan;
 mod run;
 mod waits;
 mod world;
+mod wrong_clocks;
 
 use std::{
     any::Any,

@@ -25,6 +25,8 @@ pub enum Check {
     Agreement,
     /// After healing all becomes final, nothing stays held, and a fresh bundle lands.
     Recovery,
+    /// Nothing is pruned before it is as old as the retention.
+    Retention,
     /// No node stops unless its disk fails.
     NodeStopped,
     /// Nothing panics.
@@ -43,6 +45,7 @@ impl fmt::Display for Check {
             Self::Receipts => "receipts",
             Self::Agreement => "agreement",
             Self::Recovery => "recovery",
+            Self::Retention => "retention",
             Self::NodeStopped => "node stopped",
             Self::Panic => "panic",
             Self::Unchecked => "not checked",

@@ -13,7 +13,7 @@ use sb_protocol::{
     },
 };
 
-use crate::{dice::Dice, faults::FaultKind, operator::Change};
+use crate::{dice::Dice, faults::FaultKind, operator::Change, wrong_clocks::Episode};
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -35,6 +35,12 @@ pub struct Focus {
     /// fails too. Without this every death is silent, which costs more time.
     #[arg(long)]
     pub hang_ups: bool,
+    /// Give every seed clocks that are far off, or a week with every machine off, as one in twenty has anyway.
+    #[arg(long)]
+    pub wrong_clocks: bool,
+    /// Keep those clocks wrong for so many seconds, instead of the time that a seed draws.
+    #[arg(long, requires = "wrong_clocks")]
+    pub wrong_for_s: Option<u64>,
 }
 
 /// One seed's run, in outline.
@@ -60,6 +66,7 @@ pub(crate) struct Plan {
     pub(crate) fault_gap_ms: u64,
     pub(crate) changes: Vec<Change>,
     pub(crate) has_hang_ups: bool,
+    pub(crate) episode: Option<Episode>,
 }
 
 impl Plan {
@@ -111,9 +118,24 @@ impl Plan {
             faults: dice.some_of(kinds.copied(), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
+            episode: None,
             changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }
         .narrowed(focus)
+        .with_episode(focus)
+    }
+
+    /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.
+    fn with_episode(mut self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "wrong clocks");
+        let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && self.changes.is_empty();
+        if dice.percent(7) && is_free || focus.wrong_clocks {
+            self.episode = Some(Episode::draw(dice, self.storm_ms, focus.wrong_for_s));
+            self.changes.clear();
+            let retention_s = dice.pick(&[None, Some(4), Some(20), Some(7 * 86_400)]);
+            self.network = Arc::new(Network { retention_s, ..Network::clone(&self.network) });
+        }
+        self
     }
 
     fn narrowed(mut self, focus: &Focus) -> Self {
@@ -127,7 +149,7 @@ impl Plan {
     /// Whether no machine fails.
     pub(crate) fn is_calm(&self) -> bool {
         let loses_machines = |change: &Change| matches!(change, Change::ReplaceMachine | Change::Override);
-        self.faults.is_empty() && !self.changes.iter().any(loses_machines)
+        self.faults.is_empty() && self.episode.is_none() && !self.changes.iter().any(loses_machines)
     }
 
     /// Whether only some may create things.
@@ -160,7 +182,8 @@ impl fmt::Display for Plan {
         let openness = if self.is_closed() { "closed" } else { "open" };
         write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;
         write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
-        write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)
+        write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)?;
+        self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))
     }
 }
 

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_audit::{Allowances, Options, Setting};
-use sb_protocol::{Block, Failure, Header, Reason, Status};
+use sb_ledger::BlockSize;
+use sb_protocol::{Block, Failure, Header, LedgerInfo, Reason, Status};
 
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
@@ -13,6 +14,7 @@ use crate::{
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
+    wrong_clocks::{Episode, NORMAL_WITHIN_MS, WrongClocks},
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
@@ -23,6 +25,10 @@ const LOOK_EVERY_MS: u64 = 37;
 const CLOCK_SLACK_MS: u64 = 1000;
 /// After this long, what expired early in the run has been pruned.
 const UNTIL_PRUNED_MS: u64 = 4000;
+/// For how long service is watched once it must be normal again after wrong clocks.
+const NORMAL_FOR_MS: u64 = 6000;
+/// Between two transactions of wallets whose clocks are wrong.
+const WRONG_WALLET_GAP_MS: u64 = 311;
 
 struct Run {
     world: World,
@@ -30,6 +36,7 @@ struct Run {
     operator: Operator,
     monitor: Monitor,
     bundle_waits: BundleWaits,
+    clocks: WrongClocks,
 }
 
 /// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
@@ -41,9 +48,13 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
         operator: Operator::new(&plan),
         monitor: Monitor::default(),
         bundle_waits: BundleWaits::default(),
+        clocks: WrongClocks::default(),
         world: World::new(plan),
     };
     run.storm();
+    if run.world.plan.episode.is_some() {
+        run.outlast_episode();
+    }
     run.recover();
     run.fetch_chains();
     run.check()
@@ -51,7 +62,8 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
 
 impl Run {
     fn tick(&mut self) {
-        let Self { world, clients, operator, monitor, bundle_waits } = self;
+        let Self { world, clients, operator, monitor, bundle_waits, clocks } = self;
+        clocks.tick(world);
         world.tick();
         clients.tick(world);
         operator.tick(world);
@@ -67,9 +79,46 @@ impl Run {
 
     fn tick_with_traffic(&mut self) {
         self.tick();
-        self.monitor.time(self.clients.send_traffic(&mut self.world));
-        self.clients.send_probe(&mut self.world);
+        let sent = self.clients.send_traffic(&mut self.world);
+        if !self.clocks.has_begun() {
+            self.monitor.time(sent);
+            self.clients.send_probe(&mut self.world);
+        }
         self.clients.read_traffic(&mut self.world);
+        if self.world.plan.episode.is_some() && self.world.now_ms.is_multiple_of(1000) {
+            self.clients.ask_for_oldest_blocks(&self.world);
+        }
+        if self.clocks.wallets_ahead_ms != 0 && self.world.now_ms.is_multiple_of(WRONG_WALLET_GAP_MS) {
+            self.clients.send_by_wrong_clock(&mut self.world, self.clocks.wallets_ahead_ms);
+        }
+    }
+
+    /// Keeps the traffic up until service must be normal again. Then what no state can stop must land in
+    /// its usual time, alone on each ledger in turn and on all together, and nothing excuses it.
+    fn outlast_episode(&mut self) {
+        while !self.clocks.has_ended() {
+            self.tick_with_traffic();
+        }
+        self.clients.recall_everything(&self.world);
+        (0..NORMAL_WITHIN_MS).for_each(|_| self.tick_with_traffic());
+        let (network, until_ms) = (self.world.network.clone(), self.world.now_ms + NORMAL_FOR_MS);
+        while self.world.now_ms < until_ms {
+            let choices = network.ledgers.chunks(1).chain([&network.ledgers[..]]);
+            // The rest of the traffic may fill a small block.
+            let is_roomy =
+                |it: &LedgerInfo| self.world.plan.policy(it.name).block_size == BlockSize::default();
+            let choices: Vec<_> = choices.filter(|ledgers| ledgers.iter().all(is_roomy)).collect();
+            let ids: Vec<_> =
+                choices.into_iter().map(|on| self.clients.send_sure_to_land(&mut self.world, on)).collect();
+            (0..monitor::SINGLE_WITHIN_MS).for_each(|_| self.tick_with_traffic());
+            for id in ids {
+                let outcome = self.clients.transactions[&id].outcome;
+                if !matches!(outcome, Some(Status::Applied { .. })) {
+                    self.world
+                        .breach(Check::Recovery, format!("the clocks are right, but {id} is {outcome:?}"));
+                }
+            }
+        }
     }
 
     fn storm(&mut self) {
@@ -105,7 +154,8 @@ impl Run {
 
     /// Says whether the matter is settled. While clocks that jumped are still apart, it may expire.
     fn lands_fresh_bundle(&mut self, deadline_ms: u64) -> bool {
-        let id = self.clients.send_fresh_bundle(&mut self.world);
+        let network = self.world.network.clone();
+        let id = self.clients.send_sure_to_land(&mut self.world, &network.ledgers);
         self.wait(Self::tick, |run| run.clients.unfinished());
         let may_expire =
             self.world.plan.faults.contains(&FaultKind::ClockJump) && self.world.now_ms < deadline_ms;
@@ -147,11 +197,12 @@ impl Run {
     }
 
     fn check(self) -> Outcome {
-        let Self { mut world, mut clients, operator, monitor, bundle_waits } = self;
+        let Self { mut world, mut clients, operator, monitor, bundle_waits, clocks } = self;
         let plan = &world.plan;
         let allowances = Allowances {
             crowded_builders: false,
             group_clocks_ms: CLOCK_SLACK_MS
+                + plan.episode.map_or(0, Episode::error_ms)
                 + u64::from(plan.faults.contains(&FaultKind::ClockJump)) * MAX_SKEW_MS,
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
@@ -174,7 +225,7 @@ impl Run {
 
         let mut tally = Tally {
             seeds: 1,
-            simulated_ms: world.now_ms,
+            simulated_ms: world.now_ms - clocks.skipped_ms,
             healthy_singles: monitor.healthy_singles,
             healthy_bundles: bundle_waits.waits,
             pruned_statuses: clients.pruned_statuses,

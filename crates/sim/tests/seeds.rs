@@ -93,3 +93,9 @@ fn one_seed_gives_one_run() {
     outcomes.iter().for_each(|(first, second)| assert_eq!(first, second));
     assert_ne!(outcomes[0].0.trace, outcomes[1].0.trace);
 }
+
+#[test]
+fn service_is_normal_within_30_s_of_any_wrong_clocks() {
+    pass(0..40, &Focus { wrong_clocks: true, faults: Some(Vec::new()), ..Focus::default() });
+    pass(40..60, &Focus { wrong_clocks: true, ..Focus::default() });
+}

@@ -1,6 +1,7 @@
 //! Real ledgers, each a group of one replica, with the test playing their builder and gateway.
 
 mod cast;
+mod clocks;
 mod divergence;
 mod faulty_certificates;
 mod faulty_offers;

@@ -17,7 +17,7 @@ use crate::cast::{START_MS, genesis, key_of};
 #[derive(Default)]
 struct Machine {
     uptime_ms: u64,
-    clock_behind_ms: u64,
+    clock_ahead_ms: i64,
     draws: u64,
     jobs: VecDeque<Job>,
     /// Reads from disk that are held up, if they are.
@@ -33,7 +33,7 @@ impl Host for Machine {
     }
 
     fn wall_ms(&self) -> u64 {
-        START_MS + self.uptime_ms - self.clock_behind_ms
+        (START_MS + self.uptime_ms).saturating_add_signed(self.clock_ahead_ms)
     }
 
     fn random(&mut self) -> u64 {
@@ -81,7 +81,11 @@ impl Node {
     }
 
     pub(crate) fn set_clock_back(&mut self, by_ms: u64) {
-        self.machine.clock_behind_ms += by_ms;
+        self.move_clock(-(by_ms as i64));
+    }
+
+    pub(crate) fn move_clock(&mut self, by_ms: i64) {
+        self.machine.clock_ahead_ms += by_ms;
     }
 
     pub(crate) fn receive(&mut self, from: NodeId, message: &Message) {

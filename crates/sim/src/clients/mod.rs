@@ -4,6 +4,7 @@ mod chains;
 mod excuses;
 mod overload;
 mod reads;
+mod retention;
 mod sends;
 mod workload;
 
@@ -25,6 +26,7 @@ pub(crate) use sends::Transaction;
 
 use self::{
     excuses::{is_sound_since, soundest},
+    retention::Ages,
     workload::Workload,
 };
 use crate::{
@@ -70,6 +72,7 @@ pub(crate) struct Clients {
     agenda: BTreeMap<(u64, u64), (Errand, Option<u16>)>,
     /// The transactions whose outcomes are to come on a gateway's subscription.
     subscribed: Vec<(u16, BundleId)>,
+    ages: Ages,
     counter: u64,
     workload: Workload,
     probes: Workload,
@@ -88,6 +91,7 @@ impl Clients {
             open: BTreeMap::new(),
             agenda: BTreeMap::new(),
             subscribed: Vec::new(),
+            ages: Ages::default(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),
             workload: Workload::new(plan.clone(), "workload"),
@@ -164,6 +168,7 @@ impl Clients {
     }
 
     fn answered(&mut self, world: &mut World, call: OpenCall, answer: Result<Reply, ApiError>) {
+        self.check_age(world, &call.errand, &answer);
         match &call.errand {
             &Errand::Send { id, notify } => self.attempted(world, &call, (id, notify), answer),
             &Errand::Wait(id) => self.waited(world, &call, id, answer),

@@ -5,7 +5,7 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, Network, NodeId, Refusal, SignedBundle, Status};
+use sb_protocol::{BundleId, LedgerInfo, Network, NodeId, Refusal, SignedBundle, Status};
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
@@ -57,10 +57,19 @@ impl Clients {
         id
     }
 
+    /// Sends a transaction from a wallet whose clock is so far ahead, and sends it again later.
+    pub(crate) fn send_by_wrong_clock(&mut self, world: &mut World, ahead_ms: i64) {
+        let wall_ms = (EPOCH_MS + world.now_ms).saturating_add_signed(ahead_ms);
+        let (signed, flaw) = self.workload.next(known_network(world), wall_ms);
+        let id = self.send(world, signed, flaw);
+        // If the run gets that far, when the true time is what this wallet took it for.
+        let again_ms = world.now_ms + ahead_ms.clamp(1000, 60_000) as u64;
+        self.put_off(again_ms, Errand::Send { id, notify: false });
+    }
+
     /// Sends a bundle that nothing but a fault can keep from landing.
-    pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
-        let signed =
-            self.workload.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
+    pub(crate) fn send_sure_to_land(&mut self, world: &mut World, ledgers: &[LedgerInfo]) -> BundleId {
+        let signed = self.workload.sure_to_land(&world.network, ledgers, EPOCH_MS + world.now_ms);
         self.send(world, signed, None)
     }
 

@@ -153,6 +153,11 @@ impl World {
         }
     }
 
+    /// Sets a machine's wall clock forward, or back.
+    pub(crate) fn move_clock(&mut self, id: NodeId, by_ms: i64) {
+        self.nodes[self.places[&id]].clock_error_ms += by_ms;
+    }
+
     /// Gives a node the newest revision.
     pub(crate) fn publish(&mut self, id: NodeId) {
         let (network, place): (Arc<Network>, _) = (self.network.clone(), self.places[&id]);

@@ -1,0 +1,113 @@
+//! Rule 8: a wrong clock costs no more than it lasted.
+
+use sb_protocol::{CheckedBundle, Reason, Refusal, Status};
+use sb_service::{BlockAt, Trouble};
+
+use crate::{cast::*, net::Net};
+
+const HOUR_MS: i64 = 3_600_000;
+const WEEK_MS: i64 = 7 * 24 * HOUR_MS;
+
+fn boot_with_clock_moved(net: &mut Net, by_ms: i64) {
+    net.node(CASH).move_clock(by_ms);
+    net.restart(CASH);
+}
+
+/// A payment from a wallet whose clock is so far ahead.
+fn payment(net: &mut Net, ahead_ms: i64) -> CheckedBundle {
+    net.sign_for(BUILDER.group, (20 + ahead_ms / 1000) as u32, &ALICE, pay(&ALICE, 1))
+}
+
+fn lands_at_the_next_cut(net: &mut Net, single: &CheckedBundle) -> Status {
+    net.save(single).unwrap();
+    net.next_slot();
+    let status = net.status(single);
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    status
+}
+
+#[test]
+fn a_ledger_that_boots_on_a_wrong_clock_is_back_within_30_s_of_its_correction() {
+    for error_ms in [2000, 9000, 3 * HOUR_MS, 520 * WEEK_MS, -3 * HOUR_MS, -520 * WEEK_MS] {
+        let mut net = Net::start();
+        boot_with_clock_moved(&mut net, error_ms);
+        net.wait_ms(5000);
+        net.node(CASH).move_clock(-error_ms);
+        net.wait_ms(28_000);
+        let single = net.sign_for(BUILDER.group, 2, &ALICE, pay(&ALICE, 1));
+        lands_at_the_next_cut(&mut net, &single);
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_by_more_than_the_retention_prunes_nothing() {
+    let mut net = Net::start();
+    let single = payment(&mut net, 0);
+    let status = lands_at_the_next_cut(&mut net, &single);
+    boot_with_clock_moved(&mut net, WEEK_MS);
+    net.wait_ms(3000);
+    assert_eq!(net.status(&single), status);
+    assert!(net.block(CASH, BlockAt::Height(1)).is_ok());
+}
+
+#[test]
+fn a_clock_that_is_ahead_fails_nothing_that_was_pending() {
+    let mut net = Net::start();
+    let single = net.sign_for(BUILDER.group, 60, &ALICE, pay(&ALICE, 1));
+    net.save(&single).unwrap();
+    boot_with_clock_moved(&mut net, 3 * HOUR_MS);
+    net.wait_ms(5000);
+    net.node(CASH).move_clock(-3 * HOUR_MS);
+    net.wait_ms(30_000);
+    assert!(matches!(net.status(&single), Status::Applied { .. }));
+}
+
+#[test]
+fn what_landed_on_a_wrong_clock_does_not_land_again_when_that_time_comes() {
+    let (mut net, ahead_ms) = (Net::start(), 900_000);
+    boot_with_clock_moved(&mut net, ahead_ms);
+    let early = payment(&mut net, ahead_ms);
+    let status = lands_at_the_next_cut(&mut net, &early);
+    net.wait_ms(100_000);
+    boot_with_clock_moved(&mut net, -ahead_ms);
+
+    net.wait_ms(ahead_ms as u64 - 100_000);
+    let height = net.chain(CASH).height();
+    for _ in 0..10 {
+        assert_eq!(net.save(&early), Ok(status));
+        let single = payment(&mut net, 0);
+        lands_at_the_next_cut(&mut net, &single);
+    }
+    assert_eq!((net.owns(&ALICE), net.chain(CASH).height()), ((89, 0), height + 10));
+}
+
+#[test]
+fn what_landed_does_not_land_again_when_the_clock_goes_back() {
+    let mut net = Net::start();
+    let single = payment(&mut net, 0);
+    lands_at_the_next_cut(&mut net, &single);
+    net.wait_ms(100_000);
+    boot_with_clock_moved(&mut net, -100_000);
+    net.wait_ms(2000);
+    assert_eq!(net.save(&single), Err(Refusal::Expired));
+    net.next_slot();
+    assert_eq!(net.owns(&ALICE), (99, 0));
+}
+
+#[test]
+fn a_ledger_that_was_off_for_a_week_serves_at_once_and_prunes_in_the_end() {
+    let mut net = Net::start();
+    let left_pending = payment(&mut net, 0);
+    net.save(&left_pending).unwrap();
+    boot_with_clock_moved(&mut net, WEEK_MS);
+    net.next_slot();
+    let single = payment(&mut net, WEEK_MS);
+    let status = lands_at_the_next_cut(&mut net, &single);
+    assert_eq!(status, Status::Applied { slot: net.slot() + WEEK_MS as u64 / 1000 });
+
+    net.wait_ms(20_000);
+    assert!(matches!(net.status(&left_pending), Status::Failed(it) if it.reason == Reason::Expired));
+    net.wait_ms(u64::from(RETENTION_S) * 1000 + 5000);
+    assert_eq!(net.status(&left_pending), Status::Pruned);
+    assert_eq!(net.block(CASH, BlockAt::Height(5)), Err(Trouble::Pruned));
+}

@@ -1,0 +1,153 @@
+//! Clocks that are far off, and a network that is off for a week, which to its nodes looks the same.
+//!
+//! Some seeds have one such episode, on top of their other faults. Nothing is timed while it lasts. From
+//! [`NORMAL_WITHIN_MS`] after its end, everything is again.
+
+use sb_protocol::{Name, NodeId};
+
+use crate::{dice::Dice, world::World};
+
+/// How soon after the clocks are right again service must be normal.
+pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
+
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
+const WEEK_MS: u64 = 7 * DAY_MS as u64;
+const ERRORS_MS: [i64; 10] =
+    [700, 2500, 9000, 14_000, 45_000, 300_000, 3 * HOUR_MS, 8 * DAY_MS, 365 * DAY_MS, 50 * 365 * DAY_MS];
+
+/// What a seed draws.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Episode {
+    /// After the other faults, every machine is off for a week.
+    WeekOff,
+    Wrong {
+        /// At 0 the network is founded on the wrong clocks.
+        from_ms: u64,
+        for_ms: u64,
+        error_ms: i64,
+        /// Whether the machines start anew on the wrong clocks, and on the right ones.
+        reboots: (bool, bool),
+        /// Whether some wallets are as wrong.
+        wallets_too: bool,
+    },
+}
+
+impl Episode {
+    pub(crate) fn draw(dice: &mut Dice, storm_ms: u64, for_s: Option<u64>) -> Self {
+        if for_s.is_none() && dice.percent(12) {
+            return Self::WeekOff;
+        }
+        let from_ms = if dice.percent(20) { 0 } else { dice.within(1..=storm_ms) };
+        let drawn_ms = dice.pick(&[3000, 5000, 19_000, 25_000, 70_000]) + dice.below(3000);
+        Self::Wrong {
+            from_ms,
+            for_ms: for_s.map_or(drawn_ms, |seconds| seconds * 1000),
+            error_ms: dice.pick(&ERRORS_MS) * dice.pick(&[-1, 1, 1]),
+            reboots: (from_ms == 0 || dice.percent(60), dice.percent(25)),
+            wallets_too: dice.percent(30),
+        }
+    }
+
+    /// The furthest that it takes a clock from the true time.
+    pub(crate) fn error_ms(self) -> u64 {
+        match self {
+            Self::WeekOff => 0,
+            Self::Wrong { error_ms, .. } => error_ms.unsigned_abs(),
+        }
+    }
+}
+
+/// Carries out a seed's episode, if it has one.
+#[derive(Default)]
+pub(crate) struct WrongClocks {
+    nodes: Vec<NodeId>,
+    has_begun: bool,
+    has_ended: bool,
+    /// How far some wallets' clocks are ahead now.
+    pub(crate) wallets_ahead_ms: i64,
+    /// The time that passed with every machine off.
+    pub(crate) skipped_ms: u64,
+}
+
+impl WrongClocks {
+    pub(crate) fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Call it before each millisecond.
+    pub(crate) fn tick(&mut self, world: &mut World) {
+        match world.plan.episode {
+            Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_begun => {
+                let nodes = world.ids();
+                nodes.iter().for_each(|&id| world.stop(id));
+                world.now_ms += WEEK_MS;
+                reboot(world, &nodes);
+                (self.has_begun, self.has_ended, self.skipped_ms) = (true, true, WEEK_MS);
+            }
+            Some(Episode::Wrong { from_ms, error_ms, reboots, wallets_too, .. })
+                if world.now_ms == from_ms =>
+            {
+                (self.nodes, self.has_begun) = (draw_nodes(world), true);
+                // A group that has never known the right time takes its wallets' word for it (rule 8).
+                if wallets_too && world.network.groups().all(|group| has_kept_time(world, group)) {
+                    self.wallets_ahead_ms = error_ms;
+                }
+                self.move_clocks(world, error_ms, reboots.0);
+            }
+            Some(Episode::Wrong { from_ms, for_ms, error_ms, reboots, .. })
+                if world.now_ms == from_ms + for_ms =>
+            {
+                (self.wallets_ahead_ms, self.has_ended) = (0, true);
+                self.move_clocks(world, -error_ms, reboots.1);
+            }
+            _ => {}
+        }
+    }
+
+    fn move_clocks(&self, world: &mut World, by_ms: i64, reboots: bool) {
+        tracing::info!("{} ms: the clocks of {:?} move by {by_ms} ms", world.now_ms, self.nodes);
+        self.nodes.iter().for_each(|&id| world.move_clock(id, by_ms));
+        if reboots {
+            reboot(world, &self.nodes);
+        }
+    }
+}
+
+/// One, a majority or all of the machines of one group or of several. A real host runs a replica of each.
+fn draw_nodes(world: &World) -> Vec<NodeId> {
+    let dice = &mut Dice::new(world.plan.seed, "machines with wrong clocks");
+    let all: Vec<Name> = world.network.groups().chain([NodeId::GATEWAYS]).collect();
+    let groups = match dice.below(5) {
+        0 | 1 => vec![dice.pick(&all)],
+        2 => dice.some_of(all, 50),
+        _ => all,
+    };
+    let share = dice.below(5);
+    let of_group = |group| {
+        let members = world.members(group);
+        let count = match share {
+            0 => 1,
+            1 | 2 => members.len() / 2 + 1,
+            _ => members.len(),
+        };
+        members.into_iter().take(count)
+    };
+    groups.into_iter().flat_map(of_group).collect()
+}
+
+fn has_kept_time(world: &World, group: Name) -> bool {
+    let status = world.leader(group).and_then(|leader| world.node(leader).role()?.status());
+    status.is_some_and(|status| status.pulse.time_ms > 0)
+}
+
+fn reboot(world: &mut World, nodes: &[NodeId]) {
+    for &id in nodes {
+        world.stop(id);
+        world.impose(id, world.node(id).conditions.clone());
+    }
+}
