@@ -39,7 +39,7 @@ export async function showBundle(panel, id) {
   const receipt = await call('sb_getReceipt', { id })
   const headers = receipt.parts.map((part) => part.block.header)
   panel.select({ slot: report.slot, ledgers: headers.map((header) => header.ledger) })
-  const stages = landing(receipt.commit, headers, report.slot * network.slotMs)
+  const stages = landing(receipt.commit, headers, (report.slot - headers[0].slotOffset) * network.slotMs)
   frame(
     pill('good', 'applied'),
     journey(stages, final),

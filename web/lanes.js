@@ -71,7 +71,7 @@ export class Lanes {
     if (canvas.width !== pixels[0] || canvas.height !== pixels[1]) [canvas.width, canvas.height] = pixels
     this.#pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0)
     this.#pen.clearRect(0, 0, width, height)
-    const exact = model.nowMs / model.network.slotMs
+    const exact = model.slotAt(model.nowMs)
     const now = this.#stillness.matches ? Math.floor(exact) + 1 : exact
     const first = Math.floor(now - width / COLUMN)
     this.#view = { width, height, now, first, lane: (height - this.#axis) / model.groups.length }
@@ -79,14 +79,14 @@ export class Lanes {
 
   #drawGrid() {
     const { width, height, now, first, lane: laneHeight } = this.#view
-    const { groups, network } = this.#model
+    const { groups, network, slotOffset } = this.#model
     groups.forEach((group, lane) => {
       const top = Math.round(this.#y(lane) - laneHeight / 2)
       if (group.colour !== groups[lane - 1]?.colour) this.#box(this.#colours.line, 1, [0, top, width, 1])
       if (!group.isLedger) this.#box(group.colour, 0.035, [0, top, width, laneHeight])
     })
     for (let slot = first - (first % SLOTS_PER_LABEL); slot < now - 1; slot += SLOTS_PER_LABEL) {
-      this.#text(clock(slot * network.slotMs), this.#colours.quiet, this.#x(slot) + OWN_WIDTH / 2, this.#axis / 2)
+      this.#text(clock((slot - slotOffset) * network.slotMs), this.#colours.quiet, this.#x(slot) + OWN_WIDTH / 2, this.#axis / 2)
     }
     this.#box(this.#colours.text, 0.18, [this.#x(now) + COLUMN, this.#axis, 1, height])
     this.#text('now', this.#colours.text, this.#x(now) + COLUMN - 8, this.#axis / 2)
@@ -96,7 +96,8 @@ export class Lanes {
   #stallsOf(group) {
     const { slotMs } = this.#model.network
     if (!group.isLedger) {
-      return group.outages.map(({ fromMs, untilMs }) => [fromMs / slotMs + 1, untilMs / slotMs + NOW, untilMs - fromMs])
+      const slotAt = (timeMs) => this.#model.slotAt(timeMs)
+      return group.outages.map(({ fromMs, untilMs }) => [slotAt(fromMs) + 1, slotAt(untilMs) + NOW, untilMs - fromMs])
     }
     const stalls = group.blocks.flatMap(({ height, slot }, place) => {
       const parent = group.blocks[place - 1]

@@ -77,7 +77,18 @@ export class Model {
 
   /** The last slot whose blocks should all be sealed by now. */
   get dueSlot() {
-    return Math.floor((this.nowMs - SEALED_WITHIN_MS) / this.network.slotMs)
+    return Math.floor(this.slotAt(this.nowMs - SEALED_WITHIN_MS))
+  }
+
+  /** How far most ledgers' slot numbers are ahead of the time. */
+  get slotOffset() {
+    const offsets = this.ledgers.flatMap(({ health }) => health.pulse?.slotOffset ?? []).toSorted((one, other) => one - other)
+    return offsets[Math.floor(offsets.length / 2)] ?? 0
+  }
+
+  /** The slot of a moment, with its fraction. */
+  slotAt(timeMs) {
+    return timeMs / this.network.slotMs + this.slotOffset
   }
 
   isStalled({ isLedger, health }) {

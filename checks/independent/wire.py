@@ -82,7 +82,7 @@ def root_by_proof(id, proof):
 def header_hash(header):
     return hexed(hashed(
         text("block"), text(header["network"]), text(header["ledger"]),
-        *(u64(header[field]) for field in ("height", "slot", "sealedAtMs")), raw(header["parent"]), raw(header["own"]),
+        *(u64(header[field]) for field in ("height", "slot", "slotOffset", "sealedAtMs")), raw(header["parent"]), raw(header["own"]),
         u64(len(header["links"])), *(text(link["group"]) + raw(link["accepted"]) for link in header["links"]),
         raw(header["settled"]), raw(header["effects"])))
 

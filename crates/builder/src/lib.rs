@@ -49,6 +49,6 @@ pub struct BuilderConfig {
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
     let BuilderConfig { replica, network, key, rulebook } = config;
-    let setup = QueueSetup { network: network.name, group: replica.id.group, slot_ms: network.slot_ms, key };
+    let setup = QueueSetup { network: network.name, group: replica.id.group, key };
     Server::new(host, disk, (replica, network), (setup, rulebook))
 }

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use sb_protocol::{
     Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, sabotage::Bug, wire,
 };
-use sb_service::{Cache, Change, Core, FIRST_FREE_STREAM};
+use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +19,6 @@ pub struct QueueSetup {
     pub network: Name,
     /// The group's name.
     pub group: Name,
-    /// The length of a slot.
-    pub slot_ms: u64,
     /// The group's key.
     pub key: GroupKey,
 }
@@ -57,6 +55,7 @@ pub enum QueueEvent {
 #[derive(Serialize, Deserialize)]
 struct Pending {
     bundle: Arc<CheckedBundle>,
+    deadline: Deadline,
     /// Rule 4: while it is undecided in a link, nothing else may happen to it.
     linked: bool,
     /// Whether a ledger has missed a link with it since it took this turn.
@@ -120,27 +119,29 @@ impl Core for Queue {
         Some(&self.head.line[self.turns.get(id)?].bundle)
     }
 
-    fn save(&mut self, bundle: Arc<CheckedBundle>, _: u64) {
-        self.weight += bundle.bundle.weight();
-        self.turns.insert(bundle.id, self.head.next_turn);
-        self.head.line.insert(self.head.next_turn, Pending { bundle, linked: false, was_missed: false });
-        self.head.next_turn += 1;
+    fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
+        self.push(change.deadline(&bundle.id), bundle);
     }
 
     fn withdraw(&mut self, id: &BundleId) -> bool {
         !self.is_linked(id) && self.take(id).is_some()
     }
 
-    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
+    fn last_slot(&self) -> u64 {
+        self.head.last_slot
+    }
+
+    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64) {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
-        let ids = self.head.line.values().filter(may_expire).map(|pending| pending.bundle.id);
-        for id in ids.filter(|id| id.is_expired_at(change.time_ms)).collect::<Vec<_>>() {
+        let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
+        let expired = self.head.line.values().filter(may_expire).filter(has_expired);
+        for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
             self.take(&id);
             change.finish(id, Status::Failed(Failure::whole(Reason::Expired)));
         }
         let oldest_needed =
             self.head.open.keys().fold(self.head.settled_before, |oldest, &slot| oldest.min(slot));
-        self.decided.prune_below(change.store, oldest_needed.min(prune_before_ms / self.setup.slot_ms));
+        self.decided.prune_below(change.store, oldest_needed.min(prune_before_slot));
     }
 
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
@@ -169,11 +170,20 @@ impl Core for Queue {
 }
 
 impl Queue {
-    fn take(&mut self, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+    fn push(&mut self, deadline: Deadline, bundle: Arc<CheckedBundle>) {
+        self.weight += bundle.bundle.weight();
+        self.turns.insert(bundle.id, self.head.next_turn);
+        self.head
+            .line
+            .insert(self.head.next_turn, Pending { bundle, deadline, linked: false, was_missed: false });
+        self.head.next_turn += 1;
+    }
+
+    fn take(&mut self, id: &BundleId) -> Option<Pending> {
         let pending = self.head.line.remove(&self.turns.remove(id)?)?;
         self.weight -= pending.weight();
         self.linked_weight -= pending.linked_weight();
-        Some(pending.bundle)
+        Some(pending)
     }
 
     /// A bundle that was cancelled since the simulation is left out, which rule 2 makes harmless.
@@ -231,9 +241,9 @@ impl Queue {
             (pending.linked, pending.was_missed) = (false, true);
             return;
         }
-        let bundle = self.take(&id).expect("it is pending");
+        let Pending { bundle, deadline, .. } = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Missed | Fate::Vetoed(_, Veto::NotNow) => self.save(bundle, change.time_ms),
+            Fate::Missed | Fate::Vetoed(_, Veto::NotNow) => self.push(deadline, bundle),
             Fate::Vetoed(ledger, veto) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
@@ -282,11 +292,6 @@ impl Queue {
     /// The link that is not wholly decided.
     pub fn undecided(&self) -> Option<&Link> {
         self.head.open.values().next_back()
-    }
-
-    /// The slot of the last link opened.
-    pub fn last_slot(&self) -> u64 {
-        self.head.last_slot
     }
 
     /// The link of `slot`, if it is in memory.

@@ -11,7 +11,7 @@ use crate::{
     group::{Message, Move, Role, Sent, subsets},
     log::Log,
     promises::Fate,
-    scenario::{EXPIRY_S, LAST_SLOT, SLOT_MS, key_of},
+    scenario::{EXPIRY_S, LAST_SLOT, key_of},
 };
 
 pub(crate) struct Builder {
@@ -22,8 +22,7 @@ pub(crate) struct Builder {
 
 impl Builder {
     pub(crate) fn new(scenario: Rc<Scenario>, name: Name) -> Self {
-        let setup =
-            QueueSetup { network: scenario.network.name, group: name, slot_ms: SLOT_MS, key: key_of(name) };
+        let setup = QueueSetup { network: scenario.network.name, group: name, key: key_of(name) };
         let empty = Self { scenario, name, log: Log::new(setup) };
         Self { log: empty.log.with(0, [empty.save_all()]), ..empty }
     }
@@ -106,7 +105,10 @@ impl Role for Builder {
             Move::Expire => (
                 self.log.with(
                     u64::from(EXPIRY_S) * 1000 + 1,
-                    [Command::Tidy { prune_before_ms: 0, builder_groups: 0 }],
+                    [Command::Tidy(sb_service::Tidy {
+                        ran_ms: u64::from(EXPIRY_S) * 1000,
+                        ..Default::default()
+                    })],
                 ),
                 None,
             ),

@@ -84,7 +84,8 @@ impl Ledger {
     /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
     fn after_cut(&self, before: Option<Command<ChainCommand>>, after: Option<ChainCommand>) -> Log<Chain> {
         let slot = self.next_slot();
-        let cut = ChainCommand::Cut { slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
+        let cut =
+            ChainCommand::Cut { slot, slot_offset: 0, max_singles: u32::MAX, patient_from_ms: u64::MAX };
         self.log
             .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
     }

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, CheckedBundle, GroupSignature, Hash, Hasher, Name};
 
+/// When `slot` begins, in a network whose slot numbers are `slot_offset` ahead of the time.
+pub fn slot_start_ms(slot: u64, slot_offset: u64, slot_ms: u64) -> u64 {
+    slot.saturating_sub(slot_offset).saturating_mul(slot_ms)
+}
+
 /// Names the state of a ledger just after a cut, on which builders simulate.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Base {
@@ -43,8 +48,10 @@ pub struct Header {
     pub ledger: Name,
     /// 1 for the first block, then one more for each.
     pub height: u64,
-    /// The time since 1970, in slots. A ledger that is down skips slots.
+    /// The time since 1970, in slots, plus `slotOffset`. A ledger that is down skips slots.
     pub slot: u64,
+    /// 0 until some group's time has had to go back, which slot numbers never do.
+    pub slot_offset: u64,
     /// The ledger's time at the seal.
     pub sealed_at_ms: u64,
     /// The hash of the block before, or zero.
@@ -60,11 +67,16 @@ pub struct Header {
 }
 
 impl Header {
+    /// When the block's slot began, by its ledger's time.
+    pub fn start_ms(&self, slot_ms: u64) -> u64 {
+        slot_start_ms(self.slot, self.slot_offset, slot_ms)
+    }
+
     /// The block's hash, which its ledger signs.
     pub fn hash(&self) -> Hash {
         let mut hasher = Hasher::new("block");
         hasher.name(self.network).name(self.ledger);
-        hasher.number(self.height).number(self.slot).number(self.sealed_at_ms);
+        hasher.number(self.height).number(self.slot).number(self.slot_offset).number(self.sealed_at_ms);
         hasher.bytes(&self.parent.0).bytes(&self.own.0).number(self.links.len() as u64);
         for link in &self.links {
             hasher.name(link.group).bytes(&link.accepted.0);

@@ -28,7 +28,7 @@ mod wallet;
 mod weight;
 pub mod wire;
 
-pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader};
+pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader, slot_start_ms};
 pub use bundle::{
     Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,
     SignedBundle, Step,

@@ -19,6 +19,8 @@ pub struct Pulse {
     pub open: Vec<LinkId>,
     /// The group's time.
     pub time_ms: u64,
+    /// How far the number of its next slot is ahead of the time since 1970, in slots.
+    pub slot_offset: u64,
     /// The replicas in good standing that the leader hears from, itself included.
     pub healthy: Vec<u16>,
 }

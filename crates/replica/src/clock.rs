@@ -1,7 +1,8 @@
 //! Rule 8: a replica's steady clock, and the group's time.
 //!
-//! A steady clock starts at the wall clock and then only leans towards it, so it always runs at
-//! 0.95 to 1.05 of real time. The group's time is the median of its voters' steady clocks.
+//! A steady clock starts at the wall clock and then leans towards it, at 0.95 to 1.05 of real time. It
+//! steps, either way, only to a wall clock that has itself been steady for a while. The group's time is
+//! the median of its voters' steady clocks.
 
 use sb_host::Host;
 
@@ -9,10 +10,11 @@ use sb_host::Host;
 const SLEW_PERIOD_MS: u64 = 20;
 /// Two clocks that are closer than this agree.
 const AGREEMENT_MS: i64 = 1_000;
-/// A wall clock this far ahead would take too long to slew to...
-const FAR_AHEAD_MS: i64 = 10_000;
-/// ...so it is stepped to, once it has stayed there for this long, as it does after a suspend.
-const FAR_AHEAD_FOR_MS: u64 = 60_000;
+/// A wall clock that moves further than this against the uptime, between two looks, has been set.
+const SET_BY_MS: u64 = 100;
+/// It is stepped to once it has not been set again for this long. That outlasts a glitch, and leaves a
+/// third of the 30 s within which service must be normal again.
+const BELIEVED_AFTER_MS: u64 = 20_000;
 
 /// Clocks are kept as offsets from this process's uptime.
 #[derive(Debug)]
@@ -20,7 +22,7 @@ pub(crate) struct Clock {
     adjusted_at_ms: u64,
     steady_offset_ms: i64,
     pub(crate) wall_offset_ms: i64,
-    far_ahead_since_ms: Option<u64>,
+    wall_set_at_ms: u64,
 }
 
 impl Clock {
@@ -30,7 +32,7 @@ impl Clock {
             adjusted_at_ms: host.uptime_ms(),
             steady_offset_ms: offset_ms,
             wall_offset_ms: offset_ms,
-            far_ahead_since_ms: None,
+            wall_set_at_ms: host.uptime_ms(),
         }
     }
 
@@ -45,23 +47,24 @@ impl Clock {
         let now_ms = host.uptime_ms();
         self.steady_offset_ms = self.offset_ms(now_ms);
         self.adjusted_at_ms = now_ms;
-        self.wall_offset_ms = wall_offset_ms(host);
+        let before_ms = std::mem::replace(&mut self.wall_offset_ms, wall_offset_ms(host));
+        if before_ms.abs_diff(self.wall_offset_ms) > SET_BY_MS {
+            self.wall_set_at_ms = now_ms;
+        }
 
         let ahead_ms = self.wall_offset_ms - self.steady_offset_ms;
-        self.far_ahead_since_ms =
-            self.far_ahead_since_ms.or(Some(now_ms)).filter(|_| ahead_ms > FAR_AHEAD_MS);
-        let has_stayed_ahead =
-            self.far_ahead_since_ms.is_some_and(|since| now_ms - since >= FAR_AHEAD_FOR_MS);
+        let is_believed =
+            ahead_ms.unsigned_abs() > SET_BY_MS && now_ms >= self.wall_set_at_ms + BELIEVED_AFTER_MS;
         // It started on a wrong wall clock, which has since been put right.
         let is_outvoted = ahead_ms.abs() > 2 * AGREEMENT_MS
             && self.wall_offset_ms.abs_diff(group_offset_ms) < AGREEMENT_MS.unsigned_abs();
-        if has_stayed_ahead || is_outvoted {
+        if is_believed || is_outvoted {
             self.steady_offset_ms = self.wall_offset_ms;
         }
     }
 }
 
-/// The median of the offsets. Of two it takes the earlier, since time that was used cannot go back.
+/// The median of the offsets. Of two it takes the earlier, since going back costs more than going on.
 pub(crate) fn median(mut offsets_ms: Vec<i64>) -> Option<i64> {
     offsets_ms.sort_unstable();
     offsets_ms.get(offsets_ms.len().checked_sub(1)? / 2).copied()

@@ -12,7 +12,7 @@ use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checker, desk::Desk, lead::Checking, reads::DiskReads,
+    checker::Checker, clock::LeaderClock, desk::Desk, lead::Checking, reads::DiskReads,
 };
 
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
@@ -94,9 +94,7 @@ pub(crate) struct Office {
     pub(crate) desk: Desk,
     pub(crate) checker: Checker<Checking>,
     pub(crate) reads: DiskReads,
-    /// The group's time, and the uptime at which it was taken.
-    pub(crate) clock: (u64, u64),
-    pub(crate) slot_shift_ms: i64,
+    pub(crate) clock: LeaderClock,
 }
 
 /// A leader's world.
@@ -141,50 +139,6 @@ impl<L: Leader> Context<'_, L> {
     /// The replica's store.
     pub fn store(&self) -> &Store {
         self.machine().1
-    }
-
-    /// The group's time. It never goes back: if the replicas' clocks are behind the log, it runs
-    /// a twentieth slow until they have caught up, and blocks go on being made.
-    pub fn time_ms(&self) -> u64 {
-        let (time_ms, at_ms) = self.office.clock;
-        self.replica.time_ms(self.host).max(time_ms + (self.host.uptime_ms() - at_ms) * 19 / 20)
-    }
-
-    /// Notes the time, unless it is running slow, from which point it must not go back.
-    pub(crate) fn keep_time(&mut self) {
-        let agreed_ms = self.replica.time_ms(self.host);
-        if agreed_ms >= self.time_ms() {
-            self.office.clock = (agreed_ms, self.host.uptime_ms());
-        }
-    }
-
-    /// The latest expiry that a bundle may have now.
-    pub fn latest_expiry_s(&self) -> u64 {
-        self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)
-    }
-
-    /// Counts slots by a time that is `ahead_ms` ahead of the group's own, from now on.
-    pub fn shift_slots(&mut self, ahead_ms: i64) {
-        self.office.slot_shift_ms = ahead_ms;
-    }
-
-    pub(crate) fn slot_time_ms(&self) -> u64 {
-        self.time_ms().saturating_add_signed(self.office.slot_shift_ms)
-    }
-
-    /// The present slot.
-    pub fn slot(&self) -> u64 {
-        self.slot_time_ms() / self.network.slot_ms
-    }
-
-    /// How much time has passed since `slot` began.
-    pub fn since_ms(&self, slot: u64) -> u64 {
-        self.slot_time_ms().saturating_sub(slot.saturating_mul(self.network.slot_ms))
-    }
-
-    /// The uptime at which `slot` will be `offset_ms` old.
-    pub fn uptime_at(&self, slot: u64, offset_ms: u64) -> u64 {
-        self.host.uptime_ms() + (slot * self.network.slot_ms + offset_ms).saturating_sub(self.slot_time_ms())
     }
 
     /// Writes one of the role's commands to the log. If that fails, the lead is about to end.

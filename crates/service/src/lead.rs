@@ -7,7 +7,7 @@ use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712}
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route, Tidy,
     Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
@@ -58,6 +58,8 @@ pub(crate) struct Lead<L> {
     announced: (u32, u64),
     settling_until_ms: Option<u64>,
     tidied_second: u64,
+    /// The uptime up to which the log has been told of the running time.
+    tidied_ms: u64,
 }
 
 impl<L: Leader> Lead<L> {
@@ -74,6 +76,7 @@ impl<L: Leader> Lead<L> {
             announced: (0, 0),
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
+            tidied_ms: cx.host.uptime_ms(),
         }
     }
 
@@ -288,7 +291,12 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>) {
         let healthy = cx.replica.healthy_members();
-        let pulse = Pulse { time_ms: cx.time_ms(), healthy, ..L::pulse(cx.core()) };
+        let pulse = Pulse {
+            time_ms: cx.time_ms(),
+            slot_offset: cx.next_slot_offset(),
+            healthy,
+            ..L::pulse(cx.core())
+        };
         cx.office.desk.pong(cx.host, to, awaited, cx.replica.term(), pulse);
     }
 
@@ -333,14 +341,18 @@ impl<L: Leader> Lead<L> {
     fn tidy(&mut self, cx: &mut Context<L>) -> u64 {
         let time_ms = cx.time_ms();
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
-        if second > self.tidied_second {
-            self.tidied_second = second;
-            let kept_ms = cx.network.retention_s.map_or(u64::MAX, |seconds| u64::from(seconds) * 1000);
-            let prune_before_ms = time_ms.saturating_sub(kept_ms);
+        if mem::replace(&mut self.tidied_second, second) != second {
             if self.witness.marks != cx.machine().0.marks {
                 cx.propose_any(&Command::Witness(self.witness.marks.clone()));
             }
-            cx.propose_any(&Command::Tidy { prune_before_ms, builder_groups: cx.network.builders.len() });
+            let now_ms = cx.host.uptime_ms();
+            cx.propose_any(&Command::Tidy(Tidy {
+                ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
+                slot_offset: cx.slot_offset(),
+                max_lifetime_s: cx.network.max_lifetime_s,
+                retention_s: cx.network.retention_s,
+                builder_groups: cx.network.builders.len(),
+            }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }

@@ -24,14 +24,16 @@
 //!
 //! # What is persisted
 //!
-//! Final statuses, in stream 0 of the store, the group's time, other groups' marks (see [`Witness`]), and how many builder groups its
-//! leaders have known of. A core's streams start at [`FIRST_FREE_STREAM`].
+//! Final statuses, in stream 0 of the store, the group's time and running time, other groups' marks
+//! (see [`Witness`]), and how many builder groups its leaders have known of.
+//! A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod answers;
 mod bounds;
 mod cache;
 mod caller;
 mod checker;
+mod clock;
 mod context;
 mod desk;
 mod fair_queue;
@@ -43,6 +45,7 @@ mod machine;
 mod message;
 mod reads;
 mod route;
+mod running_time;
 mod server;
 mod statuses;
 mod witness;
@@ -58,6 +61,7 @@ pub use intake::FULL_ENTRY_WEIGHT;
 pub use machine::{Change, Command, Core, FIRST_FREE_STREAM, GroupMachine};
 pub use message::{BlockAt, CancelOutcome, Message, Request, Response, Stamp, Trouble};
 pub use route::Route;
+pub use running_time::{Deadline, Tidy};
 pub use sb_protocol::Pulse;
 pub use server::Server;
 pub use statuses::{StatusReader, Statuses};

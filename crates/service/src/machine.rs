@@ -7,7 +7,10 @@ use sb_replica::Machine;
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Marks, Statuses};
+use crate::{
+    Deadline, Marks, Statuses, Tidy,
+    running_time::{Horizon, RunningTime},
+};
 
 /// The first stream of the store that a [`Core`] may use.
 pub const FIRST_FREE_STREAM: u8 = 4;
@@ -34,13 +37,16 @@ pub trait Core: Sized + Send + 'static {
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
 
     /// Takes a bundle that is new and has not expired.
-    fn save(&mut self, bundle: Arc<CheckedBundle>, time_ms: u64);
+    fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
 
     /// Drops a pending bundle, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId) -> bool;
 
-    /// Does its housekeeping, about once a second, and drops history from before the given time.
-    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64);
+    /// The slot of the last thing that it has added to its history.
+    fn last_slot(&self) -> u64;
+
+    /// Does its housekeeping, about once a second, and drops history from before the given slot.
+    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64);
 
     /// Applies one of its own commands.
     fn apply(&mut self, change: &mut Change, command: Self::Command) -> Self::Event;
@@ -54,12 +60,7 @@ pub enum Command<C> {
     /// Fails a bundle as cancelled, if it can be withdrawn.
     Cancel(BundleId),
     /// Housekeeping.
-    Tidy {
-        /// History from before this time is dropped.
-        prune_before_ms: u64,
-        /// How many builder groups the leader knows of.
-        builder_groups: usize,
-    },
+    Tidy(Tidy),
     /// Keeps these marks of other groups, in place of their earlier ones.
     Witness(Marks),
     /// One of the role's own.
@@ -68,11 +69,12 @@ pub enum Command<C> {
 
 /// What a core may use while it applies a command.
 pub struct Change<'a> {
-    /// The group's time, which never goes back.
+    /// The group's time. It may go back.
     pub time_ms: u64,
     /// The replica's store.
     pub store: &'a mut Store,
     statuses: &'a mut Statuses,
+    running: &'a mut RunningTime,
     outcomes: Vec<(BundleId, Status)>,
 }
 
@@ -86,6 +88,23 @@ impl Change<'_> {
     /// Records the status of a bundle that another group saved.
     pub fn remember(&mut self, id: BundleId, status: Status) {
         self.statuses.insert(self.store, id, status);
+    }
+
+    /// The group's time, less the steps forward that are still in doubt.
+    pub fn believed_ms(&self) -> u64 {
+        self.time_ms.saturating_sub(self.running.doubted_ms)
+    }
+
+    /// To keep with a bundle that is being saved.
+    pub fn deadline(&self, id: &BundleId) -> Deadline {
+        self.running.deadline(id, self.time_ms)
+    }
+
+    /// Whether to fail a pending bundle as expired at `time_ms`. A step of the time neither cuts its life
+    /// short nor, going back, keeps it pending for more than another lifetime.
+    pub fn has_expired(&self, id: &BundleId, deadline: Deadline, time_ms: u64) -> bool {
+        id.is_expired_at(time_ms) && self.running.has_reached(deadline)
+            || self.running.is_a_lifetime_past(deadline)
     }
 
     /// Whether `id` surely has no final status here.
@@ -110,8 +129,11 @@ pub struct GroupMachine<C> {
     pub core: C,
     /// The final statuses.
     pub statuses: Statuses,
-    /// The latest time in the log.
+    /// The time of the last entry.
     pub time_ms: u64,
+    /// How far slot numbers were ahead of the time at the last housekeeping.
+    pub(crate) slot_offset: u64,
+    pub(crate) running: RunningTime,
     /// The most builder groups that any leader has known of.
     pub(crate) builder_groups: usize,
     /// What it has witnessed of other groups.
@@ -121,6 +143,8 @@ pub struct GroupMachine<C> {
 #[derive(Default, Serialize, Deserialize)]
 struct Head<'a> {
     time_ms: u64,
+    slot_offset: u64,
+    running: RunningTime,
     builder_groups: usize,
     marks: Marks,
     ledgers: Vec<Name>,
@@ -130,8 +154,16 @@ struct Head<'a> {
 impl<C: Core> GroupMachine<C> {
     fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers)?;
-        let Head { time_ms, builder_groups, marks, core, .. } = head;
-        Ok(Self { core: C::open(setup, store, core)?, statuses, time_ms, builder_groups, marks })
+        let Head { time_ms, slot_offset, running, builder_groups, marks, core, .. } = head;
+        Ok(Self {
+            core: C::open(setup, store, core)?,
+            statuses,
+            time_ms,
+            slot_offset,
+            running,
+            builder_groups,
+            marks,
+        })
     }
 
     /// Applies a command that a leader gave at `time_ms`.
@@ -141,16 +173,16 @@ impl<C: Core> GroupMachine<C> {
         time_ms: u64,
         command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        self.time_ms = self.time_ms.max(time_ms);
-        let (core, time_ms) = (&mut self.core, self.time_ms);
-        let mut change = Change { time_ms, store, statuses: &mut self.statuses, outcomes: Vec::new() };
+        self.time_ms = time_ms;
+        let Self { core, statuses, running, .. } = self;
+        let mut change = Change { time_ms, store, statuses, running, outcomes: Vec::new() };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Save(bundles) => {
                 for bundle in bundles {
                     let id = &bundle.id;
                     if !id.is_expired_at(time_ms) && change.is_new(id) && core.pending(id).is_none() {
-                        core.save(bundle, time_ms);
+                        core.save(bundle, &change);
                     }
                 }
             }
@@ -159,10 +191,10 @@ impl<C: Core> GroupMachine<C> {
                     change.finish(id, Status::Failed(Failure::whole(Reason::Cancelled)));
                 }
             }
-            Command::Tidy { prune_before_ms, builder_groups } => {
-                self.builder_groups = self.builder_groups.max(builder_groups);
-                core.tidy(&mut change, prune_before_ms);
-                change.statuses.tidy(change.store, time_ms.saturating_sub(RETIRE_AFTER_MS), prune_before_ms);
+            Command::Tidy(tidy) => {
+                self.builder_groups = self.builder_groups.max(tidy.builder_groups);
+                self.slot_offset = tidy.slot_offset;
+                keep_house(core, &mut change, &tidy);
                 tidied = true;
             }
             Command::Witness(marks) => self.marks = marks,
@@ -170,6 +202,17 @@ impl<C: Core> GroupMachine<C> {
         }
         Applied { outcomes: change.outcomes, event, tidied }
     }
+}
+
+/// Retires and prunes by the running time.
+fn keep_house(core: &mut impl Core, change: &mut Change, tidy: &Tidy) {
+    let believed_ms = change.running.advance(change.time_ms, tidy, change.statuses.count_in_memory());
+    let retire_before_ms = believed_ms.saturating_sub(RETIRE_AFTER_MS);
+    change.statuses.retire(change.store, retire_before_ms);
+    let present = Horizon { slot: core.last_slot() + 1, statuses: change.statuses.position(believed_ms) };
+    let horizon = change.running.horizon(present, tidy.retention_s).unwrap_or_default();
+    change.statuses.prune(change.store, horizon.statuses.min(change.statuses.position(retire_before_ms)));
+    core.tidy(change, horizon.slot);
 }
 
 impl<C: Core> Machine for GroupMachine<C> {
@@ -193,6 +236,14 @@ impl<C: Core> Machine for GroupMachine<C> {
         let core = self.core.head();
         // As `Bytes`, so that it is copied whole and not byte by byte.
         let core = Some(bytes::Bytes::from(core));
-        wire::encode(&(self.time_ms, self.builder_groups, &self.marks, &self.statuses.ledgers, core))
+        wire::encode(&(
+            self.time_ms,
+            self.slot_offset,
+            &self.running,
+            self.builder_groups,
+            &self.marks,
+            &self.statuses.ledgers,
+            core,
+        ))
     }
 }

@@ -117,6 +117,8 @@ pub enum Request {
     Settle(Certificate),
     /// Builder to a ledger: which of these bundles it has staged lately, and need not be sent again.
     Recall(Vec<BundleId>),
+    /// Builder to a ledger: number the slots with this offset, from the next one on.
+    Renumber { slot_offset: u64 },
 }
 
 impl Request {
@@ -130,6 +132,7 @@ impl Request {
                 | Self::Recall(_)
                 | Self::Offer { .. }
                 | Self::Pass { .. }
+                | Self::Renumber { .. }
                 | Self::Settle(_)
         )
     }
@@ -169,7 +172,7 @@ pub enum Response {
     Vote(Vote),
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,
-    /// To `Pass` or `Settle`.
+    /// To `Pass`, `Settle` or `Renumber`.
     Done,
     /// There is no answer.
     Trouble(Trouble),

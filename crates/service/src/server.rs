@@ -10,6 +10,7 @@ use crate::{
     Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus,
     Testimony, Trouble,
     checker::{CheckedHere, Checker, check_here},
+    clock::LeaderClock,
     context::{Office, ReadDone},
     desk::{Desk, RecentCalls},
     health,
@@ -92,16 +93,16 @@ impl<L: Leader> Server<L> {
     /// The node's state.
     pub fn status(&self) -> ServerStatus {
         let pulse = self.pulse();
-        let oldest_ms = pulse.open.iter().map(|link| link.slot * self.network.slot_ms).min();
+        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link.slot, self.network.slot_ms));
+        let doubted_ms = self.replica.machine().map_or(0, |(machine, _)| machine.running.doubted_ms);
         let mut gauges = vec![
             Gauge::new("slot", pulse.slot),
             Gauge::new("height", pulse.height),
             Gauge::new("pending", pulse.pending),
             Gauge::new("open_links", pulse.open.len() as u64),
-            Gauge::new(
-                "oldest_open_link_ms",
-                oldest_ms.map_or(0, |start_ms| pulse.time_ms.saturating_sub(start_ms)),
-            ),
+            Gauge::new("oldest_open_link_ms", ages_ms.max().unwrap_or(0)),
+            Gauge::new("slot_offset", pulse.slot_offset),
+            Gauge::new("doubted_time_ms", doubted_ms),
         ];
         let mut troubles = health::troubles(&pulse, self.network.slot_ms);
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
@@ -118,6 +119,7 @@ impl<L: Leader> Server<L> {
     fn pulse(&self) -> Pulse {
         self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
             time_ms: machine.time_ms,
+            slot_offset: machine.slot_offset,
             ..L::pulse(&machine.core)
         })
     }
@@ -155,13 +157,13 @@ impl<L: Leader> Server<L> {
                 logged.builder_groups, network.revision
             )));
         }
-        let clock = (replica.time_ms(host).max(logged.time_ms), host.uptime_ms());
+        let clock = LeaderClock::new(logged.time_ms, logged.slot_offset, host.uptime_ms());
         let lobby = self.lobby.take().filter(|lobby| lobby.term == replica.term());
         let (desk, calls) = lobby.map_or_else(|| (Desk::new(host), Vec::new()), |it| (it.desk, it.calls));
-        let mut office =
-            Office { desk, checker: Checker::new(host), reads: Default::default(), clock, slot_shift_ms: 0 };
-        let lead =
-            Lead::new(&mut Context { host, network, group: *group, settings, replica, office: &mut office });
+        let mut office = Office { desk, checker: Checker::new(host), reads: Default::default(), clock };
+        let cx = &mut Context { host, network, group: *group, settings, replica, office: &mut office };
+        cx.keep_time();
+        let lead = Lead::new(cx);
         self.lead = Some((lead, office));
         calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
         Ok(())

@@ -54,11 +54,27 @@ impl Statuses {
         StatusReader { registry: self.registry.reader(store), ledgers: self.ledgers.clone() }
     }
 
-    pub(crate) fn tidy(&mut self, store: &mut Store, retire_before_ms: u64, prune_before_ms: u64) {
-        let second = |time_ms: u64| u32::try_from(time_ms / 1000).unwrap_or(u32::MAX);
-        self.registry.retire_below(store, second(retire_before_ms));
-        self.registry.prune_below(store, second(prune_before_ms.min(retire_before_ms)));
+    pub(crate) fn count_in_memory(&self) -> usize {
+        self.registry.ids_in_memory()
     }
+
+    /// Moves those that expired before `time_ms` to the disk.
+    pub(crate) fn retire(&mut self, store: &mut Store, time_ms: u64) {
+        self.registry.retire_below(store, second_of(time_ms));
+    }
+
+    /// The place of `time_ms` in the order of retiring.
+    pub(crate) fn position(&self, time_ms: u64) -> u64 {
+        self.registry.position(second_of(time_ms))
+    }
+
+    pub(crate) fn prune(&mut self, store: &mut Store, before_position: u64) {
+        self.registry.prune_below(store, before_position);
+    }
+}
+
+fn second_of(time_ms: u64) -> u32 {
+    u32::try_from(time_ms / 1000).unwrap_or(u32::MAX)
 }
 
 /// Reads the statuses of expired ids, in a job.

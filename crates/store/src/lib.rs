@@ -43,6 +43,7 @@
 mod error;
 pub mod fetch;
 mod frame;
+mod laps;
 mod manifest;
 mod map;
 mod registry;

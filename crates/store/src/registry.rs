@@ -3,12 +3,15 @@
 //! An id starts with its expiry second. Until that second is *retired* its ids are in memory, and
 //! in a journal from which they are restored. Retiring puts them on a shelf, as sorted runs under
 //! the second, and lets the journal's start move on.
+//!
+//! Retiring may go back. Then the seconds that had no ids are open again, and the others stay retired.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::laps::Laps;
 use crate::map::Map;
 use crate::value::take_array;
 use crate::{Found, Shelf, ShelfReader, Store, StoreError, StreamId, run};
@@ -26,6 +29,13 @@ const JOURNAL_RECORD_BYTES: u64 = (size_of::<Id>() + size_of::<Mark>()) as u64;
 /// One call retires at most this many more ids than were inserted since the last, so that clients
 /// who all choose the same expiry cannot stall a slot.
 const MAX_EXTRA_RETIRED_IDS: usize = 1 << 16;
+
+/// The journal may be this many records longer than twice the ids in memory. Beyond that, the seconds
+/// that hold its start back are copied to its end: one may be years ahead.
+const SPARE_JOURNAL_RECORDS: usize = 1 << 16;
+
+/// With this after its expiry, an id in the journal says that the ids of that second follow anew.
+const COPIED: [u8; ID_BYTES - 4] = [0xff; ID_BYTES - 4];
 
 /// A mark for each id, kept until it is pruned. It uses four streams.
 pub struct Registry {
@@ -47,8 +57,9 @@ struct Second {
 /// How far retiring has come.
 #[derive(Default, Serialize, Deserialize)]
 struct Retirement {
-    /// The first second that is not retired.
+    /// The first second that is not retired. Those after it are only if an earlier lap covers them.
     next_s: u32,
+    laps: Arc<Laps>,
     /// How many of that second's ids are on the shelf already.
     shelved_ids: usize,
     /// The journal's end at the last retirement.
@@ -67,7 +78,9 @@ impl Registry {
         };
         store.reader(stream).scan("registry", |offset, bytes| {
             let (id, mark) = (take_array(bytes)?, take_array(bytes)?);
-            if !registry.is_retired(&id) || offset >= registry.retirement.journal_offset {
+            if id.ends_with(&COPIED) {
+                registry.seconds.remove(&expiry_s(&id));
+            } else if !registry.is_retired(&id) || offset >= registry.retirement.journal_offset {
                 registry.keep(offset, id, mark);
             }
             Some(())
@@ -77,12 +90,13 @@ impl Registry {
 
     /// Records an id that the registry does not have yet, even if its second is retired.
     pub fn insert(&mut self, store: &mut Store, id: Id, mark: Mark) {
-        let journal = store.stream(self.journal);
-        self.keep(journal.end(), id, mark);
-        journal.append_with(|buffer| {
-            buffer.extend_from_slice(&id);
-            buffer.extend_from_slice(&mark);
-        });
+        self.keep(store.stream(self.journal).end(), id, mark);
+        append(store, self.journal, &id, &mark);
+    }
+
+    /// How many ids are in memory.
+    pub fn ids_in_memory(&self) -> usize {
+        self.late.len() + self.seconds.values().map(|second| second.ids.entries().len()).sum::<usize>()
     }
 
     /// The id's mark, from memory. `None` is the whole truth unless the id [is retired](Self::is_retired).
@@ -95,7 +109,7 @@ impl Registry {
 
     /// Whether it takes a [reader](Self::reader) to know the id's mark.
     pub fn is_retired(&self, id: &Id) -> bool {
-        expiry_s(id) < self.retirement.next_s
+        expiry_s(id) < self.retirement.next_s || self.retirement.laps.covers(expiry_s(id))
     }
 
     /// Moves the ids of earlier seconds out of memory. Call it once a slot: when there are a great
@@ -104,21 +118,34 @@ impl Registry {
         let journal_end = store.stream(self.journal).end();
         let inserted = journal_end.saturating_sub(self.retirement.journal_offset) / JOURNAL_RECORD_BYTES;
         self.shelve_late(store);
+        if expiry_s < self.retirement.next_s {
+            Arc::make_mut(&mut self.retirement.laps).begin_another();
+            (self.retirement.next_s, self.retirement.shelved_ids) = (expiry_s, 0);
+        }
         self.shelve_seconds(store, expiry_s, inserted as usize + MAX_EXTRA_RETIRED_IDS);
+        self.copy_forward(store);
+        let journal_end = store.stream(self.journal).end();
         self.retirement.journal_offset = journal_end;
         store.remember(self.journal, &self.retirement);
         let first_needed = self.seconds.values().map(|second| second.journal_offset).min();
         store.stream(self.journal).drop_below(first_needed.unwrap_or(journal_end));
     }
 
-    /// Makes readers answer [`Found::Pruned`] for the ids of earlier seconds, and frees their space.
-    pub fn prune_below(&mut self, store: &mut Store, expiry_s: u32) {
-        self.shelf.prune_below(store, expiry_s.into());
+    /// The place of `expiry_s` in the order of retiring. Until that first goes back, it is the second itself.
+    pub fn position(&self, expiry_s: u32) -> u64 {
+        self.retirement.laps.present_key(expiry_s)
+    }
+
+    /// Makes readers answer [`Found::Pruned`] for the ids before a [position](Self::position), and frees
+    /// their space.
+    pub fn prune_below(&mut self, store: &mut Store, position: u64) {
+        self.shelf.prune_below(store, position);
     }
 
     /// The retired ids as they are now, for use on any thread.
     pub fn reader(&self, store: &Store) -> RegistryReader {
-        RegistryReader { shelf: self.shelf.reader(store), late: Arc::clone(&self.late) }
+        let (late, laps) = (Arc::clone(&self.late), Arc::clone(&self.retirement.laps));
+        RegistryReader { shelf: self.shelf.reader(store), late, laps }
     }
 
     fn keep(&mut self, journal_offset: u64, id: Id, mark: Mark) {
@@ -134,7 +161,9 @@ impl Registry {
         let late = std::mem::take(&mut self.late);
         let late: Vec<(&Id, &Mark)> = late.iter().collect();
         for ids in late.chunk_by(|(left, _), (right, _)| expiry_s(left) == expiry_s(right)) {
-            self.shelf.put(store, expiry_s(ids[0].0).into(), run::encode(ids.iter().copied()));
+            let (second, laps) = (expiry_s(ids[0].0), Arc::make_mut(&mut self.retirement.laps));
+            self.shelf.put(store, laps.key_of(second), run::encode(ids.iter().copied()));
+            laps.cover(second);
         }
     }
 
@@ -146,7 +175,7 @@ impl Registry {
             let ids = positions.clone().map(|position| (&entries[position].0, &entries[position].1));
             retirement.next_s = *second.key();
             if !positions.is_empty() {
-                self.shelf.put(store, retirement.next_s.into(), run::encode(ids));
+                self.shelf.put(store, retirement.laps.key_of(retirement.next_s), run::encode(ids));
             }
             if positions.end < entries.len() {
                 retirement.shelved_ids = positions.end;
@@ -155,8 +184,25 @@ impl Registry {
             budget_ids -= positions.len();
             retirement.shelved_ids = 0;
             second.remove();
+            Arc::make_mut(&mut retirement.laps).cover(retirement.next_s);
         }
         retirement.next_s = retirement.next_s.max(below_s);
+    }
+
+    fn copy_forward(&mut self, store: &mut Store) {
+        let longest_bytes = (2 * self.ids_in_memory() + SPARE_JOURNAL_RECORDS) as u64 * JOURNAL_RECORD_BYTES;
+        let too_old = store.stream(self.journal).end().saturating_sub(longest_bytes);
+        let mut copied_ids = 0;
+        for (expiry_s, second) in self.seconds.iter_mut().filter(|(_, it)| it.journal_offset < too_old) {
+            let sign = [&expiry_s.to_be_bytes()[..], &COPIED].concat().try_into().expect("as long as an id");
+            append(store, self.journal, &sign, &Mark::default());
+            second.journal_offset = store.stream(self.journal).end();
+            second.ids.entries().iter().for_each(|(id, mark)| append(store, self.journal, id, mark));
+            copied_ids += second.ids.entries().len();
+            if copied_ids >= MAX_EXTRA_RETIRED_IDS {
+                return;
+            }
+        }
     }
 }
 
@@ -165,12 +211,13 @@ impl Registry {
 pub struct RegistryReader {
     shelf: ShelfReader,
     late: Arc<BTreeMap<Id, Mark>>,
+    laps: Arc<Laps>,
 }
 
 impl RegistryReader {
     /// The mark of an id that was retired when the reader was made. Blocks, for a few small reads.
     pub fn get(&self, id: &Id) -> Result<Found<Mark>, StoreError> {
-        let key = expiry_s(id).into();
+        let key = self.laps.key_of(expiry_s(id));
         if self.shelf.is_pruned(key) {
             return Ok(Found::Pruned);
         }
@@ -184,6 +231,13 @@ impl RegistryReader {
         }
         Ok(Found::Absent)
     }
+}
+
+fn append(store: &mut Store, journal: StreamId, id: &Id, mark: &Mark) {
+    store.stream(journal).append_with(|buffer| {
+        buffer.extend_from_slice(id);
+        buffer.extend_from_slice(mark);
+    });
 }
 
 fn expiry_s(id: &Id) -> u32 {

@@ -7,7 +7,9 @@ mod trace;
 use std::io;
 
 use sales::Sales;
-use sb_protocol::{AsOf, Block, Bundle, BundleId, CheckedBundle, LedgerInfo, LinkedSection, Name, Reason};
+use sb_protocol::{
+    AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason,
+};
 pub(crate) use trace::{Mark, Trace};
 
 use crate::{
@@ -87,6 +89,7 @@ impl<'a> Replay<'a> {
         self.trace.blocks.push(Mark {
             height: header.height,
             slot: header.slot,
+            slot_offset: header.slot_offset,
             hash: block.seal.hash,
             contents: was_seen_whole.then(|| Sighting::of_block(block).contents).flatten(),
             sealed_at_ms: header.sealed_at_ms,
@@ -103,7 +106,7 @@ impl<'a> Replay<'a> {
         let header = &block.seal.header;
         let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
         let is_as_sent = self.note_landing(part, header.slot, whole_block_ms);
-        self.check_place(part, header.slot, group);
+        self.check_place(part, header, group);
         let is_sound = is_as_sent || self.check_stranger(part);
         self.position += 1;
         let point = AsOf { height: header.height, sealed: group.is_some() };
@@ -143,9 +146,9 @@ impl<'a> Replay<'a> {
         is_as_sent
     }
 
-    fn check_place(&self, part: &CheckedBundle, slot: u64, group: Option<Name>) {
+    fn check_place(&self, part: &CheckedBundle, header: &Header, group: Option<Name>) {
         let (network, name) = (self.audit.network, self.ledger.name);
-        if part.id.is_expired_at(slot.saturating_mul(network.slot_ms)) {
+        if part.id.is_expired_at(header.start_ms(network.slot_ms)) {
             self.broken(Promise::Validity, part.id, "though it had expired before the slot began");
         }
         if network.home(&part.id) != Some(group.unwrap_or(name)) || part.bundle.part(name).next().is_none() {

@@ -30,9 +30,13 @@ pub(super) fn faults(
             "is not in a later slot than the one before",
         ),
         (
-            previous.is_none_or(|previous| previous.sealed_at_ms <= header.sealed_at_ms),
+            // A ledger whose time goes back says so, by raising the offset.
+            previous.is_none_or(|it| {
+                it.sealed_at_ms <= header.sealed_at_ms || it.slot_offset < header.slot_offset
+            }),
             "was sealed earlier than the one before",
         ),
+        (header.start_ms(network.slot_ms) <= header.sealed_at_ms, "was sealed before its slot began"),
         (
             root(block.own.iter().map(|single| single.id)) == header.own,
             "has another own section than its header",

@@ -18,6 +18,7 @@ use crate::{
 pub(crate) struct Mark {
     pub(crate) height: u64,
     pub(crate) slot: u64,
+    pub(crate) slot_offset: u64,
     pub(crate) hash: Hash,
     /// As [`crate::Sighting::contents`], if someone saw the block whole.
     pub(crate) contents: Option<Hash>,

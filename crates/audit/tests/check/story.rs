@@ -238,6 +238,7 @@ impl Story {
             ledger,
             height: slot,
             slot: START_S + slot,
+            slot_offset: 0,
             sealed_at_ms: time_ms(slot * 1000 + 40),
             parent,
             own: root(own.iter().map(|place| place.part.id)),

@@ -7,6 +7,7 @@ mod certificates;
 mod draft;
 mod held;
 mod lookout;
+mod numbering;
 mod pace;
 mod round;
 mod simulation;
@@ -20,7 +21,10 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, GroupKey, Name, Refusal, Stat
 use sb_replica::Ticket;
 use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response, Route};
 
-use self::{certificates::Certificates, pace::Pace, round::Round, simulation::Doubtful, staging::Staging};
+use self::{
+    certificates::Certificates, numbering::Numbering, pace::Pace, round::Round, simulation::Doubtful,
+    staging::Staging,
+};
 use crate::{Queue, QueueEvent};
 
 type Context<'a> = sb_service::Context<'a, BuilderLeader>;
@@ -39,6 +43,7 @@ enum Asked {
     Read(usize),
     Offer,
     Pass,
+    Renumber,
     Settle,
     Judge(Doubtful),
 }
@@ -48,6 +53,7 @@ pub struct BuilderLeader {
     ledgers: Ledgers,
     staging: Staging,
     pace: Pace,
+    numbering: Numbering,
     round: Round,
     certificates: Certificates,
     revision: u64,
@@ -67,6 +73,7 @@ impl Leader for BuilderLeader {
             ledgers,
             staging: Staging::default(),
             pace: Pace::new(),
+            numbering: Numbering::default(),
             round: Round::new(cx),
             certificates: Certificates::default(),
             revision: cx.network.revision,
@@ -144,11 +151,12 @@ impl Leader for BuilderLeader {
     fn advance(&mut self, cx: &mut Context) -> u64 {
         self.follow_network(cx);
         cx.shift_slots(self.pace.shift_ms(cx));
+        let numbering_ms = self.numbering.advance(cx, &mut self.ledgers);
         let round_ms = self.round.advance(cx, &mut self.ledgers, &mut self.staging);
         self.staging.sweep(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
-        round_ms.min(self.ledgers.advance(cx.host))
+        round_ms.min(numbering_ms).min(self.ledgers.advance(cx.host))
     }
 
     fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {

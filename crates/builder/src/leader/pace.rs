@@ -11,17 +11,19 @@ use super::Context;
 
 /// A group's time falls behind real time by less than a millisecond in this many.
 const DRIFT_PERIOD_MS: u64 = 10;
-/// A ledger that has been silent for this long has no say.
+/// A ledger that has been silent for this long has no say. One that has seemed behind for as long has stepped back.
 const STALE_MS: u64 = 1200;
 /// A difference of up to this share of a slot may be a pulse's delay, and is left alone.
 const TOLERANCE_PERCENT: u64 = 4;
-/// Links never go back to an earlier slot, so this bounds the wait after following ledgers that were wrong.
+/// A pulse that shows a ledger further behind than this does not bear out what is believed of it.
+const HELD_UP_MS: i64 = 300;
+/// A builder whose time is further than this from the ledgers' would be wrong about every expiry, too.
 const MAX_SHIFT_MS: i64 = 10_000;
 
 /// Times are kept as offsets from the uptime, since the group's own time may step.
 pub(super) struct Pace {
-    /// Each ledger's, with the uptime at which it was last heard.
-    offsets_ms: BTreeMap<Name, (i64, u64)>,
+    /// Each ledger's, with the uptimes at which it was last heard, and last borne out.
+    offsets_ms: BTreeMap<Name, (i64, u64, u64)>,
     /// Beyond these, the group's own time is outvoted.
     bounds_ms: (i64, i64),
 }
@@ -34,15 +36,18 @@ impl Pace {
     /// Takes the time in a ledger's pulse.
     pub(super) fn hear(&mut self, cx: &Context, ledger: Name, time_ms: u64) {
         let now_ms = cx.host.uptime_ms();
-        self.offsets_ms.retain(|_, (_, heard_ms)| now_ms < *heard_ms + STALE_MS);
+        self.offsets_ms.retain(|_, (.., borne_out_ms)| now_ms < *borne_out_ms + STALE_MS);
         // A pulse that was held up shows its ledger as behind, so only a drift is believed of that.
-        let least_ms = self.offsets_ms.get(&ledger).map_or(i64::MIN, |&(offset_ms, heard_ms)| {
+        let before = self.offsets_ms.get(&ledger).copied();
+        let least_ms = before.map_or(i64::MIN, |(offset_ms, heard_ms, _)| {
             offset_ms.saturating_sub_unsigned(now_ms / DRIFT_PERIOD_MS - heard_ms / DRIFT_PERIOD_MS)
         });
         let offset_ms = time_ms.wrapping_add(cx.network.delay_ms).wrapping_sub(now_ms) as i64;
-        self.offsets_ms.insert(ledger, (offset_ms.max(least_ms), now_ms));
+        let held_up = before.filter(|_| offset_ms < least_ms.saturating_sub(HELD_UP_MS));
+        let borne_out_ms = held_up.map_or(now_ms, |(.., borne_out_ms)| borne_out_ms);
+        self.offsets_ms.insert(ledger, (offset_ms.max(least_ms), now_ms, borne_out_ms));
 
-        let mut sorted_ms: Vec<_> = self.offsets_ms.values().map(|&(offset_ms, _)| offset_ms).collect();
+        let mut sorted_ms: Vec<_> = self.offsets_ms.values().map(|&(offset_ms, ..)| offset_ms).collect();
         sorted_ms.extend([i64::MIN, i64::MAX]);
         sorted_ms.sort_unstable();
         let (outer, tolerance_ms) = (self.offsets_ms.len() / 2, cx.network.slot_ms * TOLERANCE_PERCENT / 100);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
-use sb_service::{BUNDLE_LOG, CallId, Request, Response};
+use sb_service::{BUNDLE_LOG, CallId, Core, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
@@ -128,6 +128,10 @@ impl Round {
 
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers, staging: &mut Staging) -> u64 {
         let now = cx.slot();
+        if self.slot > now + 1 {
+            // The time has gone back, and nothing will come of the slot that was begun.
+            (self.slot, self.reading) = (now, None);
+        }
         let mut wake_ms = self.collect_votes(cx, ledgers).min(cx.uptime_at(now + 1, 0));
         if cx.host.uptime_ms() < self.lookout.blind_until_ms(cx) {
             return wake_ms.min(self.lookout.blind_until_ms(cx));
@@ -274,8 +278,8 @@ impl Round {
         }
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
         self.allowance.note_reads(read_ms);
-        let may_link =
-            |id: &BundleId| !id.is_expired_at(slot * cx.network.slot_ms) && staging.is_staged(id, now_ms);
+        let start_ms = cx.start_ms(slot);
+        let may_link = |id: &BundleId| !id.is_expired_at(start_ms) && staging.is_staged(id, now_ms);
         let Simulated { linked, bases, failed, blocked } = simulate(&self.bundles, &mut copies, may_link);
         if !self.bundles.is_empty() {
             let simulated_ms = cx.since_ms(slot);

@@ -1,6 +1,7 @@
 //! The public API and the clients' commands, against a network of real processes.
 
 mod bad_input;
+mod clocks;
 mod commands;
 mod network;
 mod reads;

@@ -3,7 +3,9 @@
 use std::mem;
 
 use sb_execution::{Halt, State, Verdict, run, size::Room};
-use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
+use sb_protocol::{
+    Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug, slot_start_ms,
+};
 use sb_service::Change;
 
 use super::{Chain, MAX_OWN_WEIGHT, Unsealed, WARM_BATCH};
@@ -13,7 +15,7 @@ impl Chain {
     pub(super) fn cut(
         &mut self,
         change: &mut Change,
-        slot: u64,
+        (slot, slot_offset): (u64, u64),
         max_singles: u32,
         patient_from_ms: u64,
     ) -> usize {
@@ -25,6 +27,7 @@ impl Chain {
                 self.settle_with(change, link, |_| Decision::Void);
             }
         }
+        let start_ms = slot_start_ms(slot, slot_offset, self.slot_ms);
         let singles = mem::take(&mut self.head.singles);
         let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
         let mut room = Room::for_singles(&self.state);
@@ -34,14 +37,18 @@ impl Chain {
             }
             let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
             weight_run += single.bundle.bundle.weight();
-            match has_room.then(|| self.run_single(&single.bundle, slot, &mut room)) {
+            // One that has expired only by a step of the time waits, since the step may be taken back.
+            let waits = id.is_expired_at(start_ms) && !change.has_expired(&id, single.deadline, start_ms);
+            match (has_room && !waits).then(|| self.run_single(&single.bundle, start_ms, &mut room)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);
                     change.finish(id, Status::Applied { slot });
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
-                Some(Verdict::Depends(step)) if single.since_ms < patient_from_ms => {
+                Some(Verdict::Depends(step))
+                    if !(patient_from_ms..=change.time_ms).contains(&single.since_ms) =>
+                {
                     held += 1;
                     change.finish(id, Status::Failed(Failure::at(step, self.ledger, Reason::Held)));
                 }
@@ -53,13 +60,22 @@ impl Chain {
         self.history.put_own(change.store, slot, &own);
         let own = root(own.iter().map(|single| single.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();
-        self.head.unsealed = Some(Unsealed { base: Base::new(slot, &parent, &own), own });
+        self.head.unsealed = Some(Unsealed { base: Base::new(slot, &parent, &own), slot_offset, own });
         self.spent.push(singles);
         held
     }
 
-    fn run_single(&self, single: &CheckedBundle, slot: u64, room: &mut Room) -> Verdict {
-        if single.id.is_expired_at(slot * self.slot_ms) {
+    /// The last slot in which this ledger has cut or sealed, and the offset in its number.
+    pub(crate) fn last_used_slot(&self) -> (u64, u64) {
+        match (&self.head.unsealed, self.tip().map(|tip| &tip.header)) {
+            (Some(unsealed), _) => (unsealed.base.slot, unsealed.slot_offset),
+            (None, Some(tip)) => (tip.sealed_at_ms / self.slot_ms + tip.slot_offset, tip.slot_offset),
+            (None, None) => (0, 0),
+        }
+    }
+
+    fn run_single(&self, single: &CheckedBundle, start_ms: u64, room: &mut Room) -> Verdict {
+        if single.id.is_expired_at(start_ms) {
             return Verdict::No(Failure::whole(Reason::Expired));
         }
         let state: &dyn State =

@@ -18,7 +18,7 @@ use sb_protocol::{
     AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Load, Name,
     SignedHeader, Veto, Vote, wire,
 };
-use sb_service::{BlockAt, Change, Core, Request};
+use sb_service::{BlockAt, Change, Core, Deadline, Request};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 pub use settle::BadCertificate;
@@ -91,7 +91,7 @@ pub enum ChainCommand {
     Stage(BTreeMap<Name, Delivery>),
     /// Starts the block of `slot` with up to `max_singles`. One that depends on an open part waits
     /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails.
-    Cut { slot: u64, max_singles: u32, patient_from_ms: u64 },
+    Cut { slot: u64, slot_offset: u64, max_singles: u32, patient_from_ms: u64 },
     /// Ends the block of `slot` with up to `max_parts` from the `candidates`, in their order.
     Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
     /// Applies the `decisions`, in the candidate's order, of a checked certificate with this `digest`.
@@ -116,12 +116,14 @@ pub enum ChainEvent {
 struct Waiting {
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
+    deadline: Deadline,
 }
 
 /// A block that is cut and not yet sealed.
 #[derive(Serialize, Deserialize)]
 struct Unsealed {
     base: Base,
+    slot_offset: u64,
     own: Hash,
 }
 
@@ -229,22 +231,27 @@ impl Core for Chain {
         self.head.singles.get(id).map(|single| &*single.bundle)
     }
 
-    fn save(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
-        self.head.singles.insert(bundle.id, Waiting { bundle, since_ms });
+    fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
+        let (since_ms, deadline) = (change.time_ms, change.deadline(&bundle.id));
+        self.head.singles.insert(bundle.id, Waiting { bundle, since_ms, deadline });
     }
 
     fn withdraw(&mut self, id: &BundleId) -> bool {
         self.head.singles.shift_remove(id).is_some()
     }
 
-    fn tidy(&mut self, change: &mut Change, prune_before_ms: u64) {
-        self.head.staged.values_mut().for_each(|staged| staged.tidy(change.time_ms));
+    fn last_slot(&self) -> u64 {
+        self.sealed_slot()
+    }
+
+    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64) {
+        self.head.staged.values_mut().for_each(|staged| staged.tidy(change));
         self.spent.clear();
         self.state.values.tidy(change.store);
 
         // A block stays until it is whole. As no slot has two blocks, heights fall no faster than slots.
         let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.sealed_slot());
-        let slot = oldest_needed.min(prune_before_ms / self.slot_ms);
+        let slot = oldest_needed.min(prune_before_slot);
         let height = self.height().saturating_sub(self.sealed_slot() - slot);
         self.history.prune_below(change.store, slot, height);
     }
@@ -259,8 +266,8 @@ impl Core for Chain {
                 }
                 ChainEvent::Staged
             }
-            ChainCommand::Cut { slot, max_singles, patient_from_ms } => {
-                ChainEvent::Cut { held: self.cut(change, slot, max_singles, patient_from_ms) }
+            ChainCommand::Cut { slot, slot_offset, max_singles, patient_from_ms } => {
+                ChainEvent::Cut { held: self.cut(change, (slot, slot_offset), max_singles, patient_from_ms) }
             }
             ChainCommand::Seal { slot, max_parts, candidates } => {
                 self.seal(change, slot, max_parts, candidates);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_execution::{Halt, Verdict, run, size};
 use sb_protocol::{
     BundleId, CheckedBundle, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader,
-    Veto, Vote, root, sabotage::Bug,
+    Veto, Vote, root, sabotage::Bug, slot_start_ms,
 };
 use sb_service::Change;
 
@@ -29,6 +29,8 @@ impl Chain {
         let Some(unsealed) = self.head.unsealed.take_if(|unsealed| unsealed.base.slot == slot) else {
             return;
         };
+        let slot_offset = unsealed.slot_offset;
+        let start_ms = slot_start_ms(slot, slot_offset, self.slot_ms);
         let mut room = Room {
             parts: max_parts as usize,
             weight: MAX_LINKED_WEIGHT,
@@ -39,8 +41,10 @@ impl Chain {
             let link = LinkId { slot, group };
             let mut parts = Vec::with_capacity(order.len());
             for batch in order.chunks(WARM_BATCH) {
-                let fresh: Vec<_> =
-                    batch.iter().map(|&at| self.fresh(change, link, &offered[at as usize])).collect();
+                let fresh: Vec<_> = batch
+                    .iter()
+                    .map(|&at| self.fresh(change, group, &offered[at as usize], start_ms))
+                    .collect();
                 self.warm(fresh.iter().flatten());
                 for (&index, bundle) in batch.iter().zip(fresh) {
                     match bundle.ok_or(Veto::NotNow).and_then(|bundle| self.admit(index, bundle, &mut room)) {
@@ -58,12 +62,16 @@ impl Chain {
         }
 
         let accepted = |section: &Section| root(section.parts.iter().map(|part| part.bundle.id));
+        // Under one offset, the time in the headers never goes back.
+        let parent = self.tip().map(|tip| &tip.header).filter(|parent| parent.slot_offset >= slot_offset);
+        let earliest_ms = start_ms.max(parent.map_or(0, |parent| parent.sealed_at_ms));
         let header = Header {
             network: self.network,
             ledger: self.ledger,
             height: self.height() + 1,
             slot,
-            sealed_at_ms: change.time_ms,
+            slot_offset,
+            sealed_at_ms: change.time_ms.max(earliest_ms),
             parent: self.tip().map(|tip| tip.hash).unwrap_or_default(),
             own: unsealed.own,
             links: sections.iter().map(|it| SealedLink { group: it.group, accepted: accepted(it) }).collect(),
@@ -82,9 +90,15 @@ impl Chain {
     }
 
     /// The bundle `id`, if it is staged, has not expired and has never landed.
-    fn fresh(&self, change: &Change, link: LinkId, id: &BundleId) -> Option<Arc<CheckedBundle>> {
+    fn fresh(
+        &self,
+        change: &Change,
+        group: Name,
+        id: &BundleId,
+        start_ms: u64,
+    ) -> Option<Arc<CheckedBundle>> {
         let is_new = change.is_new(id) || Bug::LinkOpenBundle.is_planted();
-        self.staged(link.group, id).filter(|_| is_new && !id.is_expired_at(link.slot * self.slot_ms)).cloned()
+        self.staged(group, id).filter(|_| is_new && !id.is_expired_at(start_ms)).cloned()
     }
 
     /// Opens a part, if it is not open already and succeeds whichever way the open ones go.

@@ -3,24 +3,31 @@
 use std::sync::Arc;
 
 use sb_protocol::{BundleId, CheckedBundle};
+use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
-use super::{IndexMap, Waiting};
+use super::IndexMap;
 
 /// A staged bundle is dropped after this long. Builders count on less, and then send it again.
 const STAGED_FOR_MS: u64 = 30_000;
 const FRESHLY_STAGED_MS: u64 = 5000;
 
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    bundle: Arc<CheckedBundle>,
+    since_ms: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Staged {
-    bundles: IndexMap<BundleId, Waiting>,
+    bundles: IndexMap<BundleId, Kept>,
     weight: usize,
 }
 
 impl Staged {
     pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
         let weight = bundle.bundle.weight();
-        if self.bundles.insert(bundle.id, Waiting { bundle, since_ms }).is_none() {
+        if self.bundles.insert(bundle.id, Kept { bundle, since_ms }).is_none() {
             self.weight += weight;
         }
     }
@@ -30,9 +37,12 @@ impl Staged {
     }
 
     /// Drops those that have expired, or have been kept for long enough.
-    pub(super) fn tidy(&mut self, time_ms: u64) {
+    pub(super) fn tidy(&mut self, change: &Change) {
+        let (time_ms, believed_ms) = (change.time_ms, change.believed_ms());
         self.bundles.retain(|id, it| {
-            let is_kept = time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(time_ms);
+            // The time may have gone back.
+            it.since_ms = it.since_ms.min(time_ms);
+            let is_kept = time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(believed_ms);
             self.weight -= if is_kept { 0 } else { it.bundle.bundle.weight() };
             is_kept
         });

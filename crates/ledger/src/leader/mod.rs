@@ -87,6 +87,10 @@ impl Leader for LedgerLeader {
             }
             Request::Offer { base, parts } => self.slot.offer(cx, call, base, parts),
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
+            Request::Renumber { slot_offset } => {
+                cx.follow_slot_offset(slot_offset);
+                cx.answer(call, Response::Done);
+            }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             request => self.readers.serve(cx, call, request),
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::Key;
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, LinkId, Name, Network, NodeId, Veto, sabotage::Bug};
+use sb_protocol::{Base, BundleId, LinkId, Name, NodeId, Veto, sabotage::Bug};
 use sb_service::{Call, Response};
 
 use super::Context;
@@ -46,12 +46,12 @@ struct Builder {
 
 impl Builder {
     /// A group that has read and is still heard is waiting for some ledger's election, or is just elected.
-    fn grace_ms(&self, network: &Network, slot: u64) -> u64 {
+    fn grace_ms(&self, cx: &Context, slot: u64) -> u64 {
         let Some((_, extra_ms)) = Some(self.extra).filter(|&(read, _)| read == slot) else {
-            return network.timing().grace_ms;
+            return cx.network.timing().grace_ms;
         };
-        let timing = network.timing_with(extra_ms);
-        let is_at_work = self.heard_ms + AT_WORK_MS >= slot * network.slot_ms + timing.grace_ms;
+        let timing = cx.network.timing_with(extra_ms);
+        let is_at_work = self.heard_ms + AT_WORK_MS >= cx.start_ms(slot) + timing.grace_ms;
         if is_at_work { timing.overtime_ms } else { timing.grace_ms }
     }
 }
@@ -103,7 +103,7 @@ impl Slot {
                 cx.host.reach(Point::AfterRead);
             }
             base if slot > base.map_or(cx.core().sealed_slot(), |base| base.slot)
-                && slot <= cx.slot() + 1 =>
+                && slot <= cx.next_slot() =>
             {
                 builder.early_reads.push((call, slot, keys));
                 if builder.early_reads.len() > MAX_EARLY_READS {
@@ -119,7 +119,7 @@ impl Slot {
         // A deposed leader that wakes up passes, and must not end the slot that its successor is reading.
         if builder.extra.0 != slot || builder.reader == call.from.number {
             // Messages overtake each other, and a builder's clock may be far ahead for a while.
-            builder.done_through = builder.done_through.max(slot.min(cx.slot() + 1));
+            builder.done_through = builder.done_through.max(slot.min(cx.next_slot()));
         }
         cx.answer(call, Response::Done);
     }
@@ -170,7 +170,8 @@ impl Slot {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
-        let now = cx.slot();
+        self.keep_up_with_time(cx);
+        let (now, slot_offset) = cx.slot_and_offset();
         if let Some(Base { slot, .. }) = cx.core().base().filter(|base| base.slot > self.sealing) {
             if let Some(grace_ms) = self.grace_ms(cx, slot).filter(|&grace_ms| cx.since_ms(slot) < grace_ms) {
                 return cx.uptime_at(slot, grace_ms);
@@ -180,11 +181,12 @@ impl Slot {
         let is_stalled = Bug::LedgerWaitsForBuilder.is_planted() && cx.core().open_links().next().is_some();
         if !self.cutting && !is_stalled && now > self.sealing.max(cx.core().sealed_slot()) {
             self.cutting = true;
-            let next_cut_ms = (now + 1) * cx.network.slot_ms;
+            let next_cut_ms = cx.start_ms(now + 1);
             let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
             let in_time_from_ms = (next_cut_ms + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
             cx.propose(ChainCommand::Cut {
                 slot: now,
+                slot_offset,
                 max_singles: cx.settings.policy.block_size().singles,
                 patient_from_ms: in_time_from_ms.max(resent_until_ms),
             });
@@ -192,14 +194,22 @@ impl Slot {
         cx.uptime_at(now + 1, 0)
     }
 
+    /// If the time has gone back, slots go on from the last that was used, and nothing lies in the future.
+    fn keep_up_with_time(&mut self, cx: &mut Context) {
+        let (slot, slot_offset) = cx.core().last_used_slot();
+        cx.number_slots_from(slot, slot_offset);
+        let time_ms = cx.time_ms();
+        self.leading_since_ms = self.leading_since_ms.min(time_ms);
+        self.builders.values_mut().for_each(|builder| builder.heard_ms = builder.heard_ms.min(time_ms));
+    }
+
     /// How long to wait in `slot`, if there is any live builder group left to wait for.
     fn grace_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
-        let (start_ms, delay_ms) = (slot * cx.network.slot_ms, cx.network.delay_ms);
+        let (start_ms, delay_ms) = (cx.start_ms(slot), cx.network.delay_ms);
         let is_awaited = |it: &&Builder| {
             it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms >= start_ms
         };
-        let grace_ms =
-            self.builders.values().filter(is_awaited).map(|it| it.grace_ms(cx.network, slot)).max()?;
+        let grace_ms = self.builders.values().filter(is_awaited).map(|it| it.grace_ms(cx, slot)).max()?;
         let found_ms = (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub(start_ms);
         let last_ms = cx.network.timing().close_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
         Some(grace_ms.max(found_ms.min(last_ms)))

@@ -151,11 +151,11 @@ fn links_may_be_settled_in_any_order() {
 fn a_ledger_whose_clocks_went_back_says_how_far_its_time_is_ahead_until_they_catch_up() {
     let mut net = Net::start();
     net.next_slot();
-    net.node(CASH).set_clock_back(3000);
+    net.node(CASH).set_clock_back(350);
     net.restart(CASH);
     let ahead_ms = |net: &mut Net| net.node(CASH).ledger.status().replica.group_ahead_of_wall_ms;
     net.wait_ms(2000);
-    assert!((2000..3000).contains(&ahead_ms(&mut net)));
-    net.wait_ms(60_000);
-    assert_eq!(ahead_ms(&mut net), 0);
+    assert!((1..350).contains(&ahead_ms(&mut net)));
+    net.wait_ms(8000);
+    assert_eq!((ahead_ms(&mut net), net.chain(CASH).tip().unwrap().header.slot_offset), (0, 0));
 }

@@ -75,6 +75,7 @@ pub(crate) fn seal(ledger: Name) -> SignedHeader {
         ledger,
         height: 2,
         slot: LINK.slot,
+        slot_offset: 0,
         sealed_at_ms: LINK.slot * 1000 + 25,
         parent: Hash([0xaa; 32]),
         own: root(own_section(ledger)),

@@ -25,15 +25,16 @@ fn one_skewed_clock_changes_nothing() {
 }
 
 #[test]
-fn a_wholly_skewed_group_slews_by_a_twentieth() {
-    for skew_ms in [2_000, -2_000] {
+fn a_wholly_skewed_group_slews_by_a_twentieth_and_steps_the_rest_after_20_s() {
+    for skew_ms in [900, -900, 2_000, -2_000, HOUR_MS, -HOUR_MS] {
         let mut world = World::running(1, 3);
         world.nodes.iter_mut().for_each(|node| node.skew_ms = skew_ms);
-        for _ in 0..45 {
+        for _ in 0..19 {
             let before_ms = error_ms(&mut world, 0);
             world.run(1_000);
             assert!((error_ms(&mut world, 0) - before_ms).abs() <= 55);
         }
+        world.run(2_000);
         assert!((error_ms(&mut world, 0) - skew_ms).abs() <= 2);
     }
 }
@@ -60,13 +61,13 @@ fn a_replica_that_starts_on_a_wrong_clock_is_outvoted_and_then_put_right() {
 }
 
 #[test]
-fn a_group_that_was_suspended_steps_forward_after_a_minute() {
+fn clocks_that_keep_jumping_are_never_stepped_to() {
     let mut world = World::running(1, 3);
-    world.nodes.iter_mut().for_each(|node| node.skew_ms = HOUR_MS);
-    world.run(59_000);
+    for hours in 1..=4 {
+        world.nodes.iter_mut().for_each(|node| node.skew_ms = hours * HOUR_MS);
+        world.run(14_750);
+    }
     assert!(error_ms(&mut world, 0) < 3_000);
-    world.run(2_000);
-    assert!((error_ms(&mut world, 0) - HOUR_MS).abs() <= 2);
 }
 
 #[test]

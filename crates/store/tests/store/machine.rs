@@ -114,7 +114,7 @@ impl Machine {
             }
             Command::Prune { key, expiry_s } => {
                 self.shelf.prune_below(store, key);
-                self.registry.prune_below(store, expiry_s);
+                self.registry.prune_below(store, expiry_s.into());
             }
         }
     }

@@ -162,3 +162,48 @@ fn ids_that_are_not_evenly_spread_are_found_too() {
         assert_eq!(reader.get(&id(number)).unwrap(), expected);
     }
 }
+
+#[test]
+fn retiring_that_goes_back_reopens_only_empty_seconds_and_prunes_in_its_own_order() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut registry = Registry::open(&mut store, STREAM).unwrap();
+    let [past, future, present] = [10, 90_000, 20].map(|expiry_s| id(expiry_s, random));
+    [past, future].into_iter().for_each(|id| registry.insert(&mut store, id, [1; 8]));
+    registry.retire_below(&mut store, 100_000);
+    registry.retire_below(&mut store, 15);
+    reopen(&disk, &mut store);
+    registry = Registry::open(&mut store, STREAM).unwrap();
+    assert_eq!([past, future, present].map(|id| registry.is_retired(&id)), [true, true, false]);
+
+    let position = registry.position(15);
+    registry.insert(&mut store, present, [1; 8]);
+    registry.retire_below(&mut store, 25);
+    let found = |reader: sb_store::RegistryReader| [past, future, present].map(|id| reader.get(&id).unwrap());
+    assert_eq!(found(registry.reader(&store)), [Found::Present([1; 8]); 3]);
+    registry.prune_below(&mut store, position);
+    assert_eq!(found(registry.reader(&store)), [Found::Pruned, Found::Pruned, Found::Present([1; 8])]);
+    assert!(registry.is_retired(&future));
+}
+
+#[test]
+fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let random = &mut Random::seed_from_u64(1);
+    let mut registry = Registry::open(&mut store, STREAM).unwrap();
+    let far = [id(u32::MAX, random), id(u32::MAX, random)];
+    far.into_iter().for_each(|id| registry.insert(&mut store, id, [7; 8]));
+    for expiry_s in 0..300 {
+        (0..1000).for_each(|_| registry.insert(&mut store, id(expiry_s + 2, random), [1; 8]));
+        registry.retire_below(&mut store, expiry_s);
+        registry.prune_below(&mut store, expiry_s.into());
+        if expiry_s % 35 == 0 {
+            let written = store.checkpoint("", "").run().unwrap();
+            store = Store::open(disk.clone(), StoreConfig::TINY, written.manifest().unwrap()).unwrap();
+            registry = Registry::open(&mut store, STREAM).unwrap();
+        }
+        assert_eq!(far.map(|id| registry.recent(&id)), [Some([7; 8]); 2]);
+    }
+    checkpoint(&mut store);
+    assert!(disk_bytes(&disk) < 300_000 * 40 / 2, "{} bytes", disk_bytes(&disk));
+}
