@@ -32,7 +32,7 @@ fn one_ledger_whose_time_is_off_is_not_followed() {
 fn a_step_of_the_builders_own_time_costs_no_slot() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 9000);
-    // Its time leans towards this for a minute, and then steps from behind the ledgers' to ahead of it.
+    // Its time leans towards this for 20 s, and then steps from behind the ledgers' to ahead of it.
     stage.jump_ms(14_000);
     for _ in 0..70 {
         let id = stage.save([a, b]).unwrap();
@@ -55,4 +55,28 @@ fn a_new_leader_that_is_behind_its_ledgers_closes_the_open_link_in_time() {
     let id = stage.save([b, c]).unwrap();
     let waited_ms = stage.waits_ms(id);
     assert!(waited_ms < 1200, "{waited_ms} ms");
+}
+
+#[test]
+fn a_builder_that_boots_hours_ahead_fails_nothing_that_was_pending_and_renumbers_no_slot() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let id = stage.save([a, b]).unwrap();
+    stage.jump_ms(3 * 3_600_000);
+    stage.replace_builder();
+    stage.wait_ms(5000);
+    stage.jump_back();
+    stage.wait_ms(25_000);
+    assert!(stage.has_commit_proof(id));
+    assert_eq!(stage.ledger(a).slot_offsets, (0, 0));
+}
+
+#[test]
+fn a_ledger_that_keeps_raising_its_slot_offset_costs_the_others_no_slot_and_cannot_use_up_the_numbers() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    for bits in 0..64 {
+        stage.ledger(a).slot_offsets.0 = u64::MAX >> (63 - bits);
+        let id = stage.save([b, c]).unwrap();
+        assert!(stage.waits_ms(id) < 1200);
+    }
+    assert!((1 << 40..1 << 52).contains(&stage.ledger(b).slot_offsets.1));
 }

@@ -28,6 +28,8 @@ pub(crate) struct Ledger {
     pub(crate) is_held: bool,
     /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
+    /// The offset of its slot numbers, as its pulses give it, and as it is in the present slot.
+    pub(crate) slot_offsets: (u64, u64),
     /// How far into a slot it votes, at the earliest.
     pub(crate) vote_ms: u64,
     /// How many bundles it has been sent.
@@ -51,6 +53,7 @@ impl Ledger {
             cut_ms: 0,
             is_held: false,
             ahead_ms: 0,
+            slot_offsets: (0, 0),
             vote_ms: 0,
             checked: 0,
             certificates: Vec::new(),
@@ -83,7 +86,10 @@ impl Ledger {
             Message::Ping { mut awaited } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
                 awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
-                let (term, mut pulse) = (self.id.number.into(), Pulse { time_ms, ..Pulse::default() });
+                let (term, mut pulse) = (
+                    self.id.number.into(),
+                    Pulse { time_ms, slot_offset: self.slot_offsets.0, ..Pulse::default() },
+                );
                 (self.pulse_lie)(&mut pulse);
                 Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, pulse })
             }
@@ -94,6 +100,9 @@ impl Ledger {
     /// The answers that are due.
     pub(crate) fn advance(&mut self, network: &Network, wall_ms: u64) -> Vec<Message> {
         let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
+        if time_ms.is_multiple_of(network.slot_ms) {
+            self.slot_offsets.1 = self.slot_offsets.0;
+        }
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
             match self.respond(network, (came_ms, time_ms), &request) {
                 Some(mut response) => {
@@ -112,7 +121,9 @@ impl Ledger {
         (came_ms, time_ms): (u64, u64),
         request: &Request,
     ) -> Option<Response> {
-        let is_sealed = |slot: u64| came_ms >= slot * network.slot_ms + network.timing().overtime_ms;
+        let slot_offset = self.slot_offsets.1;
+        let start_ms = |slot: u64| sb_protocol::slot_start_ms(slot, slot_offset, network.slot_ms);
+        let is_sealed = |slot: u64| came_ms >= start_ms(slot) + network.timing().overtime_ms;
         Some(match *request {
             Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
             Request::Stage { ref bundles, .. } => {
@@ -121,10 +132,10 @@ impl Ledger {
                     .extend(bundles.iter().map(|it| (it.bundle.id(network).unwrap(), it.bundle.clone())));
                 Response::Staged(vec![true; bundles.len()])
             }
-            Request::Read { slot, .. } if time_ms < slot * network.slot_ms + self.cut_ms => {
+            Request::Read { slot, .. } if time_ms < start_ms(slot) + self.cut_ms => {
                 return None;
             }
-            Request::Offer { base, .. } if time_ms < base.slot * network.slot_ms + self.vote_ms => {
+            Request::Offer { base, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
                 return None;
             }
             Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }
@@ -156,6 +167,10 @@ impl Ledger {
             }
             Request::Recall(ref ids) => {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
+            }
+            Request::Renumber { slot_offset } => {
+                self.slot_offsets.0 = slot_offset;
+                Response::Done
             }
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
             Request::Settle(ref certificate) => {

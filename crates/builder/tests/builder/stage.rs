@@ -100,6 +100,11 @@ impl Stage {
         self.machine.wall_ahead_ms += ahead_ms;
     }
 
+    /// Puts it right again.
+    pub(crate) fn jump_back(&mut self) {
+        self.machine.wall_ahead_ms = 0;
+    }
+
     /// Lets time pass while the builder does nothing.
     pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
         self.machine.uptime_ms += duration_ms;

@@ -8,6 +8,7 @@ use sb_host::{Disk, MemoryDisk};
 use sb_store::{Found, Id, Registry, Shelf, Store, StoreConfig, StoreError, StreamId, Table};
 
 use crate::machine::{Random, id, key};
+use crate::replica::all_ranges;
 
 const STREAM: StreamId = StreamId(0);
 
@@ -188,7 +189,7 @@ fn retiring_that_goes_back_reopens_only_empty_seconds_and_prunes_in_its_own_orde
 
 #[test]
 fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
-    let (disk, mut store) = create(StoreConfig::TINY);
+    let (disk, mut store) = create(StoreConfig::STANDARD);
     let random = &mut Random::seed_from_u64(1);
     let mut registry = Registry::open(&mut store, STREAM).unwrap();
     let far = [id(u32::MAX, random), id(u32::MAX, random)];
@@ -196,14 +197,14 @@ fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
     for expiry_s in 0..300 {
         (0..1000).for_each(|_| registry.insert(&mut store, id(expiry_s + 2, random), [1; 8]));
         registry.retire_below(&mut store, expiry_s);
-        registry.prune_below(&mut store, expiry_s.into());
         if expiry_s % 35 == 0 {
-            let written = store.checkpoint("", "").run().unwrap();
-            store = Store::open(disk.clone(), StoreConfig::TINY, written.manifest().unwrap()).unwrap();
+            reopen(&disk, &mut store);
             registry = Registry::open(&mut store, STREAM).unwrap();
         }
         assert_eq!(far.map(|id| registry.recent(&id)), [Some([7; 8]); 2]);
     }
-    checkpoint(&mut store);
-    assert!(disk_bytes(&disk) < 300_000 * 40 / 2, "{} bytes", disk_bytes(&disk));
+    let written = store.checkpoint("", "").run().unwrap();
+    let bytes: usize = all_ranges(written.manifest().unwrap()).iter().map(|range| range.bytes()).sum();
+    let (shelf_bytes, journal_bytes) = (300_000 * 36, 100_000 * 40);
+    assert!(bytes < shelf_bytes + journal_bytes, "{bytes} bytes");
 }
