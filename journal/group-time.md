@@ -19,14 +19,10 @@ Each replica keeps a *steady clock*. It starts at the wall clock, runs on uptime
 clocks, each read from a ping's answer with half the round trip. Answers that were slower than the best recent one by over 4 ms are not used, since they waited somewhere. A silent
 peer's last offset is kept. Of an even number the earlier is taken. A leader always has readings from a majority, because it can get a vote only from a peer that has answered a ping.
 
-A steady clock steps in two cases: forward, when its wall clock has stayed over 10 s ahead for a minute (a suspend); and either way, when its wall clock agrees with the group's time and it
-does not (it started on a wrong clock that has since been put right).
+A steady clock steps in two cases, each either way: when its wall clock has not been set for 20 s and is still over 100 ms away; and when its wall clock agrees with the group's time and it
+does not (it started on a wrong clock that has since been put right). At first it stepped only forward, after a minute, and a group's time never went back. [`way-back.md`](way-back.md) says why that changed.
 
 ## Measured, in simulated time (`crates/replica/tests/group/time.rs`)
 
 - One of three clocks off by an hour either way, or a replica paused: the group's time stays within 2 ms of the truth.
-- All clocks off by 2 s: no second is longer or shorter by more than 55 ms, and the group has followed within 45 s.
-
-## What is left
-
-A majority that *starts* on clocks far ahead takes the group's time with it, and comes back only at 5%. The health check shows that as the group's offset from the wall clock.
+- All clocks off by 0.9 s, 2 s or an hour: for 19 s no second is longer or shorter by more than 55 ms, and after 21 s the group has followed.

@@ -64,6 +64,9 @@ impl Run {
     fn tick(&mut self) {
         let Self { world, clients, operator, monitor, bundle_waits, clocks } = self;
         clocks.tick(world);
+        if clocks.skipped_ms > 0 {
+            clients.timed_probes.clear();
+        }
         world.tick();
         clients.tick(world);
         operator.tick(world);

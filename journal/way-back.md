@@ -1,0 +1,62 @@
+# The way back from wrong clocks
+
+## The problem
+
+Two of three hosts booted 3 hours ahead, and were corrected 5 s later. The group's time never went back, so it closed the gap at 5%, in 60 hours. Meanwhile it refused good transactions as
+expired, and it had failed the pending ones early. With 8 days of error and a retention of 7, it pruned everything. In the simulator, with clocks that are far off and no other fault, 15 of the first 40 seeds failed.
+
+Every host booting a week ahead looks exactly like a network that was off for a week, and that must start at once. So evidence can make a jump rare, but never safe. Service has to follow the clocks,
+and there has to be a way back. Three things stood in it: slot numbers, forgotten ids, and whatever else cannot be undone. All options below are reasoned, not built.
+
+## Slot numbers
+
+They rise, name one block each, and are common to the ledgers of a link.
+
+| option | why not |
+| --- | --- |
+| Let them go back, and skip those that were used | The ledger stalls when the true time gets there, for as long as the fault lasted. |
+| An era for each group, beside the slot | A bundle's status names one slot for all its ledgers. Votes, certificates, receipts and every read by slot would need each ledger's era. |
+| One era for the network, in the number's high bits | Below 2^53 there is room for a few thousand, which one lying ledger uses up. |
+| Count slots by running time alone | After any restart they no longer tell the time. |
+| **The time in slots plus an offset; the highest offset wins** | Chosen. Nothing that keys or compares by slot changes. |
+
+The offset is in each header, so that expiry can still be audited. It changes at a slot's start, or a ledger could be made to cut twice in one. The builder passes it on in the middle of a slot, so that all
+ledgers change at the same cut. A wrong or lying ledger can thus move everyone's slot *numbers*, and nobody's time. They are bounded by 500 for each millisecond since 1970: a fixed bound, once reached, would close the way back for good.
+After a lie that reaches the bound, it takes a minute to free room for a year of one-second slots.
+
+A builder does not raise the offset when its own time goes back, unless its last link is ahead. Its numbers need only fit the ledgers'.
+
+## Ids
+
+An id must be in memory for as long as its second of expiry is open. Once it has left, that second is closed.
+
+| option | why not |
+| --- | --- |
+| Retire by running time since the id was recorded | Ten minutes of ids in memory for everyone, where a wallet's usual minute would do. |
+| Read the ids back from the disk | Applying would have to read, and could fail. Pruned ids are gone anyway. |
+| Never believe a step | After a week off, a week of ids stays in memory. |
+| **Doubt a step for a day, or until a million ids agree** | Chosen. While a group is over a lifetime ahead, no wallet with a right clock gets an id in, so the ids are evidence from beyond its own hosts. |
+
+Even a step that was wrongly believed must not close a week. So the registry remembers which seconds had ids, and going back reopens the rest. Its shelf is keyed by lap and second, so that pruning follows the order in which
+things really happened. An id that expires in years would have pinned the journal's start, so old seconds are copied forward.
+
+## Pruning and expiry
+
+Each housekeeping entry carries the leader's uptime since the last. The sum is never more than the true time. A group notes how far its history has come at up to 256 running times in a retention, and prunes to the note that is
+one retention old. No clock enters into that. A pending bundle keeps the running time at which its life will be over, and is not failed more than 10 s before.
+
+## What was wrong at first
+
+- The first plan was a frontier of ids that follows the time as it was ten minutes ago. It closes the future as soon as a fault outlasts those minutes.
+- The builder took a ledger's time to fall by 10% at most, since a pulse may be held up. After a step back of 3 hours it would have been 30 hours behind.
+- Slewing alone cannot keep the 30 s even for 2 s of error, which takes 40 s. So every error that lasts ends in a step.
+
+## Measured, in simulated time
+
+300 seeds with wrong clocks or a week off, on top of their other faults, passed at the first run (1000 to 1299).
+
+## What is left
+
+- A group whose clocks are mostly behind cannot know it, and lands singles that much after their expiry. A gateway could refuse them by its own clock, but then one wrong clock would do what now takes a majority.
+- A group that is founded on clocks ahead has no earlier time to doubt them by. If it takes transactions meanwhile, their seconds are closed when the true time gets there.
+- A builder group that is added later may become the home of ids that were saved in a wrong future. The ledgers still refuse to land them twice, but their statuses are no longer found.
