@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_protocol::{BundleId, Certificate, Name, Status};
-use sb_service::{Call, Request, Response, Trouble};
+use sb_service::{Call, Core, Request, Response, Trouble};
 use sb_store::{Found, StoreError};
 
 use super::{Asked, Context, Ledgers};

@@ -57,6 +57,7 @@ fn a_height_that_no_chain_has_is_not_passed_on() {
         ledger: MONEY,
         height: u64::MAX,
         slot: u64::MAX,
+        slot_offset: 0,
         sealed_at_ms: 0,
         parent: zero,
         own: zero,
