@@ -6,7 +6,7 @@ use sb_protocol::{MAX_AMOUNT, Reason, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use crate::{Key, State};
+use crate::{Key, Keys, State};
 
 /// The longest record that a cell holds, which bounds what reading a key costs.
 pub const MAX_CELL_BYTES: usize = 256;
@@ -48,11 +48,13 @@ pub struct Access<'a> {
     pub(crate) effects: Effects,
     /// The place in `effects` of each change beyond the first [`FEW_KEYS`].
     later_changes: HashMap<Key, usize>,
+    /// The keys that this step may touch, if its rules are not trusted to keep to them.
+    pub(crate) declared: Option<Keys>,
 }
 
 impl<'a> Access<'a> {
     pub(crate) fn new(state: &'a dyn State) -> Self {
-        Self { state, effects: Effects::new(), later_changes: HashMap::new() }
+        Self { state, effects: Effects::new(), later_changes: HashMap::new(), declared: None }
     }
 
     /// Takes `amount` from a counter, or fails with `if_short`.
@@ -73,6 +75,7 @@ impl<'a> Access<'a> {
 
     fn add(&mut self, key: Key, amount: i128, otherwise: Reason) -> Result<(), Halt> {
         assert!(!key.is_cell(), "only counters are debited and credited");
+        self.check_declared(&key)?;
         let earlier = self.own_change(&key);
         let delta = match earlier.map(|at| &self.effects[at].1) {
             Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
@@ -93,6 +96,7 @@ impl<'a> Access<'a> {
     /// The record in a cell, or `None` if it was never written.
     pub fn read<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>, Halt> {
         assert!(key.is_cell(), "only cells are read");
+        self.check_declared(&key)?;
         let value = match self.own_change(&key).map(|at| &self.effects[at].1) {
             Some(Effect::Write(value)) => value.clone(),
             _ => {
@@ -110,6 +114,7 @@ impl<'a> Access<'a> {
     /// Open parts stand in the way only if they would write something else, or rely on something else.
     pub fn write<T: Serialize>(&mut self, key: Key, record: &T) -> Result<(), Halt> {
         assert!(key.is_cell(), "only cells are written");
+        self.check_declared(&key)?;
         let (cell, value) = (self.state.cell(&key), Bytes::from(wire::encode(record)));
         if value.len() > MAX_CELL_BYTES {
             return Err(Reason::Overflow.into());
@@ -124,6 +129,10 @@ impl<'a> Access<'a> {
     /// Empties a cell, which then takes no room.
     pub fn delete(&mut self, key: Key) -> Result<(), Halt> {
         self.write(key, &())
+    }
+
+    fn check_declared(&self, key: &Key) -> Result<(), Reason> {
+        self.declared.as_ref().is_none_or(|keys| keys.contains(key)).then_some(()).ok_or(Reason::RuleBroken)
     }
 
     /// The place in `effects` of what this part has added to `key`, or written to it.

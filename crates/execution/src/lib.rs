@@ -11,6 +11,7 @@
 
 mod access;
 mod authority;
+mod contained;
 mod holds;
 mod key;
 pub mod kinds;
@@ -20,6 +21,7 @@ pub mod size;
 
 pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
 pub use authority::{Authority, Governed};
+pub use contained::is_panic_contained;
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run};

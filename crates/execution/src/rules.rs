@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use sb_protocol::{Address, Bundle, Failure, Genesis, Name, Network, Payment, Refusal, Step, action::kind};
 
-use crate::{Access, Effects, Governed, Halt, Key, Keys, State, kinds};
+use crate::{Access, Effects, Governed, Halt, Key, Keys, State, contained::Contained, kinds};
 
 /// What the steps on one kind of ledger mean. Each method must be a pure function.
 pub trait Rules: Send + Sync {
@@ -103,14 +103,19 @@ impl Rulebook {
     /// The four built-in kinds.
     pub fn standard() -> Self {
         Self(BTreeMap::new())
-            .with(kind::PAYMENTS, kinds::Money::Currency)
-            .with(kind::LOYALTY, kinds::Money::Points)
-            .with(kind::TICKETING, kinds::Ticketing)
-            .with(kind::MARKETPLACE, kinds::Marketplace)
+            .with_trusted(kind::PAYMENTS, kinds::Money::Currency)
+            .with_trusted(kind::LOYALTY, kinds::Money::Points)
+            .with_trusted(kind::TICKETING, kinds::Ticketing)
+            .with_trusted(kind::MARKETPLACE, kinds::Marketplace)
     }
 
     /// Adds or replaces a kind. It gets the actions `grant`, `revoke` and `set-cap` besides its own.
-    pub fn with(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
+    /// A step at which its rules panic, or stray from their keys, fails.
+    pub fn with(self, kind: Name, rules: impl Rules + 'static) -> Self {
+        self.with_trusted(kind, Contained(rules))
+    }
+
+    fn with_trusted(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
         self.0.insert(kind, Arc::new(Governed(rules)));
         self
     }

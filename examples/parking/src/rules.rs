@@ -25,7 +25,8 @@ fn whereabouts(driver: Address) -> Key {
     Key::of_account(193, driver)
 }
 
-pub(crate) struct Parking;
+/// The rules of a parking ledger.
+pub struct Parking;
 
 impl Rules for Parking {
     fn check(&self, step: &Step) -> Result<(), BadStep> {

@@ -28,6 +28,11 @@ fn owner() -> Wallet {
     Wallet::derive(0, "merchant", 0)
 }
 
+fn bundle(steps: Vec<Step>) -> Bundle {
+    let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + 60;
+    Bundle { network: Shape::default().name, steps, expires_at, salt: Salt(rand::random()) }
+}
+
 fn failed(step: u8, reason: Reason) -> Status {
     Status::Failed(Failure::at(step, GARAGES, reason))
 }
@@ -45,13 +50,17 @@ struct Town {
 
 impl Town {
     async fn with_garage(garage: Name, bays: u64) -> Self {
+        Self::running(env!("CARGO_BIN_EXE_parking"), garage, bays).await
+    }
+
+    async fn running(program: &str, garage: Name, bays: u64) -> Self {
         let ledgers = vec![(kind::PAYMENTS, 1), (PARKING, 1)];
         let shape = Shape { ledgers, slot_ms: 250, ..Shape::default() };
         let users = (0..DRIVERS).map(|number| driver(number).address()).collect();
         let creators = vec![owner().address()];
         let genesis = Genesis { users, creators, balance: BALANCE, ..Genesis::default() };
         let folder = tempfile::tempdir().unwrap();
-        let site = Site::new(folder.path(), env!("CARGO_BIN_EXE_parking"));
+        let site = Site::new(folder.path(), program);
         let network = LocalNetwork::create(site, &shape, &genesis).unwrap();
         network.ready(Duration::from_secs(60)).await.unwrap();
         let town = Self { client: Client::new(network.gateway_urls()), _network: network, _folder: folder };
@@ -63,9 +72,7 @@ impl Town {
     }
 
     async fn send(&self, signer: &Wallet, steps: Vec<Step>) -> Result<BundleId, ApiError> {
-        let expires_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 + 60;
-        let bundle = Bundle { network: Shape::default().name, steps, expires_at, salt: Salt(rand::random()) };
-        self.client.send(signer.sign(bundle)).await
+        self.client.send(signer.sign(bundle(steps))).await
     }
 
     async fn outcome(&self, id: BundleId) -> Status {
@@ -141,4 +148,29 @@ async fn the_gate_keeps_strangers_out_of_a_staff_garage_at_no_cost() {
     let (town, stranger) = (Town::with_garage(yard, 1).await, driver(0));
     assert_eq!(town.park(&stranger, yard, PRICE).await, failed(2, Reason::Vetoed));
     assert_eq!((town.money(&stranger).await, town.free_bays(yard).await), (BALANCE, 1));
+}
+
+#[tokio::test]
+async fn a_mistake_in_the_rules_fails_its_own_step_and_stops_no_node() {
+    let (town, driver) = (Town::running(env!("CARGO_BIN_EXE_careless-parking"), HARBOUR, 1).await, driver(0));
+    let leave = |garage| vec![Step { asset: garage, ..Step::new(GARAGES, LEAVE, driver.address()) }];
+    let mistakes = async {
+        // The builder runs a bundle, the ledger a single, and the gateway a simulation.
+        for garage in ["undeclared-key", "execute-panics", "keys-panics", "too-many-keys"].map(Name::new) {
+            assert_eq!(town.park(&driver, garage, PRICE).await, failed(2, Reason::RuleBroken), "{garage}");
+            assert_eq!(town.leave(&driver, garage).await, failed(1, Reason::RuleBroken), "{garage}");
+            let simulated = town.client.call(api::Simulate { bundle: bundle(leave(garage)) }).await.unwrap();
+            assert_eq!(
+                simulated.failure.map(Status::Failed),
+                Some(failed(1, Reason::RuleBroken)),
+                "{garage}"
+            );
+        }
+        let unchecked = town.send(&driver, leave(Name::new("check-panics"))).await;
+        assert!(matches!(unchecked, Err(ApiError::Refused(Refusal::InvalidStep { step: 1, .. }))));
+    };
+    // A bundle that stops its builder would be waited for until it expires.
+    tokio::time::timeout(Duration::from_secs(50), mistakes).await.unwrap();
+    slot_of(town.park(&driver, HARBOUR, PRICE).await);
+    assert_eq!(town.money(&driver).await, BALANCE - PRICE);
 }
