@@ -12,7 +12,8 @@
 //!
 //! # What is persisted
 //!
-//! Counters and cells, in tables; headers, own sections and settled linked sections, on shelves; and
+//! Counters and cells, in tables; headers, own sections, settled linked sections and the
+//! [`Evidence`] of their certificates, on shelves; and
 //! in each checkpoint's head the saved singles, staged bundles, open parts and last votes.
 
 mod chain;
@@ -21,7 +22,7 @@ mod policy;
 
 use std::{io, sync::Arc};
 
-pub use chain::{BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery};
+pub use chain::{BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence};
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;

@@ -1,5 +1,7 @@
 //! Links, the ledgers' votes on them, and the certificates that decide them.
 
+use std::collections::BTreeSet;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +174,17 @@ impl Certificate {
         let share = Share { peer: self.ledger, accepted: root(ids?) };
         let digest = self.link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
         Some(vote.accepted.is_sorted() && network.ledger(vote.voter)?.key.signed(&digest, &vote.signature))
+    }
+
+    /// A bundle that this certificate commits and `other` voids, or the other way round, if both are genuine
+    /// and of one link. A builder group that keeps the rules never signs two such.
+    pub fn contradiction(&self, other: &Self, network: &Network) -> Option<BundleId> {
+        let both_ways = |commits: &Self, voids: &Self| {
+            let void: BTreeSet<_> = voids.ids(Decision::Void).collect();
+            commits.ids(Decision::Committed).find(|id| void.contains(id)).copied()
+        };
+        let id = both_ways(self, other).or_else(|| both_ways(other, self))?;
+        (self.link == other.link && self.verify(network).and(other.verify(network)).is_some()).then_some(id)
     }
 
     /// Whether it holds a vote of `voter` for the part at `index`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Name, NodeId,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, NodeId,
     PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub enum Request {
     Summaries { from_height: u64 },
     /// Gateway to a ledger: its share of a receipt.
     PartProof(BundleId),
+    /// Gateway to a ledger: the last certificate that it settled on this link, without the votes.
+    SettledCertificate(LinkId),
 
     /// Gateway to a builder group: its certificate for `ledger` on the link of `slot`.
     Certificate { slot: u64, ledger: Name },
@@ -160,7 +162,7 @@ pub enum Response {
     Summaries(Vec<BlockSummary>),
     /// To `PartProof`, with the bundle's body.
     PartProof(Box<(Bundle, PartProof)>),
-    /// To `Certificate`.
+    /// To `Certificate` or `SettledCertificate`.
     Certificate(Box<Certificate>),
     /// To `CommitProof`, with the bundle's ledgers in order.
     CommitProof(Box<(Vec<Name>, CommitProof)>),

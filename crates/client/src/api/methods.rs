@@ -295,6 +295,17 @@ methods! {
         ledger: Name,
     } -> Certificate;
 
+    /// The last certificate by which a ledger settled a link, without the votes. Two that decide one bundle in
+    /// different ways are proof against the builder group.
+    "sb_getSettledCertificate": GetSettledCertificate {
+        /// The builder group.
+        group: Name,
+        /// The slot.
+        slot: u64,
+        /// The ledger, which is the one that answers.
+        ledger: Name,
+    } -> Certificate;
+
     /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline.
     "sb_getReceipt": GetReceipt {
         /// The bundle.

@@ -137,6 +137,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ("sb_getEncodedBlock", json!({ "ledger": PAYMENTS, "height": 2 })),
         ("sb_getBlockBySlot", json!({ "ledger": TICKETING, "slot": slot })),
         ("sb_getCertificate", json!({ "group": BUILDER, "slot": slot - 1, "ledger": PAYMENTS })),
+        ("sb_getSettledCertificate", json!({ "group": BUILDER, "slot": slot - 1, "ledger": PAYMENTS })),
         ("sb_getReceipt", json!({ "id": id })),
         ("sb_getNetwork", json!({})),
         ("sb_getHealth", json!({})),

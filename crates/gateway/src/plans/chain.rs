@@ -2,9 +2,12 @@
 
 use sb_client::{
     ApiError,
-    api::{EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSummaries, Head, Reply},
+    api::{
+        EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSettledCertificate,
+        GetSummaries, Head, Reply,
+    },
 };
-use sb_protocol::{BYTES_PER_WEIGHT, Block, Name, Network, wire};
+use sb_protocol::{BYTES_PER_WEIGHT, Block, Certificate, LinkId, Name, Network, wire};
 use sb_service::{BlockAt, Request, Response};
 
 use super::{Heard, MISFIT, Plan, known_ledger, reply};
@@ -87,8 +90,19 @@ pub(super) fn certificate(network: &Network, call: &GetCertificate) -> Result<Pl
     network
         .builder(group)
         .ok_or_else(|| ApiError::InvalidRequest(format!("there is no builder group {group:?}")))?;
-    Ok(Plan::ask(group, Request::Certificate { slot, ledger }, |heard| match heard? {
-        Response::Certificate(certificate) => reply(Reply::GetCertificate(*certificate)),
-        _ => Err(MISFIT),
+    Ok(Plan::ask(group, Request::Certificate { slot, ledger }, |heard| {
+        reply(Reply::GetCertificate(certificate_in(heard)?))
     }))
+}
+
+pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificate) -> Result<Plan, ApiError> {
+    let GetSettledCertificate { group, slot, ledger } = *call;
+    ask_ledger(network, ledger, Request::SettledCertificate(LinkId { slot, group }), |heard| {
+        reply(Reply::GetSettledCertificate(certificate_in(heard)?))
+    })
+}
+
+fn certificate_in(heard: Heard) -> Result<Certificate, ApiError> {
+    let Response::Certificate(certificate) = heard? else { return Err(MISFIT) };
+    Ok(*certificate)
 }

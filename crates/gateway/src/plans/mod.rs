@@ -76,6 +76,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::GetEncodedBlock(it) => chain::encoded_block(network, &it),
         Call::GetSummaries(it) => chain::summaries(network, &it),
         Call::GetCertificate(it) => chain::certificate(network, &it),
+        Call::GetSettledCertificate(it) => chain::settled_certificate(network, &it),
         Call::SendBundle(_)
         | Call::SendBundles(_)
         | Call::WatchOutcomes(_)

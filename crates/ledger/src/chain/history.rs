@@ -7,11 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_protocol::{
-    BYTES_PER_WEIGHT, Bundle, BundleId, CheckedBundle, LinkedSection, PartProof, SignedHeader, Tree, wire,
+    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkId, LinkedSection, Name, PartProof,
+    SignedHeader, Tree, wire,
 };
 use sb_service::{BlockAt, Cache, FIRST_FREE_STREAM, Trouble};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::de::DeserializeOwned;
+
+use super::evidence::Shelved;
 
 pub(crate) struct History {
     /// From height to slot. The other shelves go by slot.
@@ -19,6 +22,7 @@ pub(crate) struct History {
     headers: Shelf,
     own: Shelf,
     linked: Shelf,
+    evidence: Shelf,
     opened: Opened,
 }
 
@@ -52,6 +56,7 @@ impl History {
             headers: shelf(1)?,
             own: shelf(2)?,
             linked: shelf(3)?,
+            evidence: shelf(4)?,
             opened: Opened::default(),
         })
     }
@@ -65,22 +70,30 @@ impl History {
         self.headers.put(store, seal.header.slot, wire::encode(seal).into());
     }
 
-    pub(crate) fn put_linked(&mut self, store: &mut Store, slot: u64, sections: &[LinkedSection]) {
+    pub(crate) fn put_linked(
+        &mut self,
+        store: &mut Store,
+        slot: u64,
+        sections: &[LinkedSection],
+        evidence: &[Shelved],
+    ) {
+        self.evidence.put(store, slot, wire::encode(evidence).into());
         self.linked.put(store, slot, wire::encode(sections).into());
     }
 
     /// Drops the blocks before `slot`, none of which is above `height`.
     pub(crate) fn prune_below(&mut self, store: &mut Store, slot: u64, height: u64) {
         self.slots.prune_below(store, height);
-        for shelf in [&mut self.headers, &mut self.own, &mut self.linked] {
+        for shelf in [&mut self.headers, &mut self.own, &mut self.linked, &mut self.evidence] {
             shelf.prune_below(store, slot);
         }
     }
 
     pub(crate) fn reader(&self, store: &Store) -> HistoryReader {
-        let [slots, headers, own, linked] =
-            [&self.slots, &self.headers, &self.own, &self.linked].map(|shelf| shelf.reader(store));
-        HistoryReader { slots, headers, own, linked, opened: self.opened.clone() }
+        let [slots, headers, own, linked, evidence] =
+            [&self.slots, &self.headers, &self.own, &self.linked, &self.evidence]
+                .map(|shelf| shelf.reader(store));
+        HistoryReader { slots, headers, own, linked, evidence, opened: self.opened.clone() }
     }
 }
 
@@ -102,6 +115,7 @@ pub(crate) struct HistoryReader {
     headers: ShelfReader,
     own: ShelfReader,
     linked: ShelfReader,
+    evidence: ShelfReader,
     opened: Opened,
 }
 
@@ -129,6 +143,19 @@ impl HistoryReader {
             Miss::Trouble(Trouble::NotFound) => Miss::Trouble(Trouble::InDoubt),
             miss => miss,
         })
+    }
+
+    /// The last certificate that `ledger` settled on `link`, without its votes.
+    pub(crate) fn certificate(&self, link: LinkId, ledger: Name) -> Result<Certificate, Miss> {
+        let shelved: Vec<Shelved> = decoded(&self.evidence, link.slot)?;
+        let seal = self.header(BlockAt::Slot(link.slot))?;
+        let sections = self.sections(&seal, false)?;
+        let shelved = shelved.into_iter().find(|shelved| shelved.group == link.group);
+        let section =
+            seal.header.links.iter().position(|it| it.group == link.group).map(|place| &sections[place]);
+        let (Shelved { places, evidence, .. }, section) =
+            shelved.zip(section).ok_or(Miss::Trouble(Trouble::NotFound))?;
+        Ok(evidence.certificate(link, ledger, places.into_iter().zip(section.ids.iter().copied())))
     }
 
     /// The body of the bundle `id`, and the proof that it is in the block of `slot`.

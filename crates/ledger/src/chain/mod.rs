@@ -1,6 +1,7 @@
 //! A ledger's replicated state.
 
 mod cut;
+mod evidence;
 mod history;
 mod recent;
 mod seal;
@@ -10,6 +11,7 @@ mod state;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use evidence::Evidence;
 use hashbrown::HashSet;
 pub(crate) use history::{HistoryReader, Miss};
 use sb_execution::{Effects, Holds, Key, Rules, State, View};
@@ -94,8 +96,8 @@ pub enum ChainCommand {
     Cut { slot: u64, slot_offset: u64, max_singles: u32, patient_from_ms: u64 },
     /// Ends the block of `slot` with up to `max_parts` from the `candidates`, in their order.
     Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
-    /// Applies the `decisions`, in the candidate's order, of a checked certificate with this `digest`.
-    Settle { link: LinkId, digest: Hash, decisions: Vec<Decision> },
+    /// Applies the decisions in the `evidence` of a checked certificate with this `digest`.
+    Settle { link: LinkId, digest: Hash, evidence: Evidence },
 }
 
 /// What a [`ChainCommand`] came to.
@@ -144,6 +146,8 @@ struct Section {
     parts: Vec<SealedPart>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
+    /// Of the last certificate, which repeats all the decisions of those before.
+    evidence: Option<Evidence>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -273,7 +277,7 @@ impl Core for Chain {
                 self.seal(change, slot, max_parts, candidates);
                 ChainEvent::Sealed { slot }
             }
-            ChainCommand::Settle { link, digest, decisions } => self.settle(change, link, digest, &decisions),
+            ChainCommand::Settle { link, digest, evidence } => self.settle(change, link, digest, evidence),
         };
         self.state.values.fold_writes(&mut self.head.effects);
         event

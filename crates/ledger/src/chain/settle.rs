@@ -5,9 +5,10 @@ use sb_protocol::{
 };
 use sb_service::{BUNDLE_LOG, Change};
 
-use super::{Chain, ChainCommand, ChainEvent, SealedPart, Section, WARM_BATCH};
+use super::{Chain, ChainCommand, ChainEvent, Evidence, SealedPart, Section, WARM_BATCH};
 
-/// The certificate is forged, is about another candidate, or commits a part without all its votes.
+/// The certificate is forged, is about another candidate, commits a part without all its votes, or takes
+/// back a decision.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BadCertificate;
 
@@ -19,8 +20,10 @@ impl Chain {
         network: &Network,
     ) -> Result<Option<ChainCommand>, BadCertificate> {
         let link = certificate.link;
-        let mut sections = self.head.unsettled.get(&link.slot).into_iter().flat_map(|block| &block.sections);
-        let Some(section) = sections.find(|section| section.group == link.group) else { return Ok(None) };
+        let Some(section) = self.section(link) else { return Ok(None) };
+        if certificate.votes.len() > network.ledgers.len() {
+            return Err(BadCertificate);
+        }
         let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
         let mut decides_any = false;
         for SealedPart { bundle, index, .. } in
@@ -39,12 +42,21 @@ impl Chain {
         if !decides_any {
             return Ok(None);
         }
+        // Only the last certificate is kept, so it must say all that the ones before have said.
+        let is_repeated = |part: &SealedPart| {
+            certificate.parts.get(part.index as usize) == Some(&(part.bundle.id, part.decision))
+        };
         let digest = certificate
             .verify(network)
-            .filter(|_| certificate.ledger == self.ledger)
+            .filter(|_| certificate.ledger == self.ledger && section.settled_parts().all(is_repeated))
             .ok_or(BadCertificate)?;
-        let decisions = certificate.parts.iter().map(|&(_, decision)| decision).collect();
-        Ok(Some(ChainCommand::Settle { link, digest, decisions }))
+        let evidence = Evidence::new(certificate, section.parts.iter().map(|part| part.index));
+        Ok(Some(ChainCommand::Settle { link, digest, evidence }))
+    }
+
+    /// The parts accepted from `link`, while their block is unfinished.
+    pub(super) fn section(&self, link: LinkId) -> Option<&Section> {
+        self.head.unsettled.get(&link.slot)?.sections.iter().find(|section| section.group == link.group)
     }
 
     pub(super) fn settle(
@@ -52,14 +64,19 @@ impl Chain {
         change: &mut Change,
         link: LinkId,
         digest: Hash,
-        decisions: &[Decision],
+        evidence: Evidence,
     ) -> ChainEvent {
-        let open_before = self.open_parts.len();
-        let event = self.settle_with(change, link, |index| decisions[index as usize]);
-        if self.open_parts.len() < open_before {
-            self.head.settled.push(digest);
-        }
-        event
+        let decisions = evidence.decisions.clone();
+        let decide = |index: u32| decisions[index as usize];
+        let mut sections =
+            self.head.unsettled.get_mut(&link.slot).into_iter().flat_map(|block| &mut block.sections);
+        // Another certificate may have been settled since this one was checked.
+        let Some(section) = sections.find(|it| it.group == link.group && it.is_advanced_by(decide)) else {
+            return ChainEvent::Settled { link, void: 0, open: 0 };
+        };
+        section.evidence = Some(evidence);
+        self.head.settled.push(digest);
+        self.settle_with(change, link, decide)
     }
 
     /// Settles the open parts of `link` as `decide` says of each one's place in the candidate.
@@ -108,9 +125,10 @@ impl Chain {
             }
         }
         if block.sections.iter().all(|section| section.settled_at_ms.is_some()) {
+            let evidence: Vec<_> = block.sections.iter_mut().filter_map(Section::shelve_evidence).collect();
             let sections: Vec<_> = block.sections.drain(..).map(Section::into_linked).collect();
             self.head.unsettled.remove(&link.slot);
-            self.history.put_linked(change.store, link.slot, &sections);
+            self.history.put_linked(change.store, link.slot, &sections, &evidence);
         }
         self.recent.note_settled(link, settled);
         ChainEvent::Settled { link, void: settled.void as usize, open: settled.open as usize }
@@ -118,6 +136,16 @@ impl Chain {
 }
 
 impl Section {
+    fn settled_parts(&self) -> impl Iterator<Item = &SealedPart> {
+        self.parts.iter().filter(|part| part.decision != Decision::Open)
+    }
+
+    /// Whether `decide` settles some open part, and agrees on the rest.
+    fn is_advanced_by(&self, decide: impl Fn(u32) -> Decision) -> bool {
+        let is_changed = |part: &SealedPart| decide(part.index) != part.decision;
+        self.parts.iter().any(is_changed) && !self.settled_parts().any(is_changed)
+    }
+
     fn into_linked(self) -> LinkedSection {
         let (mut committed, mut void) = (Vec::with_capacity(self.parts.len()), Vec::new());
         for (place, part) in (0..).zip(self.parts) {

@@ -3,6 +3,7 @@
 mod cast;
 mod clocks;
 mod divergence;
+mod evidence;
 mod faulty_certificates;
 mod faulty_offers;
 mod greedy_gateways;
