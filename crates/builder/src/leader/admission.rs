@@ -3,6 +3,8 @@
 //! One slow slot tells of a fault or a stall, and the line that it leaves soon drains. Only what
 //! goes on for slot after slot is overload.
 
+use std::mem;
+
 use hashbrown::HashMap;
 use sb_protocol::{Load, Name};
 
@@ -25,11 +27,19 @@ pub(super) struct Admission {
     would_have_fit: Option<usize>,
     /// How much each ledger kept from landing, in this slot and in those before.
     left_over: HashMap<Name, [usize; STANDING_SLOTS]>,
+    /// How many bundles each ledger has declined to stage in this slot, and so keeps from landing in the next.
+    declined: HashMap<Name, usize>,
 }
 
 impl Admission {
     pub(super) fn new() -> Self {
-        Self { quota: MAX_QUOTA, taken: Load::default(), would_have_fit: None, left_over: HashMap::new() }
+        Self {
+            quota: MAX_QUOTA,
+            taken: Load::default(),
+            would_have_fit: None,
+            left_over: HashMap::new(),
+            declined: HashMap::new(),
+        }
     }
 
     /// Whether heavy bundles have had their share of this slot, as far as one of this `weight` goes.
@@ -59,6 +69,11 @@ impl Admission {
             slots.rotate_right(1);
             slots[0] = 0;
         }
+        mem::take(&mut self.declined).into_iter().for_each(|(ledger, count)| self.left_over(ledger, count));
+    }
+
+    pub(super) fn declined(&mut self, ledger: Name, bundles: usize) {
+        *self.declined.entry(ledger).or_default() += bundles;
     }
 
     /// `ledger` has kept parts of this `weight` from landing in this slot.

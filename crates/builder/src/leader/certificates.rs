@@ -34,6 +34,8 @@ struct Owed {
 pub(super) struct Certificates {
     owed: BTreeMap<Name, Owed>,
     released_ms: u64,
+    /// Calls for receipts that rest on the open link. Their callers' allowances bound them.
+    waiting: Vec<(Call, Request)>,
 }
 
 impl Certificates {
@@ -89,6 +91,23 @@ impl Certificates {
         self.release(cx, ledgers);
     }
 
+    /// Answers a gateway. A bundle may be applied while its link still waits for some other ledger. Its
+    /// receipt then waits for the link to close, which no ledger can put off.
+    pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
+        let open = cx.core().undecided().map(|link| Status::Applied { slot: link.id.slot });
+        match request {
+            Request::CommitProof(id) if open.is_some() && cx.statuses().in_memory(&id) == open => {
+                self.waiting.push((call, request));
+            }
+            _ => answer(cx, call, &request),
+        }
+    }
+
+    /// The open link has been decided.
+    pub(super) fn serve_waiting(&mut self, cx: &mut Context) {
+        self.waiting.drain(..).for_each(|(call, request)| answer(cx, call, &request));
+    }
+
     /// Rule 4: a link is kept for as long as one of its ledgers may lack the certificate.
     fn release(&mut self, cx: &mut Context, ledgers: &Ledgers) {
         if cx.network.retention_s.is_none() || cx.host.uptime_ms() < self.released_ms + RELEASE_PERIOD_MS {
@@ -129,8 +148,7 @@ fn certificate_with_news(
     })
 }
 
-/// Answers a gateway.
-pub(super) fn serve(cx: &mut Context, call: Call, request: &Request) {
+fn answer(cx: &mut Context, call: Call, request: &Request) {
     let QueueSetup { network, key, .. } = cx.core().setup.clone();
     match *request {
         Request::Certificate { slot, ledger } => from_link(cx, call, Which::Slot(slot), move |link| {

@@ -4,7 +4,7 @@
 //! a bound of their own, and take no room from bundles that have not had a try yet. Beyond that bound
 //! they fail as `held`, from the ends of the longest lines.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, hash::Hash, mem};
 
 use hashbrown::HashMap;
 use sb_protocol::{Address, BundleId, Failure, Load, Name, Reason};
@@ -45,11 +45,9 @@ impl Held {
         let mut by_place_in_line: Vec<_> = blocked.iter().collect();
         let weight = blocked.iter().map(|bundle| bundle.weight).sum();
         if weight > MAX_RETRIED_WEIGHT {
-            let mut line_lengths = HashMap::<Address, usize>::new();
-            by_place_in_line.sort_by_cached_key(|bundle| {
-                let length = line_lengths.entry(bundle.signer).or_default();
-                mem::replace(length, *length + 1)
-            });
+            take_turns(&mut by_place_in_line, |bundle| bundle.signer);
+            // That a part depends on another is its ledger's word, so each ledger gets its share too.
+            take_turns(&mut by_place_in_line, |bundle| bundle.ledger);
         }
         let (mut held, mut retried) = (Self { weight, ..Self::default() }, <Load>::default());
         for &Blocked { id, weight, ledger, step, .. } in by_place_in_line {
@@ -90,4 +88,13 @@ impl Held {
         surplus.retain(|(id, _)| self.bundles.contains_key(id));
         surplus
     }
+}
+
+/// Puts the first bundle of each line first, then the second of each, and so on.
+fn take_turns<L: Hash + Eq>(bundles: &mut [&Blocked], line_of: impl Fn(&Blocked) -> L) {
+    let mut lengths = HashMap::<L, usize>::new();
+    bundles.sort_by_cached_key(|bundle| {
+        let length = lengths.entry(line_of(bundle)).or_default();
+        mem::replace(length, *length + 1)
+    });
 }

@@ -111,7 +111,7 @@ impl Leader for BuilderLeader {
     }
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
-        certificates::serve(cx, call, &request);
+        self.certificates.serve(cx, call, request);
     }
 
     fn receive(&mut self, cx: &mut Context, from: Route, message: Message) {
@@ -137,6 +137,7 @@ impl Leader for BuilderLeader {
                 self.certificates.want(slot, ledgers);
                 if cx.core().undecided().is_none() {
                     self.round.decided(cx, slot);
+                    self.certificates.serve_waiting(cx);
                 }
             }
             QueueEvent::Other => {}
@@ -216,7 +217,10 @@ impl BuilderLeader {
         response: Response,
     ) {
         match (asked, request) {
-            (Asked::Stage(ids, weight), _) => self.staging.answered(ledger, (&ids, weight), response),
+            (Asked::Stage(ids, weight), _) => {
+                let declined = self.staging.answered(ledger, (&ids, weight), response);
+                self.round.admission.declined(ledger, declined);
+            }
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
             (Asked::Offer, Request::Offer { base, parts }) => {

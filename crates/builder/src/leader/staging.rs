@@ -230,7 +230,13 @@ impl Staging {
         }
     }
 
-    pub(super) fn answered(&mut self, ledger: Name, (ids, weight): (&[BundleId], usize), response: Response) {
+    /// Returns how many of `ids` the ledger did not keep.
+    pub(super) fn answered(
+        &mut self,
+        ledger: Name,
+        (ids, weight): (&[BundleId], usize),
+        response: Response,
+    ) -> usize {
         self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= weight;
         let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, id) in ids.iter().enumerate() {
@@ -238,6 +244,7 @@ impl Staging {
                 tracked.arrived(ledger, kept.get(index) == Some(&true));
             }
         }
+        ids.len() - kept.iter().take(ids.len()).filter(|&&is_kept| is_kept).count()
     }
 
     /// Sends those of `bundles` that the ledger does not have.

@@ -6,8 +6,8 @@ use sb_execution::{
     CellView, MAX_CELL_BYTES, View,
     kinds::{Programme, Terms},
 };
-use sb_protocol::{Address, BundleId, LinkId, Name, Step, Veto, action, wire};
-use sb_service::{Request, Response};
+use sb_protocol::{Address, BundleId, LinkId, Name, NodeId, Step, Veto, action, wire};
+use sb_service::{Message, Request, Response};
 
 use crate::stage::{BUILDER, LEDGERS, Stage};
 
@@ -140,4 +140,39 @@ fn a_call_that_is_said_to_be_forgotten_many_times_is_sent_again_once() {
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1000);
     assert!(answers.get() < 10, "{answers:?}");
+}
+
+#[test]
+fn a_ledger_that_stages_nothing_cannot_fill_the_line() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).lie = Box::new(|_, response| {
+        if let Response::Staged(kept) = response {
+            kept.fill(false);
+        }
+    });
+    stage.save_many([a, b], 5000);
+    others_land(&mut stage, 50);
+    assert!(stage.save([a, b]).is_err());
+}
+
+#[test]
+fn a_receipt_does_not_hang_on_the_vote_of_a_third_ledger() {
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).vote_ms = 5000;
+    let (_, other) = (stage.save([a, b]), stage.save([b, c]).unwrap());
+    stage.waits_ms(other);
+    assert!(stage.has_commit_proof(other));
+}
+
+#[test]
+fn nothing_is_relayed_to_or_for_a_node_that_is_made_up() {
+    let mut stage = Stage::start();
+    let (liar, ping) = (stage.ledger(LEDGERS[0]).id, wire::encode(&Message::Ping { awaited: Vec::new() }));
+    let mut is_answered = |behind, ahead| {
+        let sent = stage.sends_upon(liar, &Message::Relayed { behind, ahead, message: ping.clone().into() });
+        sent.iter().any(|(_, message)| matches!(message, Message::Relayed { .. }))
+    };
+    assert!(is_answered(vec![NodeId { number: 1, ..liar }], Vec::new()), "the control");
+    assert!(!is_answered(vec![NodeId { number: 999, ..liar }], Vec::new()));
+    assert!(!is_answered(Vec::new(), vec![NodeId { number: 999, ..BUILDER }]));
 }

@@ -162,13 +162,26 @@ impl Stage {
         self.machine.uptime_ms - from_ms
     }
 
-    /// Whether the builder gives a gateway its share of the bundle's receipt.
+    /// Whether the builder gives a gateway its share of the bundle's receipt, within a slot.
     pub(crate) fn has_commit_proof(&mut self, id: BundleId) -> bool {
         self.serial += 1;
         let request = Request::CommitProof(id).into();
         self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
         let is_proof = |sent: &_| matches!(sent, Message::Answer { response: Response::CommitProof(_), .. });
-        self.machine.sent.iter().any(|(_, sent)| is_proof(sent))
+        (0..1000 / TICK_MS).any(|_| {
+            self.machine.uptime_ms += TICK_MS;
+            self.work();
+            let is_given = self.machine.sent.iter().any(|(_, sent)| is_proof(sent));
+            self.exchange();
+            is_given
+        })
+    }
+
+    /// What the builder sends straight away when it gets `message`.
+    pub(crate) fn sends_upon(&mut self, from: NodeId, message: &Message) -> Vec<(NodeId, Message)> {
+        let before = self.machine.sent.len();
+        self.deliver(from, message);
+        self.machine.sent.split_off(before).into()
     }
 
     /// Sends a bundle with a payment on each of `ledgers`.

@@ -93,6 +93,20 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
 }
 
 #[test]
+fn a_ledger_that_says_all_is_held_cannot_make_bundles_fail_that_wait_on_another() {
+    let ([_, b, liar], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(liar).is_held = true;
+    let steps = |payer, _| [b, liar].map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1));
+    let short_lines: Vec<_> =
+        (0..700).flat_map(|it| stage.sign(&Wallet::derive(0, "many", it), 50, steps)).collect();
+    let long_line = rivals(&mut stage, 0, 100);
+    stage.save_signed(&short_lines);
+    stage.wait_ms(3000);
+    assert!(stage.pending() < 35_000, "some have failed");
+    assert!(stage.is_pending(long_line[99]));
+}
+
+#[test]
 fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     let heavy = |owner, amount| {
