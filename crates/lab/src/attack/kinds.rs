@@ -82,7 +82,7 @@ pub(super) async fn plan(stranger: &Stranger) -> Result<Plan> {
             stranger.fund(attack.keys, &[money], FUNDS).await?;
             let sign = |key: Key| {
                 let mut bundle = stranger.bundle(vec![payment(money, key.address)]);
-                bundle.expires_at += attack.from_s as u32;
+                bundle.expires_at += (stranger.scenario.warmup_s + attack.end_s(&stranger.scenario)) as u32;
                 stranger.sign(&key, bundle).signed
             };
             let payments: Vec<_> = (0..REPLAYED).map(|number| sign(stranger.key(number))).collect();

@@ -22,6 +22,9 @@ use crate::{
 /// How many transactions are under way at a time while an attack is prepared.
 const LANDING_AT_ONCE: usize = 5_000;
 
+/// So many keys are worked out once. An attack with more works the rest out at each turn.
+const KEPT_KEYS: u32 = 1_024;
+
 /// The strangers of one attack.
 pub(super) struct Stranger {
     pub(super) scenario: Scenario,
@@ -32,6 +35,7 @@ pub(super) struct Stranger {
     pub(super) client: Client,
     pub(super) network: Arc<Network>,
     seed: u64,
+    keys: Vec<Key>,
     gateway_urls: Vec<String>,
     tally: Mutex<Tally>,
 }
@@ -49,6 +53,10 @@ impl From<Wallet> for Key {
     }
 }
 
+fn derive_key(seed: u64, place: usize, number: u64) -> Key {
+    Wallet::derive(seed, &format!("stranger-{place}"), number).into()
+}
+
 impl Stranger {
     pub(super) fn new(
         scenario: &Scenario,
@@ -57,9 +65,13 @@ impl Stranger {
         network: &Arc<Network>,
         gateway_urls: &[String],
     ) -> Self {
+        let attack = scenario.attacks[place].clone();
         Self {
+            keys: (0..attack.keys.min(KEPT_KEYS))
+                .map(|number| derive_key(seed, place, number.into()))
+                .collect(),
             scenario: scenario.clone(),
-            attack: scenario.attacks[place].clone(),
+            attack,
             place,
             client: Client::new(gateway_urls),
             network: network.clone(),
@@ -75,8 +87,8 @@ impl Stranger {
 
     /// The attack's keys take turns.
     pub(super) fn key(&self, number: u64) -> Key {
-        let purpose = format!("stranger-{}", self.place);
-        Wallet::derive(self.seed, &purpose, number % u64::from(self.attack.keys)).into()
+        let number = number % u64::from(self.attack.keys);
+        self.keys.get(number as usize).cloned().unwrap_or_else(|| derive_key(self.seed, self.place, number))
     }
 
     /// Opens the attack's connection `number`. They take turns at the gateways and at the addresses.

@@ -10,7 +10,7 @@ use sb_client::{
 };
 use sb_protocol::{Refusal, SignedBundle};
 use tokio::{
-    task::JoinSet,
+    task::{JoinSet, yield_now},
     time::{sleep, timeout},
 };
 
@@ -31,6 +31,7 @@ pub(super) async fn run(stranger: Arc<Stranger>, plan: Arc<Plan>, schedule: Sche
     let attack = &stranger.attack;
     let span_us = [attack.from_s, attack.end_s(&stranger.scenario)].map(|time_s| schedule.time_us(time_s));
     sleep_until(span_us[0]).await;
+    stranger.tally().figures.due = (span_us[1].saturating_sub(span_us[0]) as f64 / 1e6 * attack.rate) as u64;
     let mut tasks = JoinSet::new();
     for connection in 0..attack.connections {
         tasks.spawn(pour(stranger.clone(), plan.clone(), connection, span_us));
@@ -65,6 +66,8 @@ async fn pour(stranger: Arc<Stranger>, plan: Arc<Plan>, number: u16, [from_us, u
                 {
                     let bundles = numbers.iter().map(|&number| make(&stranger, number)).collect();
                     calls.spawn(send(stranger.clone(), connection.clone(), bundles));
+                    // Signing takes long, and an attack that has fallen behind must not starve the others.
+                    yield_now().await;
                 }
             }
             Plan::Call(call) => {

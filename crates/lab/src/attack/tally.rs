@@ -18,7 +18,9 @@ const ASKING_TIME: Duration = Duration::from_secs(20);
 /// An attack's entry in the report. It counts transactions, or else calls.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct AttackFigures {
-    /// How many were sent.
+    /// How many its rate called for.
+    pub due: u64,
+    /// How many were sent: fewer if the strangers could not keep up, and more with calls to watch.
     pub sent: u64,
     /// How many of them were acknowledged, or answered.
     pub accepted: u64,

@@ -131,10 +131,11 @@ impl Report {
 
     fn attack_log(&self) -> Table {
         let rows = self.attacks.iter().map(|(name, it)| {
-            let counts = [it.sent, it.accepted, it.refused, it.applied, it.failed, it.pending].map(count);
+            let counts =
+                [it.due, it.sent, it.accepted, it.refused, it.applied, it.failed, it.pending].map(count);
             [name.clone()].into_iter().chain(counts).collect()
         });
-        let heading = vec!["attack", "sent", "accepted", "refused", "applied", "failed", "pending"];
+        let heading = vec!["attack", "due", "sent", "accepted", "refused", "applied", "failed", "pending"];
         Table { heading, rows: rows.collect(), word_columns: 1 }
     }
 
