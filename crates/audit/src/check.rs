@@ -2,7 +2,7 @@
 
 use std::{io, num::NonZero, ops::Range, thread};
 
-use sb_protocol::Network;
+use sb_protocol::{BundleId, Name, Network};
 
 use crate::{
     Call, Chains, Record, Setting, Verdict,
@@ -20,11 +20,15 @@ pub struct Options {
     pub threads: usize,
     /// Limits [`Verdict::ledgers`] to the blocks sealed in this time. Everything is still checked.
     pub window_ms: Option<Range<u64>>,
+    /// A group that has lied to the others, and whose own word is not in the record. What it has the
+    /// power to break is excused: a builder group may leave its own bundles half applied, and a ledger
+    /// may leave out its own part of a bundle, or be blamed for a failure that never was.
+    pub liar: Option<Name>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: thread::available_parallelism().map_or(1, NonZero::get), window_ms: None }
+        Self { threads: thread::available_parallelism().map_or(1, NonZero::get), window_ms: None, liar: None }
     }
 }
 
@@ -74,6 +78,10 @@ impl Audit<'_> {
             Ok(count)
         })?;
         Ok(counts.iter().sum())
+    }
+
+    pub(crate) fn has_lying_home(&self, id: &BundleId) -> bool {
+        self.options.liar.is_some() && self.network.home(id) == self.options.liar
     }
 
     /// Whatever a client saw before this time surely happened before any client's `time_ms`.

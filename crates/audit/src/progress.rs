@@ -40,7 +40,9 @@ impl Progress {
 pub(crate) fn of_ledgers(audit: &Audit, watches: &[Watch], traces: &[Trace]) -> io::Result<Vec<Progress>> {
     let shards = audit.index.each_shard(|shard| {
         let mut ledgers = vec![Progress::default(); traces.len()];
-        for known in shard.values().filter(|known| known.seen_landed_ms != NEVER) {
+        for (_, known) in
+            shard.iter().filter(|(id, known)| known.seen_landed_ms != NEVER && !audit.has_lying_home(id))
+        {
             for place in known.landed_on.iter().map(|&place| usize::from(place)) {
                 if let Some(point) = traces[place].landing(known) {
                     ledgers[place].note(point, known.seen_landed_ms);

@@ -10,6 +10,7 @@
 //! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
 //! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
+//! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
@@ -25,6 +26,7 @@ mod clients;
 mod clock_errors;
 mod dice;
 mod faults;
+mod liar;
 mod monitor;
 mod operator;
 mod outcome;
@@ -41,6 +43,7 @@ use std::{
 };
 
 pub use faults::FaultKind;
+pub use liar::{LiarRole, Lie};
 pub use operator::Change;
 pub use outcome::{Breach, Check, Outcome, Tally};
 pub use plan::Focus;

@@ -98,7 +98,9 @@ impl Monitor {
         let members = world.members(group);
         let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= sent.sent_ms;
         let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
-        2 * well > members.len() && !sent.hindrance.excuses(world.now_ms)
+        2 * well > members.len()
+            && world.plan.lying_group() != Some(group)
+            && !sent.hindrance.excuses(world.now_ms)
     }
 
     fn judge_wait(&mut self, world: &mut World, clients: &Clients, id: BundleId) {

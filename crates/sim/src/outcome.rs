@@ -6,7 +6,7 @@ use sb_audit::{Promise, Violation};
 use sb_host::Point;
 use sb_protocol::{Bundle, Name, Reason, Status};
 
-use crate::{Change, Waits};
+use crate::{Change, Lie, Waits};
 
 /// What a run can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +29,8 @@ pub enum Check {
     Retention,
     /// No node stops unless its disk fails.
     NodeStopped,
+    /// No node sends a message that is longer than the transport carries.
+    TooLong,
     /// Nothing panics.
     Panic,
     /// While all history is kept, the record can be checked in full.
@@ -47,6 +49,7 @@ impl fmt::Display for Check {
             Self::Recovery => "recovery",
             Self::Retention => "retention",
             Self::NodeStopped => "node stopped",
+            Self::TooLong => "message too long",
             Self::Panic => "panic",
             Self::Unchecked => "not checked",
         })
@@ -120,6 +123,8 @@ pub struct Tally {
     pub points: BTreeMap<Point, u64>,
     /// How often each change was carried through.
     pub changes: BTreeMap<Change, u64>,
+    /// How often each kind of lie was told.
+    pub lies: BTreeMap<Lie, u64>,
 }
 
 impl Tally {
@@ -148,6 +153,7 @@ impl Tally {
         merge(&mut self.failures, other.failures);
         merge(&mut self.points, other.points);
         merge(&mut self.changes, other.changes);
+        merge(&mut self.lies, other.lies);
     }
 }
 
@@ -164,6 +170,7 @@ impl fmt::Display for Tally {
         writeln!(f, "failed:  {}", list(&self.failures, |reason| reason.name().into()))?;
         writeln!(f, "reached: {}", list(&self.points, |point| point.name().into()))?;
         writeln!(f, "changes: {}", list(&self.changes, |change| format!("{change:?}")))?;
+        writeln!(f, "lies:    {}", list(&self.lies, |lie| format!("{lie:?}")))?;
         let Self { seeds, transactions, healthy_singles, pruned_statuses, .. } = self;
         writeln!(f, "singles: {healthy_singles}")?;
         for (&slot_ms, waits) in &self.healthy_bundles {

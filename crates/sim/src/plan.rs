@@ -6,14 +6,20 @@ use clap::ValueEnum;
 use sb_execution::size::COUNTER_BYTES;
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
-    BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, ScarceEvent, Wallet,
+    BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, NodeId, ScarceEvent, Wallet,
     action::{
         ANYONE,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
 
-use crate::{dice::Dice, faults::FaultKind, operator::Change, wrong_clocks::Episode};
+use crate::{
+    dice::Dice,
+    faults::FaultKind,
+    liar::{LiarPlan, LiarRole, Lie},
+    operator::Change,
+    wrong_clocks::Episode,
+};
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -41,6 +47,12 @@ pub struct Focus {
     /// Keep those clocks wrong for so many seconds, instead of the time that a seed draws.
     #[arg(long, requires = "wrong_clocks")]
     pub wrong_for_s: Option<u64>,
+    /// Have one such group lie in every seed. The default is drawn, or nobody if the faults are narrowed.
+    #[arg(long)]
+    pub liar: Option<LiarRole>,
+    /// Have a liar tell these kinds of lie, instead of those that it draws.
+    #[arg(long, value_delimiter = ',')]
+    pub lies: Option<Vec<Lie>>,
 }
 
 /// One seed's run, in outline.
@@ -67,13 +79,15 @@ pub(crate) struct Plan {
     pub(crate) changes: Vec<Change>,
     pub(crate) has_hang_ups: bool,
     pub(crate) episode: Option<Episode>,
+    pub(crate) liar: Option<LiarPlan>,
 }
 
 impl Plan {
     pub(crate) fn draw(seed: u64, focus: &Focus) -> Self {
         let kinds = FaultKind::value_variants().iter().take(focus.fault_kinds.unwrap_or(usize::MAX));
         let dice = &mut Dice::new(seed, "plan");
-        let network = draw_network(dice);
+        let mut network = draw_network(dice);
+        let liar = LiarPlan::draw(seed, focus, &mut network);
         let (users, merchants) = (dice.within(4..=12) as usize, 2);
         let wallets: Vec<_> =
             (0..=users + merchants).map(|number| Wallet::derive(seed, "sim", number as u64)).collect();
@@ -119,6 +133,7 @@ impl Plan {
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
             episode: None,
+            liar,
             changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }
         .narrowed(focus)
@@ -162,6 +177,15 @@ impl Plan {
         self.genesis.state_cap_bytes < Genesis::STATE_CAP_BYTES
     }
 
+    /// The ledger or builder group that lies.
+    pub(crate) fn lying_group(&self) -> Option<Name> {
+        self.liar.as_ref()?.group()
+    }
+
+    pub(crate) fn is_lying_gateway(&self, number: u16) -> bool {
+        self.liar.as_ref().is_some_and(|liar| liar.has(NodeId::gateway(number)))
+    }
+
     pub(crate) fn policy(&self, ledger: Name) -> StandardPolicy {
         self.policies.get(&ledger).cloned().unwrap_or_default()
     }
@@ -183,7 +207,8 @@ impl fmt::Display for Plan {
         write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;
         write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
         write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)?;
-        self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))
+        self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))?;
+        self.liar.iter().try_for_each(|liar| write!(f, "; {liar}"))
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
     bundle_waits::BundleWaits,
     clients::Clients,
     faults::{FaultKind, Faults, MAX_SKEW_MS},
+    liar::Liar,
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
@@ -68,6 +69,7 @@ impl Run {
             clients.timed_probes.clear();
         }
         world.tick();
+        Liar::tick(world);
         clients.tick(world);
         operator.tick(world);
         monitor.tick(world, clients);
@@ -131,6 +133,7 @@ impl Run {
             faults.tick(&mut self.world);
         }
         faults.heal(&mut self.world);
+        Liar::stop(&mut self.world);
         // A change is under load to its end, and a new builder group gets its share.
         let is_changing = |run: &Self| {
             let newest_s = run.world.network.builders.last().map_or(0, |builder| builder.from_expiry_s);
@@ -213,7 +216,7 @@ impl Run {
         let setting = Setting { network: world.network.clone(), genesis: plan.genesis.clone(), allowances };
         let chains = mem::take(&mut clients.chains).into_iter().map(|(ledger, fetch)| (ledger, fetch.blocks));
         let (chains, options): (BTreeMap<_, _>, _) =
-            (chains.collect(), Options { threads: 1, window_ms: None });
+            (chains.collect(), Options { threads: 1, window_ms: None, liar: plan.lying_group() });
         let verdict =
             sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
         let broken = verdict.violations.into_iter().map(Breach::from);
@@ -233,6 +236,7 @@ impl Run {
             healthy_bundles: bundle_waits.waits,
             pruned_statuses: clients.pruned_statuses,
             points: world.reached,
+            lies: world.liar.map(|liar| liar.told).unwrap_or_default(),
             ..Tally::default()
         };
         operator.changes_made.into_iter().for_each(|change| *tally.changes.entry(change).or_default() += 1);

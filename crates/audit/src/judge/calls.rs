@@ -81,6 +81,8 @@ impl Judge<'_> {
             PartStatus::Included { slot } if trace.is_pruned_at(slot) => {
                 self.audit.findings.skipped(Gap::Pruned, "parts seen in blocks that are pruned");
             }
+            // Its parts may each have landed in a slot of their own.
+            _ if is_there && self.audit.has_lying_home(&id) => {}
             PartStatus::Included { slot } if !is_there || slot != known.slot => {
                 let said = format_args!("said that {ledger} has it in slot {slot}, which is not so");
                 self.wrong(Promise::NeverHalf, id, call, said);

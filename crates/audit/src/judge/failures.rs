@@ -28,6 +28,7 @@ impl Judge<'_> {
     pub(super) fn failure(&self, id: BundleId, known: &Transaction, failure: Failure) -> io::Result<()> {
         let (audit, allowances) = (self.audit, self.audit.setting.allowances);
         let is_true = match (failure.reason, known.body) {
+            _ if failure.ledger.is_some() && failure.ledger == audit.options.liar => return Ok(()),
             (Reason::Expired, _) => {
                 Some(id.is_expired_at(known.outcome_ms.saturating_add(audit.clock_error_ms())))
             }

@@ -62,6 +62,8 @@ impl Judge<'_> {
                 id,
                 format_args!("{} of its {parts} parts fail on replay", known.reverted),
             );
+        } else if self.audit.has_lying_home(&id) || self.lacks_only_liars_part(known)? {
+            // Excused, and counted.
         } else if let Some(gap) = self.out_of_sight(known, slot)? {
             self.audit
                 .findings
@@ -76,6 +78,14 @@ impl Judge<'_> {
         }
         self.audit.findings.update(|verdict| verdict.half_applied += 1);
         Ok(())
+    }
+
+    fn lacks_only_liars_part(&self, known: &Transaction) -> io::Result<bool> {
+        let (Some(liar), Some(body)) = (self.audit.options.liar, known.body) else { return Ok(false) };
+        let has_part =
+            |ledger| self.place(ledger).is_some_and(|place| known.landed_on.contains(&(place as u16)));
+        let ledgers = self.audit.record.sent.get(body)?.signed.bundle.ledgers();
+        Ok(ledgers.into_iter().all(|ledger| ledger == liar || has_part(ledger)))
     }
 
     /// Why, if each part that is missing may be in a block of `slot` that the chains leave out. They

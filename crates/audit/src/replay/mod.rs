@@ -114,7 +114,7 @@ impl<'a> Replay<'a> {
         if !succeeded {
             self.audit.index.with(part.id, |known| known.reverted = known.reverted.saturating_add(1));
         }
-        self.sales.count(&part.bundle, self.ledger.name, succeeded, &self.audit.opening);
+        self.sales.count(self.audit, part, self.ledger.name, succeeded);
     }
 
     /// Notes that the part landed, and says whether it is exactly a valid one that was sent.
@@ -130,7 +130,7 @@ impl<'a> Replay<'a> {
                 (known.slot, known.parts) = (slot, part.bundle.ledgers().len() as u8);
                 known.landed_on.push(self.place);
             } else {
-                if first_slot != slot {
+                if first_slot != slot && !audit.has_lying_home(&part.id) {
                     let detail =
                         format_args!("it is in slot {slot} on {name}, and in slot {first_slot} elsewhere");
                     audit.findings.broken(Promise::NeverHalf, part.id, detail);

@@ -2,16 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use sb_protocol::{Bundle, Name, action::BUY_TICKET};
+use sb_protocol::{Bundle, CheckedBundle, Name, action::BUY_TICKET};
 
 use crate::{EventFigures, Promise, check::Audit, model::Opening};
 
 #[derive(Default)]
-pub(super) struct Sales(BTreeMap<Name, EventFigures>);
+pub(super) struct Sales {
+    all: Counts,
+    /// Those of the bundles in which no liar takes part.
+    honest: Counts,
+}
+
+#[derive(Default)]
+struct Counts(BTreeMap<Name, EventFigures>);
 
 impl Sales {
+    pub(super) fn count(&mut self, audit: &Audit, part: &CheckedBundle, ledger: Name, succeeded: bool) {
+        let touches = |liar| part.bundle.part(liar).next().is_some();
+        self.all.count(&part.bundle, ledger, succeeded, &audit.opening);
+        if !audit.has_lying_home(&part.id) && !audit.options.liar.is_some_and(touches) {
+            self.honest.count(&part.bundle, ledger, succeeded, &audit.opening);
+        }
+    }
+}
+
+impl Counts {
     /// Counts the part of `bundle` on `ledger`. A payment that fails on replay pays for nothing.
-    pub(super) fn count(&mut self, bundle: &Bundle, ledger: Name, succeeded: bool, opening: &Opening) {
+    fn count(&mut self, bundle: &Bundle, ledger: Name, succeeded: bool, opening: &Opening) {
         for step in bundle.steps.iter().filter(|step| step.action == BUY_TICKET) {
             let Some(event) = opening.scarce_event(step.ledger, step.asset) else { continue };
             let figures = self.0.entry(event.name).or_default();
@@ -32,11 +49,15 @@ impl Sales {
 /// Adds up the ledgers' counts. They must agree if all the chains are `whole`.
 pub(super) fn report(audit: &Audit, ledgers: &[Sales], whole: bool) {
     for event in &audit.setting.genesis.events {
-        let counts = ledgers.iter().filter_map(|sales| sales.0.get(&event.name));
         let (name, seats) = (event.name, event.seats);
-        let sold = counts.clone().map(|count| count.sold).fold(0, u64::saturating_add);
-        let paid = counts.map(|count| count.paid).fold(0, u64::saturating_add);
-        if sold > seats || whole && sold != paid {
+        let sum = |of: fn(&Sales) -> &Counts| {
+            let counts = ledgers.iter().filter_map(|sales| of(sales).0.get(&name));
+            counts.fold((0_u64, 0_u64), |(sold, paid), it| {
+                (sold.saturating_add(it.sold), paid.saturating_add(it.paid))
+            })
+        };
+        let ((sold, paid), honest) = (sum(|sales| &sales.all), sum(|sales| &sales.honest));
+        if sold > seats || whole && honest.0 != honest.1 {
             let detail = format_args!("of the {seats} seats of {name}, {sold} are sold and {paid} paid for");
             audit.findings.broken(Promise::Conservation, None, detail);
         }

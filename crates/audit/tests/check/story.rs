@@ -256,7 +256,12 @@ impl Story {
     }
 
     pub(crate) fn verdict(&self) -> Verdict {
-        check(&self.setting, &self.record(), &self.chains(), &Options { threads: 1, window_ms: None })
-            .unwrap()
+        check(
+            &self.setting,
+            &self.record(),
+            &self.chains(),
+            &Options { threads: 1, window_ms: None, liar: None },
+        )
+        .unwrap()
     }
 }

@@ -75,5 +75,9 @@ pub(super) fn soundest(world: &World, sent_ms: u64) -> Vec<u16> {
 }
 
 pub(super) fn is_sound_since(world: &World, gateway: u16, since_ms: u64) -> bool {
-    world.node(NodeId::gateway(gateway)).undisturbed_since_ms.is_some_and(|from_ms| from_ms <= since_ms)
+    !world.plan.is_lying_gateway(gateway)
+        && world
+            .node(NodeId::gateway(gateway))
+            .undisturbed_since_ms
+            .is_some_and(|from_ms| from_ms <= since_ms)
 }

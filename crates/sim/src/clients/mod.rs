@@ -2,6 +2,7 @@
 
 mod chains;
 mod excuses;
+mod lied_to;
 mod overload;
 mod reads;
 mod retention;
@@ -168,6 +169,9 @@ impl Clients {
     }
 
     fn answered(&mut self, world: &mut World, call: OpenCall, answer: Result<Reply, ApiError>) {
+        if self.may_be_a_lie(world, &call) {
+            return self.disbelieve(world, &call);
+        }
         self.check_age(world, &call.errand, &answer);
         match &call.errand {
             &Errand::Send { id, notify } => self.attempted(world, &call, (id, notify), answer),

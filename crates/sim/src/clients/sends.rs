@@ -1,6 +1,6 @@
 //! A transaction's life: sent, sent again, perhaps cancelled, and waited for.
 
-use sb_audit::{Answer, Flaw, Seen, Sent};
+use sb_audit::{Answer, Flaw, Promise, Seen, Sent};
 use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
@@ -11,7 +11,10 @@ use super::{
     Clients, Errand, OpenCall, RETRY_MS,
     excuses::{Hindrance, soundest},
 };
-use crate::world::{EPOCH_MS, World};
+use crate::{
+    Check,
+    world::{EPOCH_MS, World},
+};
 
 /// Between two probes. It shares no factor with any slot's length.
 const PROBE_GAP_MS: u64 = 293;
@@ -174,7 +177,13 @@ impl Clients {
 
     /// Follows `call` with another. Any sound gateway must tell the outcome in time, and not only
     /// the one that took the transaction, so one is drawn afresh.
-    fn go_on(&mut self, world: &World, call: &OpenCall, (id, errand): (BundleId, Errand), after_ms: u64) {
+    pub(super) fn go_on(
+        &mut self,
+        world: &World,
+        call: &OpenCall,
+        (id, errand): (BundleId, Errand),
+        after_ms: u64,
+    ) {
         let sound = soundest(world, self.transactions[&id].sent_ms);
         let gateway = if sound.is_empty() { call.gateway } else { self.dice.pick(&sound) };
         self.counter += 1;
@@ -199,7 +208,14 @@ impl Clients {
         }
     }
 
-    pub(super) fn notified(&mut self, world: &World, gateway: u16, report: Report) {
+    pub(super) fn notified(&mut self, world: &mut World, gateway: u16, report: Report) {
+        if world.plan.is_lying_gateway(gateway) || self.has_lying_home(world, &report.id) {
+            return;
+        }
+        if !self.transactions.contains_key(&report.id) {
+            let detail = format!("gateway {gateway} tells of {report:?}, which nobody sent");
+            return world.breach(Check::Record(Promise::Validity), detail);
+        }
         self.subscribed.retain(|&watched| watched != (gateway, report.id));
         let call = OpenCall {
             errand: Errand::Wait(report.id),
@@ -210,6 +226,9 @@ impl Clients {
     }
 
     pub(super) fn told(&mut self, world: &World, call: &OpenCall, Report { id, status }: Report) {
+        if self.has_lying_home(world, &id) {
+            return;
+        }
         self.note(world, call, Seen::Status(id, status));
         self.pruned_statuses += u64::from(status == Status::Pruned);
         if status.is_final() && self.transactions[&id].outcome.is_none() {

@@ -15,11 +15,15 @@ pub(crate) use node::{Conditions, Node};
 pub(crate) use role::Role;
 use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
-use sb_host::{Bytes, Channel, Fatal, Host, Point};
+use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
 use sb_protocol::{Name, Network, NodeId, wire};
 
 use self::turn::{Effects, Turn};
-use crate::{Breach, Check, Plan, dice::Dice};
+use crate::{
+    Breach, Check, Plan,
+    dice::Dice,
+    liar::{Letter, Liar},
+};
 
 /// The true time since 1970 at which every run begins.
 pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -66,6 +70,7 @@ pub(crate) struct World {
     pub(crate) spared: BTreeSet<Name>,
     /// The groups whose members are changing, and so cannot count on surviving the loss of a disk.
     pub(crate) changing: BTreeSet<Name>,
+    pub(crate) liar: Option<Liar>,
     pub(crate) reached: BTreeMap<Point, u64>,
     pub(crate) breaches: Vec<Breach>,
     /// Covers every message delivered: when, to whom, and its bytes.
@@ -89,6 +94,7 @@ impl World {
             trapped: None,
             spared: BTreeSet::new(),
             changing: BTreeSet::new(),
+            liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
             reached: BTreeMap::new(),
             breaches: Vec::new(),
             trace: crc32fast::Hasher::new(),
@@ -225,7 +231,7 @@ impl World {
         effects
             .messages
             .drain(..)
-            .for_each(|(to, channel, message)| self.transmit(place, to, channel, message));
+            .for_each(|(to, channel, bytes)| self.send(Letter { from: id, to, channel, bytes }));
         for (lane, job) in effects.jobs.drain(..) {
             let node = &mut self.nodes[place];
             if let Some(running) = &mut node.running {
@@ -248,6 +254,26 @@ impl World {
         }
         self.stop(id);
         None
+    }
+
+    /// Takes what a process sends.
+    fn send(&mut self, letter: Letter) {
+        let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
+        if length > MAX_MESSAGE_BYTES {
+            return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
+        }
+        let letter = match &mut self.liar {
+            Some(liar) => liar.intercept(self.now_ms, &self.network, letter),
+            None => Some(letter),
+        };
+        letter.into_iter().for_each(|it| self.transmit(self.places[&from], to, channel, it.bytes));
+    }
+
+    /// Sends a letter that the liar has kept or made, if its sender runs.
+    pub(crate) fn post(&mut self, Letter { from, to, channel, bytes }: Letter) {
+        if self.node(from).running.is_some() && bytes.len() <= MAX_MESSAGE_BYTES {
+            self.transmit(self.places[&from], to, channel, bytes);
+        }
     }
 
     /// As over a connection, nothing that is sent before a node starts reaches it.

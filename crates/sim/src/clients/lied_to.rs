@@ -1,0 +1,76 @@
+//! Which answers a liar has a say in. Those stay out of the record, and all others must be true.
+
+use sb_audit::{Answer, Seen};
+use sb_client::api::{Cancel, GetReceipt, Request};
+use sb_protocol::{BundleId, Name};
+
+use super::{Clients, Errand, OpenCall, RETRY_MS};
+use crate::world::World;
+
+impl Clients {
+    /// Whether only a liar knows the status of `id`. One that nobody sent is its invention.
+    pub(super) fn has_lying_home(&self, world: &World, id: &BundleId) -> bool {
+        let sent_ms = self.transactions.get(id).map_or(0, |it| it.sent_ms);
+        world.network.home(id).is_some_and(|home| was_lying(world, home, sent_ms))
+    }
+
+    /// Statuses are sorted one by one, as they are told.
+    pub(super) fn may_be_a_lie(&self, world: &World, call: &OpenCall) -> bool {
+        let lies = |ledger| was_lying(world, ledger, call.asked_ms);
+        world.plan.is_lying_gateway(call.gateway)
+            || match &call.errand {
+                Errand::Send { id, .. } | Errand::Wait(id) => self.has_lying_home(world, id),
+                &Errand::Fetch(ledger) => lies(ledger),
+                Errand::Read(request) => match &**request {
+                    Request::GetReceipt(GetReceipt { id }) => {
+                        let ledgers = self.transactions[id].signed.bundle.ledgers();
+                        self.has_lying_home(world, id) || ledgers.into_iter().any(lies)
+                    }
+                    request => ledger_asked(request).is_some_and(lies),
+                },
+            }
+    }
+
+    /// Goes on as if no answer had come. After a lying gateway, that is through an honest one.
+    pub(super) fn disbelieve(&mut self, world: &World, call: &OpenCall) {
+        match call.errand {
+            Errand::Send { id, .. } | Errand::Wait(id) if world.plan.is_lying_gateway(call.gateway) => {
+                self.go_on(world, call, (id, call.errand.clone()), RETRY_MS);
+            }
+            // Its wait keeps the gateway asking the liar.
+            Errand::Send { id, notify: false } => self.go_on(world, call, (id, Errand::Wait(id)), 0),
+            Errand::Fetch(_) => self.put_off(world.now_ms + RETRY_MS, call.errand.clone()),
+            _ => {}
+        }
+        match &call.errand {
+            &Errand::Send { id, .. } => self.note(world, call, Seen::Attempt(id, Answer::Unknown)),
+            Errand::Read(request) => {
+                if let Request::Cancel(Cancel { cancellation }) = &**request {
+                    self.note(world, call, Seen::Cancellation(cancellation.id));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn was_lying(world: &World, group: Name, since_ms: u64) -> bool {
+    world.plan.lying_group() == Some(group)
+        && world.liar.as_ref().is_some_and(|it| it.was_lying_after(since_ms))
+}
+
+fn ledger_asked(request: &Request) -> Option<Name> {
+    Some(match request {
+        Request::GetPart(it) => it.ledger,
+        Request::GetHead(it) => it.ledger,
+        Request::GetHeader(it) => it.ledger,
+        Request::GetBlock(it) => it.ledger,
+        Request::GetBalance(it) => it.ledger,
+        Request::GetTickets(it) => it.ledger,
+        Request::GetSeatOwner(it) => it.ledger,
+        Request::GetEvent(it) => it.ledger,
+        Request::GetItems(it) => it.ledger,
+        Request::GetListing(it) => it.ledger,
+        _ => return None,
+    })
+}

@@ -1,0 +1,334 @@
+//! One ledger, builder group or gateway that lies.
+//!
+//! Its nodes are honest, and all that they send to other groups passes through here. The liar has its
+//! group's key, and overhears the others. It keeps up each lie for a while, as a fault lasts.
+//!
+//! | it is | it may harm | all else must hold, such as |
+//! | --- | --- | --- |
+//! | a ledger | its singles, what is read of it, its own part of a bundle, and the time and the failure of bundles that touch it | that such a bundle lands on all of its other ledgers or on none, as its client is told |
+//! | a builder group | all that it says of its bundles, their time, and that they land whole | that no part of them lands twice, unsigned, expired or failing |
+//! | a gateway | its own answers, and the time of a client that is stuck with it | every promise for the same transactions, as seen through another gateway |
+//!
+//! It stops at the healing, and a builder group then voids what it has left open, so that the chains can
+//! be fetched.
+
+mod field;
+mod forger;
+mod plan;
+mod scripts;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_host::{Bytes, Channel};
+use sb_protocol::{Network, NodeId, wire};
+use sb_service::{Message, Request};
+
+pub(crate) use self::plan::LiarPlan;
+pub use self::plan::{LiarRole, Lie};
+use self::{field::Field, forger::Forger, scripts::Scripts};
+use crate::{dice::Dice, world::World};
+
+const LONGEST_SPELL_MS: u64 = 9000;
+/// Longer messages are neither altered nor remembered.
+const MAX_STUDIED_BYTES: usize = 1 << 15;
+/// Each costs the simulator about a second.
+const MAX_INFLATED: u64 = 2;
+/// Between two looks, after the healing, for links that a lying builder group has left open.
+const RELENT_EVERY_MS: u64 = 3000;
+
+/// A message on its way.
+#[derive(Clone)]
+pub(crate) struct Letter {
+    pub(crate) from: NodeId,
+    pub(crate) to: NodeId,
+    pub(crate) channel: Channel,
+    pub(crate) bytes: Bytes,
+}
+
+/// The variants of a message and of its request or response, such as `Answer` and `Vote`.
+type Subject = (&'static str, &'static str);
+
+/// A lie that is being kept up.
+#[derive(Debug, Clone, Copy)]
+struct Spell {
+    lie: Lie,
+    /// The messages that it is told in, and in how many of them.
+    subject: Option<Subject>,
+    percent: u64,
+    /// What makes it the same lie each time, if it is.
+    habit: Option<u64>,
+    until_ms: u64,
+}
+
+pub(crate) struct Liar {
+    plan: LiarPlan,
+    /// How many messages each kind of lie was told in.
+    pub(crate) told: BTreeMap<Lie, u64>,
+    /// When it stopped lying.
+    stopped_ms: Option<u64>,
+    spells: Vec<Spell>,
+    next_spell_ms: u64,
+    /// Of all that its nodes have sent.
+    subjects: Vec<Subject>,
+    /// The last message on each subject, whoever sent it, and whom it was for.
+    examples: BTreeMap<Subject, (Field, NodeId)>,
+    /// By when they are due.
+    outbox: BTreeMap<u64, Vec<Letter>>,
+    forger: Forger,
+    scripts: Scripts,
+    dice: Dice,
+}
+
+impl Liar {
+    pub(crate) fn new(seed: u64, plan: LiarPlan) -> Self {
+        let (told, subjects, examples, outbox, forger) = Default::default();
+        let (scripts, dice) = (Scripts::new(plan.group), Dice::new(seed, "liar"));
+        let (stopped_ms, spells, next_spell_ms) = (None, Vec::new(), 1000);
+        Self {
+            plan,
+            told,
+            stopped_ms,
+            spells,
+            next_spell_ms,
+            subjects,
+            examples,
+            outbox,
+            forger,
+            scripts,
+            dice,
+        }
+    }
+
+    /// Begins and ends lies, and sends what is due.
+    pub(crate) fn tick(world: &mut World) {
+        let Some(mut liar) = world.liar.take() else { return };
+        match liar.stopped_ms {
+            None => liar.change_spells(world.now_ms),
+            Some(ms) if (world.now_ms - ms).is_multiple_of(RELENT_EVERY_MS) => liar.relent(world),
+            Some(_) => {}
+        }
+        liar.outbox.remove(&world.now_ms).into_iter().flatten().for_each(|letter| world.post(letter));
+        world.liar = Some(liar);
+    }
+
+    pub(crate) fn stop(world: &mut World) {
+        let Some(liar) = &mut world.liar else { return };
+        liar.stopped_ms = Some(world.now_ms);
+        liar.spells.clear();
+        liar.outbox.clear();
+    }
+
+    /// Whether it may have lied about something that began at `began_ms`.
+    pub(crate) fn was_lying_after(&self, began_ms: u64) -> bool {
+        self.stopped_ms.is_none_or(|stopped_ms| began_ms <= stopped_ms)
+    }
+
+    fn change_spells(&mut self, now_ms: u64) {
+        self.spells.retain(|spell| spell.until_ms > now_ms);
+        if now_ms < self.next_spell_ms || self.subjects.is_empty() || self.plan.lies.is_empty() {
+            return;
+        }
+        let dice = &mut self.dice;
+        self.next_spell_ms = now_ms + dice.within(1..=2 * self.plan.gap_ms);
+        let lie = dice.pick(&self.plan.lies);
+        let spell = Spell {
+            lie,
+            subject: (!lie.is_scripted() && dice.percent(95)).then(|| dice.pick(&self.subjects)),
+            percent: dice.pick(&[10, 50, 100, 100]),
+            habit: dice.percent(60).then(|| dice.roll()),
+            until_ms: now_ms + dice.mostly_small(LONGEST_SPELL_MS),
+        };
+        tracing::info!("{now_ms} ms: the liar begins {spell:?}");
+        self.spells.push(spell);
+    }
+
+    /// Takes what any node sends, and returns what goes out now in its place.
+    pub(crate) fn intercept(&mut self, now_ms: u64, network: &Network, mut letter: Letter) -> Option<Letter> {
+        let Letter { from, to, channel, .. } = letter;
+        let is_internal = from.group == to.group;
+        if channel == Channel::Replication && self.plan.has(from) {
+            self.meddle(now_ms, network, &letter);
+        }
+        let is_studied =
+            !is_internal && channel == Channel::Service && letter.bytes.len() <= MAX_STUDIED_BYTES;
+        if !is_studied || (self.stopped_ms.is_some() && !self.plan.has(from)) {
+            return Some(letter);
+        }
+        let message: Message = wire::decode(&letter.bytes).expect("an honest node sent it");
+        let subject = self.overhear(network, &letter, &message);
+        let Some(subject) = subject.filter(|_| self.plan.has(from)) else { return Some(letter) };
+        if !self.subjects.contains(&subject) {
+            self.subjects.push(subject);
+        }
+        for spell in self.spells.clone() {
+            if spell.subject.is_none_or(|its| its == subject) && self.dice.percent(spell.percent) {
+                letter = self.tell(now_ms, network, spell, letter)?;
+            }
+        }
+        self.note_sent(&letter);
+        Some(letter)
+    }
+
+    /// Says what the message is about, if the liar has heard it.
+    fn overhear(&mut self, network: &Network, letter: &Letter, message: &Message) -> Option<Subject> {
+        let &Letter { from, to, .. } = letter;
+        if !self.plan.has(from) {
+            self.scripts.overhear(network, (from, to), message);
+        }
+        // Whoever has a signed bundle may have it saved, and so takes part in it.
+        let is_private = match message {
+            Message::Call { request, .. } => {
+                matches!(**request, Request::Save { .. } | Request::Stage { .. })
+            }
+            message => matches!(message, Message::Relayed { .. }),
+        };
+        let is_heard = self.plan.has(from) || self.plan.has(to) || (!is_private && self.dice.percent(10));
+        let fields = is_heard.then(|| Field::of("", message))?;
+        let inner = fields.children().iter().map(|child| child.variant).find(|it| !it.is_empty());
+        let subject = (fields.variant, inner.unwrap_or_default());
+        self.forger.overhear(&fields);
+        self.examples.insert(subject, (fields, to));
+        Some(subject)
+    }
+
+    fn tell(&mut self, now_ms: u64, network: &Network, spell: Spell, letter: Letter) -> Option<Letter> {
+        let habit = spell.habit.unwrap_or_else(|| self.dice.roll());
+        let dice = &mut Dice::new(habit, "lie");
+        let later_ms = now_ms + 1 + dice.mostly_small(2 * network.slot_ms);
+        match spell.lie {
+            Lie::Withhold => self.count(spell.lie),
+            Lie::Delay => self.put_off(later_ms, spell.lie, letter),
+            Lie::Replay => {
+                let to = if dice.percent(30) { self.anyone_else(network, dice) } else { letter.to };
+                self.put_off(later_ms, spell.lie, Letter { to, ..letter.clone() });
+                return Some(letter);
+            }
+            Lie::Invent => {
+                let invention = self.invent(network, &letter, habit);
+                self.put_off(now_ms + 1, spell.lie, invention);
+                return Some(letter);
+            }
+            lie => {
+                let is_studied = letter.bytes.len() <= MAX_STUDIED_BYTES;
+                let message = is_studied.then(|| wire::decode(&letter.bytes).ok()).flatten();
+                let bytes = message.and_then(|it| self.rewrite(network, lie, (letter.to, it), habit));
+                let Some(bytes) = bytes.filter(|bytes| *bytes != letter.bytes) else { return Some(letter) };
+                self.count(lie);
+                return Some(Letter { bytes: bytes.into(), ..letter });
+            }
+        }
+        None
+    }
+
+    fn rewrite(
+        &mut self,
+        network: &Network,
+        lie: Lie,
+        (to, mut message): (NodeId, Message),
+        habit: u64,
+    ) -> Option<Vec<u8>> {
+        let dice = &mut Dice::new(habit, "rewrite");
+        match lie {
+            Lie::Alter => return Some(self.altered(network, to, Field::of("", &message), habit)),
+            Lie::Inflate => {
+                let mut fields = Field::of("", &message);
+                let has_time = self.told.get(&lie).is_none_or(|&count| count < MAX_INFLATED);
+                return (has_time && Forger::inflate(&mut fields, dice)).then(|| fields.encode());
+            }
+            Lie::Pose => {
+                let mut nodes = || (0..dice.below(3)).map(|_| self.anyone_else(network, dice)).collect();
+                let (behind, ahead) = (nodes(), nodes());
+                message = Message::Relayed { behind, ahead, message: wire::encode(&message).into() };
+            }
+            Lie::ClaimSuccess => self.scripts.claim_success(to, &mut message),
+            Lie::FalsifyState => scripts::falsify_state(&self.forger, &mut message, habit),
+            Lie::VoteAtRandom => self.scripts.vote_at_random(network, to, &mut message, &mut self.dice),
+            Lie::DecideBothWays => self.scripts.decide_both_ways(network, to, &mut message, &mut self.dice),
+            _ => return None,
+        }
+        Some(wire::encode(&message))
+    }
+
+    /// With one field altered or a few, and perhaps signed anew.
+    fn altered(&mut self, network: &Network, to: NodeId, mut fields: Field, habit: u64) -> Vec<u8> {
+        let dice = &mut Dice::new(habit, "fields");
+        (0..dice.pick(&[1, 1, 1, 2, 4])).for_each(|_| self.forger.alter(&mut fields, dice.roll()));
+        let bytes = fields.encode();
+        let Some(mut message) = dice.percent(50).then(|| wire::decode(&bytes).ok()).flatten() else {
+            return bytes;
+        };
+        self.scripts.sign(network, to, &mut message);
+        wire::encode(&message)
+    }
+
+    /// Mostly for whoever had the message that it is made from.
+    fn invent(&mut self, network: &Network, pretext: &Letter, habit: u64) -> Letter {
+        let dice = &mut Dice::new(habit, "invent");
+        let (example, meant_for) = dice.pick(&self.examples.values().collect::<Vec<_>>()).clone();
+        let to = if dice.percent(70) && !self.plan.has(meant_for) { meant_for } else { pretext.to };
+        let bytes =
+            if dice.percent(70) { self.altered(network, to, example, habit) } else { example.encode() };
+        // A call is served only once under each serial.
+        let bytes = match wire::decode(&bytes) {
+            Ok(Message::Call { request, .. }) => {
+                wire::encode(&Message::Call { serial: self.dice.roll(), request })
+            }
+            _ => bytes,
+        };
+        Letter { to, bytes: bytes.into(), ..pretext.clone() }
+    }
+
+    fn meddle(&mut self, now_ms: u64, network: &Network, letter: &Letter) {
+        if self.spells.iter().any(|spell| spell.lie == Lie::Meddle) && self.dice.percent(10) {
+            let mut dice = Dice::new(self.dice.roll(), "meddle");
+            let to = self.anyone_else(network, &mut dice);
+            self.put_off(now_ms + 1, Lie::Meddle, Letter { to, ..letter.clone() });
+        }
+    }
+
+    /// Voids the links that a lying builder group has offered and its honest nodes cannot settle.
+    fn relent(&mut self, world: &mut World) {
+        let Some(from) = self.plan.group().and_then(|group| world.leader(group)) else { return };
+        let leaders: Vec<_> = world.network.ledgers.iter().filter_map(|it| world.leader(it.name)).collect();
+        for to in leaders {
+            let Some(status) = world.node(to).role().and_then(|role| role.status()) else { continue };
+            let is_stuck = |slot| slot * world.network.slot_ms + RELENT_EVERY_MS < status.pulse.time_ms;
+            let stuck =
+                status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
+            let requests: Vec<_> =
+                stuck.flat_map(|link| self.scripts.void_all(&world.network, link.slot, to.group)).collect();
+            for request in requests {
+                let call = Message::Call { serial: self.dice.roll(), request: Arc::new(request) };
+                world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
+            }
+        }
+    }
+
+    fn anyone_else(&self, network: &Network, dice: &mut Dice) -> NodeId {
+        let groups: Vec<_> = network.groups().chain([NodeId::GATEWAYS]).collect();
+        let others = groups.into_iter().flat_map(|group| {
+            network
+                .members(group)
+                .unwrap_or(&network.gateways)
+                .iter()
+                .map(move |&number| NodeId { group, number })
+        });
+        dice.pick(&others.filter(|&id| !self.plan.has(id)).collect::<Vec<_>>())
+    }
+
+    fn put_off(&mut self, until_ms: u64, lie: Lie, letter: Letter) {
+        self.count(lie);
+        self.note_sent(&letter);
+        self.outbox.entry(until_ms).or_default().push(letter);
+    }
+
+    fn note_sent(&mut self, letter: &Letter) {
+        if self.plan.role == LiarRole::Builder {
+            self.scripts.note_sent(&letter.bytes);
+        }
+    }
+
+    fn count(&mut self, lie: Lie) {
+        *self.told.entry(lie).or_default() += 1;
+    }
+}

@@ -1,0 +1,190 @@
+//! Lies that take knowledge of the protocol, or several steps, and that chance would seldom tell.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use sb_execution::{
+    View,
+    kinds::{Event, Programme, Terms},
+};
+use sb_host::Bytes;
+use sb_protocol::{
+    BundleId, Certificate, Decision, LinkId, Name, Network, NodeId, Share, Status, Veto, Vote, root, wire,
+};
+use sb_service::{Message, Request, Response};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{field::Field, forger::Forger};
+use crate::{dice::Dice, plan::group_key};
+
+pub(super) struct Scripts {
+    group: Name,
+    /// The last bundle that each gateway heard to be saved by another group.
+    foreign: BTreeMap<NodeId, (BundleId, Status)>,
+    notices_skipped: u64,
+    /// The ledgers of each bundle that was staged at the liar.
+    ledgers: BTreeMap<BundleId, Vec<Name>>,
+    /// The offers that it was made, by caller and serial.
+    offers: BTreeMap<(NodeId, u64), (LinkId, Vec<BundleId>)>,
+    /// The candidates that it has offered, by slot.
+    candidates: BTreeMap<u64, BTreeSet<Vec<BundleId>>>,
+}
+
+impl Scripts {
+    pub(super) fn new(group: Name) -> Self {
+        let (foreign, ledgers, offers, candidates) = Default::default();
+        Self { group, foreign, notices_skipped: 0, ledgers, offers, candidates }
+    }
+
+    /// Notes what an honest node sends.
+    pub(super) fn overhear(&mut self, network: &Network, (from, to): (NodeId, NodeId), message: &Message) {
+        match message {
+            Message::Answer { response: Response::Saved(verdicts), .. } => {
+                self.foreign.extend(verdicts.iter().flatten().map(|&saved| (to, saved)));
+            }
+            Message::Call { serial, request } if to.group == self.group => match &**request {
+                Request::Stage { bundles, .. } => self.ledgers.extend(
+                    bundles
+                        .iter()
+                        .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
+                ),
+                Request::Offer { base, parts } => {
+                    let link = LinkId { slot: base.slot, group: from.group };
+                    self.offers.insert((from, *serial), (link, parts.clone()));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Notes what the liar has sent in the end.
+    pub(super) fn note_sent(&mut self, message: &[u8]) {
+        match wire::decode(message) {
+            Ok(Message::Relayed { message, .. }) => self.note_sent(&message),
+            Ok(Message::Call { request, .. }) => {
+                if let Request::Offer { base, parts } = &*request {
+                    self.candidates.entry(base.slot).or_default().insert(parts.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Answers a save with another group's id and skips a notice, so that the gateway asks after all that
+    /// it watches. Then says that all of it is applied.
+    pub(super) fn claim_success(&mut self, to: NodeId, message: &mut Message) {
+        let Message::Answer { stamp, response, .. } = message else { return };
+        match (response, self.foreign.get(&to)) {
+            (Response::Saved(verdicts), Some(&foreign)) => {
+                verdicts.fill(Ok(foreign));
+                self.notices_skipped += 1;
+                stamp.notices = stamp.notices.saturating_add(self.notices_skipped);
+            }
+            (Response::Statuses(statuses), _) => statuses.fill(Status::Applied { slot: 1 }),
+            _ => {}
+        }
+    }
+
+    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block.
+    pub(super) fn vote_at_random(
+        &self,
+        network: &Network,
+        to: NodeId,
+        message: &mut Message,
+        dice: &mut Dice,
+    ) {
+        let Message::Answer { serial, response, .. } = message else { return };
+        let Some((link, parts)) = self.offers.get(&(to, *serial)) else { return };
+        let (mut vetoes, mut shared) = (Vec::new(), BTreeMap::<Name, Vec<BundleId>>::new());
+        for (place, id) in (0..).zip(parts) {
+            if dice.percent(25) {
+                vetoes.push((place, dice.pick(&[Veto::NotNow, Veto::Never])));
+                continue;
+            }
+            let peers = self.ledgers.get(id).into_iter().flatten().filter(|&&peer| peer != self.group);
+            peers.for_each(|&peer| shared.entry(peer).or_default().push(*id));
+        }
+        let shares = shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect();
+        let signer = (network.name, self.group, *link);
+        *response = Response::Vote(Vote::sign(&group_key(self.group), signer, vetoes, shares));
+    }
+
+    /// Turns some of a certificate's decisions round, for this ledger alone.
+    pub(super) fn decide_both_ways(
+        &self,
+        network: &Network,
+        to: NodeId,
+        message: &mut Message,
+        dice: &mut Dice,
+    ) {
+        let Some(certificate) = certificate_in(message) else { return };
+        for (_, decision) in &mut certificate.parts {
+            if dice.percent(30) {
+                *decision =
+                    if *decision == Decision::Committed { Decision::Void } else { Decision::Committed };
+            }
+        }
+        self.sign(network, to, message);
+    }
+
+    /// Gives a vote or a certificate the signature that its present contents call for.
+    pub(super) fn sign(&self, network: &Network, to: NodeId, message: &mut Message) {
+        if let Some(certificate) = certificate_in(message) {
+            certificate.signature = group_key(self.group).sign(&certificate.digest(network.name));
+        } else if let Message::Answer { serial, response: Response::Vote(vote), .. } = message
+            && let Some(&(link, _)) = self.offers.get(&(to, *serial))
+        {
+            let (signer, Vote { vetoes, shares, .. }) = ((network.name, self.group, link), vote.clone());
+            *vote = Vote::sign(&group_key(self.group), signer, vetoes, shares);
+        }
+    }
+
+    /// A certificate that voids each candidate which `ledger` may have sealed for `slot`.
+    pub(super) fn void_all(&self, network: &Network, slot: u64, ledger: Name) -> Vec<Request> {
+        let void = |ids: &Vec<BundleId>| {
+            let (link, votes, signature) =
+                (LinkId { slot, group: self.group }, Vec::new(), Default::default());
+            let parts = ids.iter().map(|&id| (id, Decision::Void)).collect();
+            let certificate = Certificate { link, ledger, parts, votes, signature };
+            let signature = group_key(self.group).sign(&certificate.digest(network.name));
+            Request::Settle(Certificate { signature, ..certificate })
+        };
+        self.candidates.get(&slot).into_iter().flatten().map(void).collect()
+    }
+}
+
+fn certificate_in(message: &mut Message) -> Option<&mut Certificate> {
+    let Message::Call { request, .. } = message else { return None };
+    if let Request::Settle(certificate) = Arc::make_mut(request) { Some(certificate) } else { None }
+}
+
+/// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
+/// would seldom be hit.
+pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) {
+    let Message::Answer { response: Response::Base { views, .. } | Response::Seen { views, .. }, .. } =
+        message
+    else {
+        return;
+    };
+    fn altered<T: Serialize + DeserializeOwned>(forger: &Forger, bytes: &[u8], habit: u64) -> Option<Bytes> {
+        let mut record = Field::of("", &wire::decode::<T>(bytes).ok()?);
+        forger.alter(&mut record, habit);
+        Some(record.encode().into())
+    }
+    for view in views {
+        match view {
+            View::Counter(range) => {
+                let bytes = altered::<sb_execution::Range>(forger, &wire::encode(range), habit);
+                *range = bytes.and_then(|bytes| wire::decode(&bytes).ok()).unwrap_or(*range);
+            }
+            View::Cell(cell) => {
+                let records = [altered::<Programme>, altered::<Event>, altered::<Terms>];
+                let value = records.iter().find_map(|altered| altered(forger, &cell.value, habit));
+                cell.value = value.unwrap_or(cell.value.clone());
+            }
+        }
+    }
+}
