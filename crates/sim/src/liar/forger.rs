@@ -16,7 +16,7 @@ const REMEMBERED: usize = 12;
 /// Lengths on both sides of the bounds that nodes put on lists.
 const LONG_LISTS: [usize; 6] = [17, 300, 2048, 2049, 16_385, 70_000];
 /// A list that is merely long takes up to this much.
-const LONG_LIST_BYTES: usize = 1 << 20;
+const LONG_LIST_BYTES: usize = 600 << 10;
 /// The longest list takes no more than this once it is decoded, so that many seeds can run at once.
 const LONGEST_LIST_MEMORY_BYTES: usize = 256 << 20;
 

@@ -29,6 +29,12 @@ use self::{field::Field, forger::Forger, scripts::Scripts};
 use crate::{dice::Dice, world::World};
 
 const LONGEST_SPELL_MS: u64 = 9000;
+/// A lie that makes its hearer ask again would otherwise be told in every millisecond.
+const MAX_TIMES_TOLD: u64 = 100;
+/// Long lists cost the simulator time, so they end once the liar has added this much to its messages.
+const MAX_ADDED_BYTES: usize = 2 << 20;
+/// A message that grows by less does not count towards that.
+const LEAST_ADDED_BYTES: usize = 1024;
 /// Longer messages are neither altered nor remembered.
 const MAX_STUDIED_BYTES: usize = 1 << 15;
 /// Each costs the simulator about a second.
@@ -58,6 +64,7 @@ struct Spell {
     /// What makes it the same lie each time, if it is.
     habit: Option<u64>,
     until_ms: u64,
+    times_left: u64,
 }
 
 pub(crate) struct Liar {
@@ -68,6 +75,7 @@ pub(crate) struct Liar {
     stopped_ms: Option<u64>,
     spells: Vec<Spell>,
     next_spell_ms: u64,
+    added_bytes: usize,
     /// Of all that its nodes have sent.
     subjects: Vec<Subject>,
     /// The last message on each subject, whoever sent it, and whom it was for.
@@ -81,21 +89,19 @@ pub(crate) struct Liar {
 
 impl Liar {
     pub(crate) fn new(seed: u64, plan: LiarPlan) -> Self {
-        let (told, subjects, examples, outbox, forger) = Default::default();
-        let (scripts, dice) = (Scripts::new(plan.group), Dice::new(seed, "liar"));
-        let (stopped_ms, spells, next_spell_ms) = (None, Vec::new(), 1000);
         Self {
+            told: BTreeMap::new(),
+            stopped_ms: None,
+            spells: Vec::new(),
+            next_spell_ms: 0,
+            added_bytes: 0,
+            subjects: Vec::new(),
+            examples: BTreeMap::new(),
+            outbox: BTreeMap::new(),
+            forger: Forger::default(),
+            scripts: Scripts::new(plan.group),
+            dice: Dice::new(seed, "liar"),
             plan,
-            told,
-            stopped_ms,
-            spells,
-            next_spell_ms,
-            subjects,
-            examples,
-            outbox,
-            forger,
-            scripts,
-            dice,
         }
     }
 
@@ -137,6 +143,7 @@ impl Liar {
             percent: dice.pick(&[10, 50, 100, 100]),
             habit: dice.percent(60).then(|| dice.roll()),
             until_ms: now_ms + dice.mostly_small(LONGEST_SPELL_MS),
+            times_left: MAX_TIMES_TOLD,
         };
         tracing::info!("{now_ms} ms: the liar begins {spell:?}");
         self.spells.push(spell);
@@ -160,9 +167,16 @@ impl Liar {
         if !self.subjects.contains(&subject) {
             self.subjects.push(subject);
         }
-        for spell in self.spells.clone() {
-            if spell.subject.is_none_or(|its| its == subject) && self.dice.percent(spell.percent) {
-                letter = self.tell(now_ms, network, spell, letter)?;
+        for index in 0..self.spells.len() {
+            let spell = self.spells[index];
+            if spell.times_left > 0
+                && spell.subject.is_none_or(|its| its == subject)
+                && self.dice.percent(spell.percent)
+            {
+                let told_before = self.times_told(spell.lie);
+                let told = self.tell(now_ms, network, spell, letter);
+                self.spells[index].times_left -= self.times_told(spell.lie) - told_before;
+                letter = told?;
             }
         }
         self.note_sent(&letter);
@@ -198,7 +212,7 @@ impl Liar {
         match spell.lie {
             Lie::Withhold => self.count(spell.lie),
             Lie::Delay => self.put_off(later_ms, spell.lie, letter),
-            Lie::Replay => {
+            Lie::Replay if letter.bytes.len() <= MAX_STUDIED_BYTES => {
                 let to = if dice.percent(30) { self.anyone_else(network, dice) } else { letter.to };
                 self.put_off(later_ms, spell.lie, Letter { to, ..letter.clone() });
                 return Some(letter);
@@ -232,7 +246,7 @@ impl Liar {
             Lie::Alter => return Some(self.altered(network, to, Field::of("", &message), habit)),
             Lie::Inflate => {
                 let mut fields = Field::of("", &message);
-                let has_time = self.told.get(&lie).is_none_or(|&count| count < MAX_INFLATED);
+                let has_time = self.times_told(lie) < MAX_INFLATED;
                 return (has_time && Forger::inflate(&mut fields, dice)).then(|| fields.encode());
             }
             Lie::Pose => {
@@ -252,8 +266,15 @@ impl Liar {
     /// With one field altered or a few, and perhaps signed anew.
     fn altered(&mut self, network: &Network, to: NodeId, mut fields: Field, habit: u64) -> Vec<u8> {
         let dice = &mut Dice::new(habit, "fields");
+        let honest = fields.encode();
         (0..dice.pick(&[1, 1, 1, 2, 4])).for_each(|_| self.forger.alter(&mut fields, dice.roll()));
         let bytes = fields.encode();
+        if bytes.len() > honest.len() + LEAST_ADDED_BYTES {
+            if self.added_bytes > MAX_ADDED_BYTES {
+                return honest;
+            }
+            self.added_bytes += bytes.len();
+        }
         let Some(mut message) = dice.percent(50).then(|| wire::decode(&bytes).ok()).flatten() else {
             return bytes;
         };
@@ -323,9 +344,13 @@ impl Liar {
     }
 
     fn note_sent(&mut self, letter: &Letter) {
-        if self.plan.role == LiarRole::Builder {
+        if self.plan.role == LiarRole::Builder && letter.bytes.len() <= MAX_ADDED_BYTES {
             self.scripts.note_sent(&letter.bytes);
         }
+    }
+
+    fn times_told(&self, lie: Lie) -> u64 {
+        self.told.get(&lie).copied().unwrap_or(0)
     }
 
     fn count(&mut self, lie: Lie) {
