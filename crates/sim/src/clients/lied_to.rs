@@ -39,6 +39,9 @@ impl Clients {
             }
             // Its wait keeps the gateway asking the liar.
             Errand::Send { id, notify: false } => self.go_on(world, call, (id, Errand::Wait(id)), 0),
+            Errand::Read(_) if world.plan.is_lying_gateway(call.gateway) => {
+                self.put_off(world.now_ms, call.errand.clone());
+            }
             Errand::Fetch(_) => self.put_off(world.now_ms + RETRY_MS, call.errand.clone()),
             _ => {}
         }
