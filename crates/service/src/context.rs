@@ -131,6 +131,13 @@ impl<L: Leader> Context<'_, L> {
         &self.machine().0.statuses
     }
 
+    /// Whether saving the bundle `id` would add to what is pending.
+    pub fn is_new(&self, id: &BundleId) -> bool {
+        !id.is_expired_at(self.time_ms())
+            && self.core().pending(id).is_none()
+            && self.statuses().in_memory(id) == Some(Status::Unknown)
+    }
+
     /// This node.
     pub fn id(&self) -> NodeId {
         self.replica.id()

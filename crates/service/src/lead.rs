@@ -164,7 +164,7 @@ impl<L: Leader> Lead<L> {
             }
             self.role.admit(cx, &bundle)?;
             let id = bundle.id;
-            if self.senders.is_counting() && is_new(cx, &id) {
+            if self.senders.is_counting() && cx.is_new(&id) {
                 self.senders.count(&bundle);
             }
             self.gathered.weight += bundle.bundle.weight();
@@ -356,11 +356,4 @@ impl<L: Leader> Lead<L> {
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
-}
-
-/// Whether saving the bundle `id` would add to what is pending.
-fn is_new<L: Leader>(cx: &Context<L>, id: &BundleId) -> bool {
-    !id.is_expired_at(cx.time_ms())
-        && cx.core().pending(id).is_none()
-        && cx.statuses().in_memory(id) == Some(Status::Unknown)
 }

@@ -61,10 +61,14 @@ impl Leader for LedgerLeader {
         if !cx.settings.policy.allows(cx.group, single) {
             return Err(Refusal::Denied);
         }
+        // Anyone can repeat a single that they have seen, and must not fill the block with it.
+        if !cx.is_new(&single.id) || self.room.has(&single.id) {
+            return Ok(());
+        }
         if !self.has_room(cx, &single.bundle) {
             return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
         }
-        self.room.take(&single.bundle);
+        self.room.take(single);
         Ok(())
     }
 

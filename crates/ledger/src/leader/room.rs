@@ -3,7 +3,8 @@
 
 use std::{mem, ops::Add};
 
-use sb_protocol::{Bundle, Load};
+use hashbrown::HashSet;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
 
 use crate::{Chain, chain::MAX_OWN_WEIGHT};
 
@@ -37,6 +38,8 @@ pub(super) struct Room {
     behind_cut: Singles,
     /// Not yet in the log.
     gathered: Singles,
+    /// Of those taken in since the last cut, which the chain may not know yet.
+    ids: HashSet<BundleId>,
 }
 
 impl Room {
@@ -49,9 +52,14 @@ impl Room {
         count < max_singles as usize && load.has_room(single.weight(), MAX_OWN_WEIGHT)
     }
 
-    pub(super) fn take(&mut self, single: &Bundle) {
+    pub(super) fn has(&self, id: &BundleId) -> bool {
+        self.ids.contains(id)
+    }
+
+    pub(super) fn take(&mut self, single: &CheckedBundle) {
+        self.ids.insert(single.id);
         self.gathered.count += 1;
-        self.gathered.load.insert(single.weight());
+        self.gathered.load.insert(single.bundle.weight());
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {
@@ -60,6 +68,7 @@ impl Room {
     }
 
     pub(super) fn was_cut(&mut self, chain: &Chain) {
+        self.ids.clear();
         self.logged = Singles::waiting_in(chain) + mem::take(&mut self.behind_cut);
     }
 }

@@ -1,8 +1,8 @@
 //! A ledger has the last word on what is in its blocks, and in which order.
 
 use sb_ledger::{BlockSize, Order, StandardPolicy};
-use sb_protocol::{BundleId, Decision::*, Name, Refusal, Status, Veto::*};
-use sb_service::BlockAt;
+use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Veto::*};
+use sb_service::{BlockAt, Request};
 
 use crate::{cast::*, net::Net};
 
@@ -66,6 +66,21 @@ fn a_full_block_turns_singles_away_before_the_acknowledgement_and_vetoes_parts()
     net.decide(&link, &[Committed, Void]);
     assert_eq!((net.owns(&ALICE), net.owns(&BOB)), ((70, 1), (97, 0)));
     assert!(net.save(&singles[2]).is_ok(), "the next block has room");
+}
+
+#[test]
+fn repeats_of_a_single_take_no_room_in_the_block() {
+    let mut net = Net::start();
+    let block_size = BlockSize { singles: 2, parts: 1 };
+    net.set_policy(CASH, StandardPolicy { block_size, ..StandardPolicy::default() });
+    let [landed, pending, last] = [1, 2, 4].map(|amount| net.sign(&BOB, pay(&BOB, amount)));
+    assert!(net.save(&landed).is_ok());
+    net.next_slot();
+
+    let bundles = [&landed, &pending, &pending].map(CheckedBundle::to_signed).into();
+    net.ask(gateway(), CASH, Request::Save { bundles, watch: false });
+    assert!(net.save(&pending).is_ok());
+    assert!(net.save(&last).is_ok());
 }
 
 #[test]

@@ -12,7 +12,7 @@ impl Clients {
     /// Whether more singles wanted the block of the ledger of `id`, during `call`, than it holds.
     pub(super) fn is_overloaded(&self, world: &World, call: &OpenCall, id: BundleId) -> bool {
         let Some(ledger) = self.transactions[&id].signed.bundle.only_ledger() else { return false };
-        // A ledger counts one that is sent again, until its next cut, without asking whether it is final.
+        // One that is cancelled keeps its room until the next cut.
         let cut_ms = call.asked_ms.saturating_sub(world.network.slot_ms);
         let wants_room = |it: &&Transaction| {
             it.signed.bundle.only_ledger() == Some(ledger)
