@@ -144,7 +144,7 @@ impl Link {
     /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, and its shares list all the rest.
     pub fn check_vote(&self, network: &Network, ledger: Name, vote: Vote) -> Option<CheckedVote> {
         let is_genuine = self.shares_after(self.place_of(ledger)?, &vote.vetoes)? == vote.shares
-            && vote.is_signed_by(network, ledger, self.id);
+            && (vote.is_signed_by(network, ledger, self.id) || Bug::LogForgedVote.is_planted());
         is_genuine.then_some(CheckedVote(vote))
     }
 

@@ -33,11 +33,19 @@ pub enum Bug {
     InclusionOnly,
     /// A ledger begins no block until the parts of its last one are settled.
     LedgerWaitsForBuilder,
+    /// A builder logs a vote without checking its signature.
+    LogForgedVote,
+    /// A gateway takes a group's word for the ids of the bundles that it has saved.
+    BelieveAnyId,
+    /// A builder divides by whatever price a ledger shows it.
+    DivideByAnyPrice,
+    /// A ledger reads as many keys as a gateway asks for.
+    LookWithoutBound,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 16] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -50,6 +58,10 @@ impl Bug {
         Self::PaymentBuysTwice,
         Self::InclusionOnly,
         Self::LedgerWaitsForBuilder,
+        Self::LogForgedVote,
+        Self::BelieveAnyId,
+        Self::DivideByAnyPrice,
+        Self::LookWithoutBound,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

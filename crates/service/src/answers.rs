@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, iter};
 
 use sb_protocol::{
     BundleId, MAX_AMOUNT, MAX_PARTS, Network, Pulse, Refusal, SignatureCode, SignedBundle, Status, eip712,
+    sabotage::Bug,
 };
 
 use crate::{BlockAt, Request, Response};
@@ -20,7 +21,8 @@ impl Response {
     pub(crate) fn fits(&self, request: &Request, network: &Network, code: SignatureCode) -> bool {
         match (request, self) {
             (Request::Save { bundles, .. }, Self::Saved(verdicts)) => {
-                verdicts.len() == bundles.len() && has_true_ids(bundles, verdicts, network, code)
+                verdicts.len() == bundles.len()
+                    && (has_true_ids(bundles, verdicts, network, code) || Bug::BelieveAnyId.is_planted())
             }
             (Request::Block(BlockAt::Height(height)), Self::Block(_)) => *height <= MAX_HEIGHT,
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,

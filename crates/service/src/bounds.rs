@@ -3,7 +3,7 @@
 
 use sb_execution::{Key, MAX_CELL_BYTES};
 use sb_host::MAX_MESSAGE_BYTES;
-use sb_protocol::{KEYS_PER_WEIGHT, Network, NodeId, SignedBundle, wire};
+use sb_protocol::{KEYS_PER_WEIGHT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
 
 use crate::{Message, Request};
 
@@ -27,6 +27,9 @@ const MAX_PIECES: usize = MAX_BUILDER_KEYS * 20;
 impl Message {
     /// Decodes what `origin` has sent, unless it is larger than anything that it has reason to send.
     pub fn decode(bytes: &[u8], origin: NodeId) -> Result<Self, wire::Undecodable> {
+        if Bug::LookWithoutBound.is_planted() {
+            return wire::decode(bytes);
+        }
         wire::decode_within(bytes, if origin.is_gateway() { MAX_GATEWAY_PIECES } else { MAX_PIECES })
     }
 }
@@ -52,7 +55,9 @@ impl Request {
         match self {
             Self::Save { bundles, .. } => is_gateway && is_one_batch(bundles),
             Self::Status { ids, .. } => is_gateway && ids.len() <= Self::MAX_IDS,
-            Self::Look { keys, .. } if is_gateway => are_at_most(keys, MAX_GATEWAY_KEYS),
+            Self::Look { keys, .. } if is_gateway => {
+                are_at_most(keys, MAX_GATEWAY_KEYS) || Bug::LookWithoutBound.is_planted()
+            }
             Self::Look { keys, .. } | Self::Read { keys, .. } => {
                 is_builder && are_at_most(keys, MAX_BUILDER_KEYS)
             }

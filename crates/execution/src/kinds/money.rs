@@ -3,6 +3,7 @@
 use sb_protocol::{
     Address, Genesis, MAX_AMOUNT, Name, Payment, Reason, Step,
     action::{EARN, ISSUE, RUN_PROGRAMME, TRANSFER},
+    sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -86,8 +87,10 @@ impl Rules for Money {
                 let programme: Programme = state.read(programme)?.ok_or(Reason::NotFound)?;
                 programme.terms.check_money(&payment)?;
                 // No step sets a price of 0, so like a cell that cannot be decoded it is a ledger's mistake.
-                let prices_paid = payment.amount.checked_div(programme.terms.price).ok_or(Halt::Depends)?;
-                let points = prices_paid.checked_mul(programme.points);
+                if programme.terms.price == 0 && !Bug::DivideByAnyPrice.is_planted() {
+                    return Err(Halt::Depends);
+                }
+                let points = (payment.amount / programme.terms.price).checked_mul(programme.points);
                 let points = points.filter(|&points| points <= MAX_AMOUNT).ok_or(Reason::Overflow)?;
                 state.shift(merchant, earner, points, Reason::InsufficientFunds)
             }
