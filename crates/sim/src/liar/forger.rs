@@ -76,7 +76,8 @@ impl Forger {
         let item = dice.pick(list.children());
         let count = (room_bytes / item.encode().len().max(1))
             .min(LONGEST_LIST_MEMORY_BYTES / item.memory_bytes.max(1));
-        list.shape = Shape::Repeated { item, count };
+        // The longest may be turned away unread, where a shorter one is acted on.
+        list.shape = Shape::Repeated { item, count: count / dice.pick(&[1, 1, 1, 16, 128]) };
         true
     }
 

@@ -44,6 +44,8 @@ pub enum Lie {
     VoteAtRandom,
     /// A well signed certificate has other decisions than the other ledgers get.
     DecideBothWays,
+    /// A builder group asks each ledger for the longest grace, and then offers nothing.
+    Stall,
 }
 
 impl Lie {

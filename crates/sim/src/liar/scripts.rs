@@ -11,7 +11,8 @@ use sb_execution::{
 };
 use sb_host::Bytes;
 use sb_protocol::{
-    BundleId, Certificate, Decision, LinkId, Name, Network, NodeId, Share, Status, Veto, Vote, root, wire,
+    Base, BundleId, Certificate, Decision, LinkId, Name, Network, NodeId, Share, Status, Veto, Vote, root,
+    wire,
 };
 use sb_service::{Message, Request, Response};
 use serde::{Serialize, de::DeserializeOwned};
@@ -159,6 +160,17 @@ impl Scripts {
 fn certificate_in(message: &mut Message) -> Option<&mut Certificate> {
     let Message::Call { request, .. } = message else { return None };
     if let Request::Settle(certificate) = Arc::make_mut(request) { Some(certificate) } else { None }
+}
+
+/// Has a ledger wait for a builder group's offer for as long as it will, and never says what it is.
+pub(super) fn stall(message: &mut Message) {
+    let Message::Call { request, .. } = message else { return };
+    if let Request::Pass { slot }
+    | Request::Read { slot, .. }
+    | Request::Offer { base: Base { slot, .. }, .. } = **request
+    {
+        *request = Arc::new(Request::Read { slot, keys: Vec::new(), extra_ms: u64::MAX });
+    }
 }
 
 /// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
