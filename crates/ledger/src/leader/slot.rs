@@ -54,6 +54,13 @@ impl Builder {
         let is_at_work = self.heard_ms + AT_WORK_MS >= cx.start_ms(slot) + timing.grace_ms;
         if is_at_work { timing.overtime_ms } else { timing.grace_ms }
     }
+
+    /// If it has offered, how late the seal may be for the vote to reach it before it closes its link.
+    fn patience_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
+        self.offer.as_ref().filter(|(offered, _)| *offered == slot)?;
+        let (read, extra_ms) = self.extra;
+        Some(cx.network.timing_with(if read == slot { extra_ms } else { 0 }).overtime_ms)
+    }
 }
 
 pub(super) struct Slot {
@@ -210,6 +217,9 @@ impl Slot {
             it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms >= start_ms
         };
         let grace_ms = self.builders.values().filter(is_awaited).map(|it| it.grace_ms(cx, slot)).max()?;
+        // The more grace that one group asks for must not cost another its link.
+        let patience_ms = self.builders.values().filter_map(|it| it.patience_ms(cx, slot));
+        let grace_ms = patience_ms.fold(grace_ms, u64::min);
         let found_ms = (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub(start_ms);
         let last_ms = cx.network.timing().close_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
         Some(grace_ms.max(found_ms.min(last_ms)))

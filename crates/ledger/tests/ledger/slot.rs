@@ -66,6 +66,18 @@ fn only_a_builder_that_has_read_and_is_still_heard_gets_overtime() {
 }
 
 #[test]
+fn a_builder_that_asks_for_more_grace_does_not_outlast_the_link_of_another() {
+    let mut net = Net::start();
+    let slot = net.next_slot();
+    for ledger in [CASH, TICKETS] {
+        net.ask(RIVAL, ledger, Request::Read { slot, keys: Vec::new(), extra_ms: u64::MAX });
+    }
+    let base = net.base(CASH);
+    assert!(net.offer(CASH, base, &[]).is_some());
+    assert_eq!([CASH, TICKETS].map(|ledger| sealed_after_ms(&mut net, ledger, slot)), [470, 850]);
+}
+
+#[test]
 fn a_leader_that_is_elected_after_the_grace_still_takes_the_offer() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
