@@ -202,7 +202,9 @@ impl<T> Caller<T> {
                     group.watches_lost |= stamp.notices > seen;
                     let leader = group.leader.as_mut().expect("just heard");
                     leader.pulse = pulse;
-                    if was_sought || route.relays() < leader.route.relays() {
+                    // A session is one node's, unless its group has lied about which.
+                    if was_sought || route.peer != leader.route.peer || route.relays() < leader.route.relays()
+                    {
                         leader.route = route;
                     }
                     // No ping has asked after an attempt that is not yet overdue.
