@@ -5,7 +5,7 @@ use std::thread;
 use clap::ValueEnum;
 use sb_host::Point;
 use sb_protocol::Reason;
-use sb_sim::{Change, FaultKind, Focus, Tally, run, run_many};
+use sb_sim::{Change, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
 fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
@@ -21,17 +21,19 @@ fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
 #[test]
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass(0..400, &Focus::default());
-    // Only a faulty builder sends a bad certificate, and only a ledger's own rules can be broken.
-    for point in
-        Point::ALL.iter().filter(|point| ![Point::BadCertificate, Point::StoppedForLoss].contains(point))
-    {
+    // Only faults beyond the model lose what was acknowledged.
+    for point in Point::ALL.iter().filter(|&&point| point != Point::StoppedForLoss) {
         assert!(tally.points.contains_key(point), "{point:?} was never reached");
     }
+    // Only a ledger's own rules can be broken.
     for reason in Reason::ALL.iter().filter(|&&reason| reason != Reason::RuleBroken) {
         assert!(tally.failures.contains_key(reason), "nothing failed as {reason:?}");
     }
     for change in Change::value_variants() {
         assert!(tally.changes.contains_key(change), "{change:?} was never made");
+    }
+    for lie in Lie::value_variants() {
+        assert!(tally.lies.contains_key(lie), "{lie:?} was never told");
     }
     assert_eq!(tally.actions.len(), 15, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
@@ -50,6 +52,15 @@ fn the_seeds_that_ever_failed_pass() {
     for fault_kinds in FaultKind::CutLeader as usize..=FaultKind::value_variants().len() {
         pass(seeds.clone(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
     }
+    pass(seeds, &Focus::default());
+}
+
+#[test]
+fn a_builder_group_that_stalls_the_ledgers_holds_up_no_other() {
+    let (liar, lies) = (Some(LiarRole::Builder), Some(vec![Lie::Stall]));
+    let tally =
+        pass(0..8, &Focus { faults: Some(Vec::new()), delay_ms: Some(0), liar, lies, ..Focus::default() });
+    assert!(tally.healthy_bundles[&1000].count() > 50, "{tally}");
 }
 
 #[test]
@@ -91,6 +102,8 @@ fn one_seed_gives_one_run() {
     let outcomes: Vec<_> =
         (0..4).map(|seed| (run(seed, &Focus::default()), run(seed, &Focus::default()))).collect();
     outcomes.iter().for_each(|(first, second)| assert_eq!(first, second));
+    let lying = Focus { liar: Some(LiarRole::Ledger), ..Focus::default() };
+    assert_eq!(run(0, &lying), run(0, &lying));
     assert_ne!(outcomes[0].0.trace, outcomes[1].0.trace);
 }
 

@@ -186,3 +186,23 @@ fn a_plain_sequencer_is_counted_in_full_but_described_in_part() {
     let described = verdict.violations.iter().filter(|found| found.promise == NeverHalf).count() as u64;
     assert_eq!((verdict.half_applied, verdict.totals[&NeverHalf], described), (30, 30, Verdict::MAX_SHOWN));
 }
+
+#[test]
+fn a_liar_excuses_only_what_it_has_the_power_to_break() {
+    let passes_with =
+        |story: &Story| [BUILDER, TICKETS, PAY, MARKET].map(|it| story.verdict_with_liar(Some(it)).is_ok());
+
+    let (mut story, _) = history();
+    let half = story.applies(8, checkout(Ann, 3));
+    story.places.retain(|place| (place.part.id, place.ledger) != (half, TICKETS));
+    assert_eq!(passes_with(&story), [true, true, false, false]);
+
+    let (mut story, _) = history();
+    let id = story.send(7000, checkout(Ann, 3), Answer::Acknowledged);
+    story.see(8100, Seen::Status(id, Status::Failed(poor())));
+    assert_eq!(passes_with(&story), [false, false, true, false]);
+
+    let (mut story, cast) = history();
+    story.place(cast.bundle, 8, None);
+    assert_eq!(passes_with(&story), [false; 4], "no liar makes a bundle land twice");
+}

@@ -17,7 +17,7 @@ pub(crate) const POINTS: Name = Name::new("loyalty-0");
 /// Two counted seats, and ten numbered ones, at 30 each.
 pub(crate) const GIG: Name = Name::new("gig");
 pub(crate) const OPERA: Name = Name::new("opera");
-const BUILDER: Name = Name::new("builder-0");
+pub(crate) const BUILDER: Name = Name::new("builder-0");
 pub(crate) const START_S: u64 = 1_800_000_000;
 const SLOTS: u64 = 12;
 
@@ -256,12 +256,11 @@ impl Story {
     }
 
     pub(crate) fn verdict(&self) -> Verdict {
-        check(
-            &self.setting,
-            &self.record(),
-            &self.chains(),
-            &Options { threads: 1, window_ms: None, liar: None },
-        )
-        .unwrap()
+        self.verdict_with_liar(None)
+    }
+
+    pub(crate) fn verdict_with_liar(&self, liar: Option<Name>) -> Verdict {
+        check(&self.setting, &self.record(), &self.chains(), &Options { threads: 1, window_ms: None, liar })
+            .unwrap()
     }
 }

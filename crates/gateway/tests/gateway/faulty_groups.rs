@@ -113,3 +113,12 @@ fn a_group_that_acknowledges_and_never_decides_is_sent_only_so_much() {
     assert!((0..530).any(|_| is_refused(payment, MONEY)));
     assert!(!is_refused(gift, TICKETS));
 }
+
+#[test]
+fn calls_go_to_the_replica_that_last_answered_for_the_session() {
+    let mut stage = Stage::new();
+    stage.move_session(MONEY);
+    stage.send([payment(1)], None);
+    stage.pass_batch_gap();
+    assert_eq!(stage.all_asked(MONEY).len(), 1);
+}

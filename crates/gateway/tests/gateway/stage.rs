@@ -300,6 +300,14 @@ impl Stage {
         };
     }
 
+    /// The next replica answers for the present session, as only a lying group's would.
+    pub(crate) fn move_session(&mut self, group: Name) {
+        let Leader { number, stamp, .. } = self.leader(group);
+        let pong = Message::Pong { term: 0, stamp: *stamp, forgotten: Vec::new(), pulse: Pulse::default() };
+        *number = (*number + 1) % 3;
+        self.say(group, &pong);
+    }
+
     fn leader(&mut self, group: Name) -> &mut Leader {
         self.leaders.get_mut(&group).unwrap()
     }

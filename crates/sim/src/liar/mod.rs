@@ -198,6 +198,7 @@ impl Liar {
         };
         let is_heard = self.plan.has(from) || self.plan.has(to) || (!is_private && self.dice.percent(10));
         let fields = is_heard.then(|| Field::of("", message))?;
+        debug_assert_eq!(fields.encode(), letter.bytes, "the fields of {message:?} are all found");
         let inner = fields.children().iter().map(|child| child.variant).find(|it| !it.is_empty());
         let subject = (fields.variant, inner.unwrap_or_default());
         self.forger.overhear(&fields);
