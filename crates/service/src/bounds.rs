@@ -27,8 +27,11 @@ const MAX_PIECES: usize = MAX_BUILDER_KEYS * 20;
 impl Message {
     /// Decodes what `origin` has sent, unless it is larger than anything that it has reason to send.
     pub fn decode(bytes: &[u8], origin: NodeId) -> Result<Self, wire::Undecodable> {
-        if Bug::LookWithoutBound.is_planted() {
-            return wire::decode(bytes);
+        if Bug::LookWithoutBound.is_planted()
+            && let Ok(Self::Call { serial, request }) = wire::decode(bytes)
+            && matches!(*request, Request::Look { .. })
+        {
+            return Ok(Self::Call { serial, request });
         }
         wire::decode_within(bytes, if origin.is_gateway() { MAX_GATEWAY_PIECES } else { MAX_PIECES })
     }
