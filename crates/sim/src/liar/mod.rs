@@ -158,7 +158,7 @@ impl Liar {
         }
         let is_studied =
             !is_internal && channel == Channel::Service && letter.bytes.len() <= MAX_STUDIED_BYTES;
-        if !is_studied || (self.stopped_ms.is_some() && !self.plan.has(from)) {
+        if !is_studied || self.stopped_ms.is_some() {
             return Some(letter);
         }
         let message: Message = wire::decode(&letter.bytes).expect("an honest node sent it");
@@ -315,7 +315,7 @@ impl Liar {
         let leaders: Vec<_> = world.network.ledgers.iter().filter_map(|it| world.leader(it.name)).collect();
         for to in leaders {
             let Some(status) = world.node(to).role().and_then(|role| role.status()) else { continue };
-            let is_stuck = |slot| slot * world.network.slot_ms + RELENT_EVERY_MS < status.pulse.time_ms;
+            let is_stuck = |slot| slot + RELENT_EVERY_MS / world.network.slot_ms < status.pulse.slot;
             let stuck =
                 status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
             let requests: Vec<_> =
