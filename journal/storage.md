@@ -69,6 +69,13 @@ that speed it uses more memory than simply holding every account. So state stays
 | A bound on how many ids one slot retires | Always a whole second | Clients choose expiries, and may all choose the same. Such a second goes to disk as several runs. |
 | Dropped segments linger for four checkpoints | Removing them at once | Readers and fetching peers that started earlier can finish. |
 
+## Unreadable sectors
+
+A read that failed with `EIO` stopped the node, at every start, although a peer had the bytes. Such a sector is now read as zeros, so the checksums
+that were already there find it, and no second way of repair was needed. Two things did not follow by themselves. The marker's two copies shared a
+sector, so each now has its own. And a write to a part of an unreadable sector fails, so a file of the log that has one is removed instead of being
+written over; frames are whole sectors, and mend them. A failed write or fsync still stops the node. No really failing disk was tried.
+
 ## Known limits
 
 - A registry holds about 50 bytes for each id that has not expired. At 150,000 ids a second that all live the full ten minutes, that

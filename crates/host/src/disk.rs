@@ -2,6 +2,9 @@
 
 use std::io;
 
+/// What a disk loses at once, as seen through the page cache.
+pub const SECTOR_BYTES: usize = 4096;
+
 /// A flat directory of files, shared by a process and its jobs.
 ///
 /// After a power loss, whatever was not synced may be missing, in whole or in part.
@@ -9,7 +12,8 @@ pub trait Disk: Send + Sync {
     /// The name and length of every file, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
-    /// Fills `buffer` from `offset`. A missing file is `NotFound`, a short one `UnexpectedEof`.
+    /// Fills `buffer` from `offset`. A missing file is `NotFound`, a short one `UnexpectedEof`, and
+    /// a sector that cannot be read `InvalidData`. Writing the whole sector makes it readable again.
     fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes at `offset`, creating or lengthening the file as needed.
@@ -29,4 +33,32 @@ pub trait Disk: Send + Sync {
 
     /// Makes every creation, renaming and removal so far durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// The size of a sector, which divides [`SECTOR_BYTES`].
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+
+    /// Like [`read`](Self::read), but gives zeros for each sector that cannot be read, so that the
+    /// caller's checksums find it like any other damage. Returns the offset of the last such sector.
+    fn salvage(&self, file: &str, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<Option<u64>> {
+        let read = |offset, buffer: &mut [u8]| match self.read(file, offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+            result => result.map(|()| true),
+        };
+        if read(offset, buffer)? {
+            return Ok(None);
+        }
+        let mut last_unreadable = None;
+        while !buffer.is_empty() {
+            let length = (self.sector_bytes() - offset as usize % self.sector_bytes()).min(buffer.len());
+            let sector = buffer.split_off_mut(..length).expect("it is no longer than the buffer");
+            if !read(offset, sector)? {
+                sector.fill(0);
+                last_unreadable = Some(offset);
+            }
+            offset += length as u64;
+        }
+        Ok(last_unreadable)
+    }
 }

@@ -12,7 +12,7 @@ mod point;
 use std::any::Any;
 
 pub use bytes::Bytes;
-pub use disk::Disk;
+pub use disk::{Disk, SECTOR_BYTES};
 pub use memory::MemoryDisk;
 pub use point::Point;
 use sb_protocol::{NodeId, SignatureCode};

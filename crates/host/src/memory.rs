@@ -1,10 +1,13 @@
 //! A disk in memory, which can fail in every way that a real one does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::Disk;
+
+/// Small, so that the small files of tests have many. It is the size of a frame of their stores.
+const SECTOR_BYTES: usize = 128;
 
 /// A [`Disk`] for tests and the simulator.
 ///
@@ -32,6 +35,8 @@ struct File {
     bytes: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// The numbers of the sectors that cannot be read.
+    unreadable: BTreeSet<usize>,
 }
 
 #[derive(Debug, Clone)]
@@ -95,18 +100,39 @@ impl MemoryDisk {
 
     /// Alters `count` bytes, each in a file drawn at random. Returns the files and offsets.
     pub fn flip_bytes(&self, count: usize, random: &mut dyn FnMut() -> u64) -> Vec<(String, u64)> {
+        let places = self.draw_places(count, random);
+        places.iter().for_each(|(file, offset)| self.flip_byte(file, *offset));
+        places
+    }
+
+    /// Makes `count` sectors unreadable, each in a file drawn at random. Returns the files and offsets.
+    pub fn lose_sectors(&self, count: usize, random: &mut dyn FnMut() -> u64) -> Vec<(String, u64)> {
+        let places = self.draw_places(count, random);
+        places.iter().for_each(|(file, offset)| self.lose_sector(file, *offset));
+        places
+    }
+
+    /// Makes the sector that holds `offset` unreadable. A write to only a part of it will fail too.
+    pub fn lose_sector(&self, file: &str, offset: u64) {
+        let mut state = self.state();
+        state
+            .file(file)
+            .expect("the file to damage exists")
+            .unreadable
+            .insert(offset as usize / SECTOR_BYTES);
+    }
+
+    fn draw_places(&self, count: usize, random: &mut dyn FnMut() -> u64) -> Vec<(String, u64)> {
         let mut files = self.state().list();
         files.retain(|(_, length)| *length > 0);
         if files.is_empty() {
             return Vec::new();
         }
-        let flip = |_| {
+        let draw = |_| {
             let (name, length) = &files[(random() % files.len() as u64) as usize];
-            let offset = random() % length;
-            self.flip_byte(name, offset);
-            (name.clone(), offset)
+            (name.clone(), random() % length)
         };
-        (0..count).map(flip).collect()
+        (0..count).map(draw).collect()
     }
 
     /// Alters one byte, durably. Panics if there is no such byte.
@@ -151,9 +177,13 @@ impl Disk for MemoryDisk {
 
     fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state();
-        let rest = state.file(file)?.bytes.get(offset as usize..).unwrap_or_default();
+        let file = state.file(file)?;
+        let rest = file.bytes.get(offset as usize..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+        match file.unreadable_among(offset as usize, buffer.len()).next() {
+            Some(_) => Err(io::ErrorKind::InvalidData.into()),
+            None => Ok(()),
+        }
     }
 
     fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -161,7 +191,9 @@ impl Disk for MemoryDisk {
         if !state.names.contains_key(file) {
             state.create(file);
         }
-        state.file(file)?.change(Change::Write { offset: offset as usize, bytes: bytes.to_vec() });
+        let file = state.file(file)?;
+        file.replace_unreadable(offset as usize, bytes.len())?;
+        file.change(Change::Write { offset: offset as usize, bytes: bytes.to_vec() });
         Ok(())
     }
 
@@ -200,6 +232,10 @@ impl Disk for MemoryDisk {
         }
         Ok(())
     }
+
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
 }
 
 impl State {
@@ -235,6 +271,23 @@ impl File {
     fn change(&mut self, change: Change) {
         change.apply(&mut self.bytes);
         self.unsynced.push(change);
+        self.unreadable.retain(|sector| sector * SECTOR_BYTES < self.bytes.len());
+    }
+
+    fn unreadable_among(&self, offset: usize, length: usize) -> impl Iterator<Item = usize> {
+        self.unreadable.range(offset / SECTOR_BYTES..(offset + length).div_ceil(SECTOR_BYTES)).copied()
+    }
+
+    /// To write a part of a sector, a real system must first read the rest.
+    fn replace_unreadable(&mut self, offset: usize, length: usize) -> io::Result<()> {
+        for sector in self.unreadable_among(offset, length).collect::<Vec<_>>() {
+            let start = sector * SECTOR_BYTES;
+            if start < offset || offset + length < self.bytes.len().min(start + SECTOR_BYTES) {
+                return Err(io::Error::other("a part of an unreadable sector was written"));
+            }
+            self.unreadable.remove(&sector);
+        }
+        Ok(())
     }
 }
 

@@ -64,6 +64,8 @@ pub enum FaultKind {
     Veto,
     /// A leader loses some of those that it calls or serves, perhaps one way, and keeps its followers.
     CutLeader,
+    /// A restart with a few sectors of the disk unreadable.
+    Unreadable,
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -173,7 +175,7 @@ impl Faults {
             FaultKind::Kill | FaultKind::PowerLoss => {
                 return self.stop(world, nodes, kind == FaultKind::PowerLoss);
             }
-            FaultKind::Wipe | FaultKind::RollBack | FaultKind::Corrupt => {
+            FaultKind::Wipe | FaultKind::RollBack | FaultKind::Corrupt | FaultKind::Unreadable => {
                 return self.harm_disk(world, nodes, kind);
             }
             FaultKind::CrashAtPoint => {
@@ -276,6 +278,11 @@ impl Faults {
                     let count = self.dice.within(1..=6) as usize;
                     let flipped = disk.flip_bytes(count, &mut || self.dice.roll());
                     tracing::info!("{} ms: flipped {flipped:?}", world.now_ms);
+                }
+                (FaultKind::Unreadable, _) => {
+                    let count = self.dice.within(1..=6) as usize;
+                    let lost = disk.lose_sectors(count, &mut || self.dice.roll());
+                    tracing::info!("{} ms: lost the sectors at {lost:?}", world.now_ms);
                 }
                 (FaultKind::RollBack, Some(backup)) => {
                     disk.roll_back_to(backup);

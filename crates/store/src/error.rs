@@ -10,7 +10,7 @@ pub enum StoreError {
     /// The disk failed, so the node must stop.
     #[error("the disk failed: {0}")]
     Disk(#[from] io::Error),
-    /// Frames are missing or fail their checksum, and can be fetched again.
+    /// Frames are missing, unreadable or fail their checksum, and can be fetched again.
     ///
     /// A reader that outlives the pruning of what it reads also gets this. See [`crate::Store::needs`].
     #[error("{range} are missing or damaged")]

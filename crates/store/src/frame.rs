@@ -228,10 +228,11 @@ fn segment_name(stream: StreamId, segment: u64) -> String {
     format!("store-{:03}-{segment:08}", stream.0)
 }
 
-/// A missing or short file is damage, which a peer can mend. Any other error is the disk's.
+/// A missing or short file, or an unreadable sector, is damage, which a peer can mend. Any other error
+/// is the disk's.
 fn read_if_there(disk: &dyn Disk, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-    match disk.read(file, offset, buffer) {
-        Ok(()) => Ok(true),
+    match disk.salvage(file, offset, buffer) {
+        Ok(_) => Ok(true),
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
             Ok(false)
         }

@@ -47,7 +47,7 @@ impl Manifest {
         let mut copies = Vec::new();
         for (file, length) in disk.list()?.into_iter().filter(|(file, _)| COPIES.contains(&file.as_str())) {
             let mut bytes = vec![0; length as usize];
-            disk.read(&file, 0, &mut bytes)?;
+            disk.salvage(&file, 0, &mut bytes)?;
             copies.push(bytes);
         }
         if copies.is_empty() {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
 use sb_host::Disk;
 
 use crate::files::InFile;
@@ -97,7 +98,7 @@ impl FileDisk {
     }
 
     fn check_room(&self) -> io::Result<()> {
-        if self.is_full.load(Relaxed) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+        if self.is_full.load(Relaxed) { Err(Errno::NOSPC.into()) } else { Ok(()) }
     }
 
     fn before_sync(&self) -> io::Result<()> {
@@ -132,7 +133,7 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.on(file, || self.handle(file, false)?.read_exact_at(buffer, offset))
+        self.on(file, || self.handle(file, false)?.read_exact_at(buffer, offset).map_err(name_unreadable))
     }
 
     fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -165,6 +166,26 @@ impl Disk for FileDisk {
     }
 }
 
+/// Linux reports a sector that cannot be read, or that fails a file system's own checksum, as one of these.
+fn name_unreadable(error: io::Error) -> io::Error {
+    match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::BADMSG | Errno::NODATA) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic stops the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_errors_of_the_medium_are_unreadable_sectors() {
+        let is_unreadable = |errno: Errno| name_unreadable(errno.into()).kind() == io::ErrorKind::InvalidData;
+        assert!(is_unreadable(Errno::IO));
+        assert!(![Errno::NOENT, Errno::NOMEM, Errno::ACCESS].into_iter().any(is_unreadable));
+    }
 }

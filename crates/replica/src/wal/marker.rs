@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sb_host::{Disk, Fatal};
+use sb_host::{Disk, Fatal, SECTOR_BYTES};
 use sb_store::Store;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub const FORMAT_VERSION: u16 = 3;
 const MARKER_FILE: &str = "marker";
 const DRAFT_FILE: &str = "marker.draft";
 const MARKER_SALT: u32 = 0;
-/// One damaged copy must not make a founder forget that it is one.
+/// One damaged copy must not make a founder forget that it is one. Each has a sector of its own.
 const MARKER_COPIES: usize = 2;
 
 /// Opens the marker and every segment. Its encoding is the same in every version.
@@ -79,7 +79,7 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anch
     let has_log = files.iter().any(|(file, length)| Segment::from_file(file, *length).is_some());
     if let Some(&(_, length)) = files.iter().find(|(file, _)| file == MARKER_FILE) {
         bytes.resize(length as usize, 0);
-        disk.read(MARKER_FILE, 0, &mut bytes)?;
+        disk.salvage(MARKER_FILE, 0, &mut bytes)?;
     } else if !has_log && Store::has_frames(disk)? {
         // Frames name no owner. These may be a former member's, of a history that an override gave up.
         return Err(Fatal::Mismatch(format!(
@@ -104,7 +104,10 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anch
 
 fn write(disk: &dyn Disk, marker: &Marker) -> Result<(), Fatal> {
     let mut bytes = Vec::new();
-    (0..MARKER_COPIES).for_each(|_| record::append(&mut bytes, MARKER_SALT, marker));
+    for _ in 0..MARKER_COPIES {
+        bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
+        record::append(&mut bytes, MARKER_SALT, marker);
+    }
     disk.remove(DRAFT_FILE)?;
     disk.write(DRAFT_FILE, 0, &bytes)?;
     disk.sync(DRAFT_FILE)?;

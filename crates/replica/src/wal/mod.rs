@@ -52,7 +52,7 @@ enum Record {
 }
 
 /// One file of the log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Segment {
     number: u64,
     /// Kept in the file's name, where no damage reaches it.
@@ -61,6 +61,8 @@ pub(crate) struct Segment {
     /// The length of the file, which may go on past the last record.
     file_bytes: u64,
     highest_index: u64,
+    /// Then it is not written over, since a write to a part of such a sector would fail.
+    has_unreadable_sector: bool,
 }
 
 impl Segment {
@@ -71,6 +73,6 @@ impl Segment {
     fn from_file(file: &str, bytes: u64) -> Option<Self> {
         let (number, salt) = file.strip_prefix("log-")?.split_once('-')?;
         let (number, salt) = (number.parse().ok()?, u32::from_str_radix(salt, 16).ok()?);
-        Some(Self { number, salt, bytes, file_bytes: bytes, highest_index: 0 })
+        Some(Self { number, salt, bytes, file_bytes: bytes, ..Self::default() })
     }
 }

@@ -13,7 +13,7 @@ pub(crate) struct Recovered {
     /// Every sound entry, also those that were later replaced.
     pub(crate) entries: Salvage,
     pub(crate) segments: Vec<Segment>,
-    /// Whether bytes that had been synced were found altered.
+    /// Whether bytes that had been synced were found altered, or any could not be read.
     pub(crate) is_damaged: bool,
 }
 
@@ -22,11 +22,12 @@ pub(crate) fn recover(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Recover
     let owner = Owner::of(config);
     let mut recovered = Recovered::default();
     for (file, bytes) in disk.list()? {
-        let Some(segment) = Segment::from_file(&file, bytes) else { continue };
+        let Some(mut segment) = Segment::from_file(&file, bytes) else { continue };
         // A killed process may have left writes that can be read but are not durable.
         disk.sync(&file)?;
         let mut contents = vec![0; bytes as usize];
-        disk.read(&file, 0, &mut contents)?;
+        segment.has_unreadable_sector = disk.salvage(&file, 0, &mut contents)?.is_some();
+        recovered.is_damaged |= segment.has_unreadable_sector;
         recovered.read_segment(segment, &contents, &owner)?;
     }
     disk.sync_directory()?;

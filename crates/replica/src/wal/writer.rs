@@ -100,7 +100,7 @@ impl Writer {
             Some(open) if self.durable > 0 && open.bytes < self.segment_bytes => *open,
             last => {
                 let number = last.map_or(0, |last| last.number + 1);
-                Segment { number, salt: host.random() as u32, bytes: 0, file_bytes: 0, highest_index: 0 }
+                Segment { number, salt: host.random() as u32, ..Segment::default() }
             }
         };
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
@@ -131,7 +131,9 @@ impl Writer {
             && self.segments.len() > 1
             && let Some(segment) = self.segments.pop_front_if(|oldest| oldest.highest_index <= index)
         {
-            let Some(segment) = self.spare.replace(segment) else { continue };
+            let unwanted =
+                if segment.has_unreadable_sector { Some(segment) } else { self.spare.replace(segment) };
+            let Some(segment) = unwanted else { continue };
             let disk = self.disk.clone();
             job::spawn(host, Lane::Store, move || {
                 disk.remove(&segment.file())?;

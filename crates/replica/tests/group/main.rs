@@ -13,4 +13,5 @@ mod rejoining;
 mod storm;
 mod tally;
 mod time;
+mod unreadable;
 mod world;

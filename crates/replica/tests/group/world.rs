@@ -191,6 +191,10 @@ impl World {
         self.nodes[usize::from(number)].disk.flip_bytes(count, &mut || self.host.random.next_u64());
     }
 
+    pub(crate) fn lose_sectors(&mut self, number: u16, count: usize) {
+        self.nodes[usize::from(number)].disk.lose_sectors(count, &mut || self.host.random.next_u64());
+    }
+
     pub(crate) fn pause(&mut self, number: u16, for_ms: u64) {
         self.node(number).paused_until_ms = self.host.now_ms + for_ms;
     }
