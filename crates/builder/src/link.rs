@@ -30,7 +30,7 @@ impl CheckedVote {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct Linked {
     id: BundleId,
     /// Its ledgers in order, as places in [`Link::candidates`].
@@ -46,14 +46,14 @@ impl Linked {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 enum Ballot {
     Awaited,
     Missed,
     Voted(Vote),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct Candidate {
     ledger: Name,
     base: Base,
@@ -79,7 +79,7 @@ struct Commits {
 }
 
 /// One slot's bundles, the votes on them, and the decisions so far.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Link {
     /// Its name.
     pub id: LinkId,

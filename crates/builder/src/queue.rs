@@ -52,7 +52,7 @@ pub enum QueueEvent {
     Other,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Pending {
     bundle: Arc<CheckedBundle>,
     deadline: Deadline,
@@ -63,7 +63,7 @@ struct Pending {
 }
 
 /// The state that checkpoints hold whole.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
     /// By turn: the order of arrival, but that a *not now* or a second miss sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
@@ -111,8 +111,8 @@ impl Core for Queue {
         })
     }
 
-    fn head(&self) -> Vec<u8> {
-        wire::encode(&self.head)
+    fn head(&self) -> impl Serialize + Send + 'static {
+        self.head.clone()
     }
 
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {

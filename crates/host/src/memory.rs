@@ -28,6 +28,7 @@ struct State {
     unsynced_namings: Vec<Naming>,
     /// How many more changes succeed, if the disk is set to fail.
     changes_left: Option<u64>,
+    bytes_read: u64,
 }
 
 #[derive(Debug, Default, Clone)]
@@ -157,6 +158,11 @@ impl MemoryDisk {
         self.state().changes_left = None;
     }
 
+    /// How much has been asked for in reads of files that are there.
+    pub fn bytes_read(&self) -> u64 {
+        self.state().bytes_read
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -177,6 +183,7 @@ impl Disk for MemoryDisk {
 
     fn read(&self, file: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state();
+        state.bytes_read += if state.names.contains_key(file) { buffer.len() as u64 } else { 0 };
         let file = state.file(file)?;
         let rest = file.bytes.get(offset as usize..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);

@@ -124,7 +124,7 @@ impl From<ServerStatus> for RoleStatus {
         };
         Self {
             health,
-            ready: replica.waiting_for.is_none(),
+            ready: replica.waiting_for.is_none() && !replica.lacks_history,
             leading: replica.leading,
             term: replica.term,
             gauges: gauges.into_iter().map(series).chain(gauges_of(&replica)).collect(),
@@ -144,6 +144,9 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
             None => format!("replica {} does not answer", member.number),
         })
         .collect();
+    if replica.lacks_history {
+        troubles.push("it is still fetching history, so it is not yet a full copy".into());
+    }
     if replica.group_ahead_of_wall_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS {
         troubles
             .push(format!("its group's time is {} ms ahead of its clock", replica.group_ahead_of_wall_ms));
@@ -160,6 +163,7 @@ fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
         ("diverged", u8::from(replica.standing == Standing::Diverged).into()),
         ("disputed_by", replica.disputed_by.len() as f64),
         ("stopped_for_loss", f64::from(replica.stoppage.is_some())),
+        ("lacks_history", u8::from(replica.lacks_history).into()),
         ("commit_index", replica.commit_index as f64),
         ("applied_index", replica.applied_index as f64),
         ("checkpoint_index", replica.checkpoint_index as f64),

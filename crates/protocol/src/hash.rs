@@ -76,7 +76,7 @@ fn crown(count: u64, top: &[u8; 32]) -> Hash {
 }
 
 /// A list's hashes, level by level, from which any number of [`Proof`]s are read without more hashing.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Tree(Vec<Vec<[u8; 32]>>);
 
 impl Tree {

@@ -24,7 +24,8 @@
 //!    it since its start. It then votes only in later terms, for logs that reach the floor, and
 //!    campaigns only when its own does. If acknowledged data may be gone it gets none: see [`Stoppage`].
 //! 4. **A damaged replica still claims all that it held**, and fetches what is lost from any peer:
-//!    entries by position, the store by range. If no copy is left, the group waits for an operator.
+//!    entries by position, the store by range, live state before history. If no copy is left, the group
+//!    waits for an operator.
 //! 5. **Only [`found`] founds a group.** Empty disks never do.
 //! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
 //!    once. A leader that is merely slow hands over.
@@ -59,7 +60,7 @@ mod wal;
 
 pub use config::ReplicaConfig;
 pub use lineage::Mark;
-pub use machine::{Barrier, Event, Machine, Ticket};
+pub use machine::{Barrier, EncodeHead, Event, Machine, Ticket};
 use membership::Membership;
 pub use membership::{Operation, OperationError};
 pub use replica::{MAX_COMMAND_BYTES, Replica};

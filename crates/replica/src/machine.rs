@@ -2,6 +2,9 @@
 
 use sb_store::{Store, StoreError};
 
+/// Encodes a copy of a machine's [head](Machine::head).
+pub type EncodeHead = Box<dyn FnOnce() -> Vec<u8> + Send>;
+
 /// A deterministic state machine.
 pub trait Machine: Sized + Send + 'static {
     /// What is needed to make or restore the machine. It must not make replicas differ.
@@ -18,8 +21,8 @@ pub trait Machine: Sized + Send + 'static {
     /// Applies one committed command.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied;
 
-    /// All state that is not in the store's structures.
-    fn head(&self) -> Vec<u8>;
+    /// All state that is not in the store's structures, as it is now. It may be large, so it is encoded later, in a job.
+    fn head(&self) -> EncodeHead;
 }
 
 /// Names a proposed command. Later proposals have greater tickets.

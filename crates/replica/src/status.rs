@@ -63,6 +63,8 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     /// How much of its state it is still to get from peers, whether to catch up or to mend damage.
     pub bytes_to_fetch: u64,
+    /// Whether it is still fetching history. Until it has that, it is not a full copy of its group's data.
+    pub lacks_history: bool,
     /// About how long a commit would take if it led.
     pub lag_ms: u64,
     /// How far its steady clock is ahead of the group's time.

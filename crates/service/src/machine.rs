@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Reason, Status, wire};
-use sb_replica::Machine;
+use sb_replica::{EncodeHead, Machine};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -27,11 +27,11 @@ pub trait Core: Sized + Send + 'static {
     /// What applying one tells the leader.
     type Event;
 
-    /// Restores it from its [`Core::head`] and the store, or without a head makes its first state.
+    /// Restores it from its encoded [`Core::head`] and the store, or without a head makes its first state.
     fn open(setup: &Self::Setup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError>;
 
-    /// All its state that is not in the store.
-    fn head(&self) -> Vec<u8>;
+    /// A copy of all its state that is not in the store. Bundles are shared with it, and not copied.
+    fn head(&self) -> impl Serialize + Send + 'static;
 
     /// The bundle `id`, if it was saved and is not final.
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
@@ -232,18 +232,14 @@ impl<C: Core> Machine for GroupMachine<C> {
         self.run(store, time_ms, command)
     }
 
-    fn head(&self) -> Vec<u8> {
-        let core = self.core.head();
-        // As `Bytes`, so that it is copied whole and not byte by byte.
-        let core = Some(bytes::Bytes::from(core));
-        wire::encode(&(
-            self.time_ms,
-            self.slot_offset,
-            &self.running,
-            self.builder_groups,
-            &self.marks,
-            &self.statuses.ledgers,
-            core,
-        ))
+    fn head(&self) -> EncodeHead {
+        let Self { time_ms, slot_offset, builder_groups, .. } = *self;
+        let (running, marks) = (self.running.clone(), self.marks.clone());
+        let (ledgers, core) = (self.statuses.ledgers.clone(), self.core.head());
+        Box::new(move || {
+            // As `Bytes`, so that it is copied whole and not byte by byte.
+            let core = Some(bytes::Bytes::from(wire::encode(&core)));
+            wire::encode(&(time_ms, slot_offset, running, builder_groups, marks, ledgers, core))
+        })
     }
 }

@@ -46,7 +46,7 @@ pub(crate) struct Horizon {
     pub(crate) statuses: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RunningTime {
     now_ms: u64,
     /// The group's time at the last housekeeping.

@@ -130,6 +130,7 @@ pub(crate) fn unrest(world: &World) -> Option<String> {
         let is_level = leader_has.is_some_and(|leader| leader.applied_index == status.replica.applied_index);
         let awaited = match status.replica.waiting_for {
             Some(awaited) => awaited,
+            None if status.replica.lacks_history => "its history".into(),
             None if !is_level => "the entries that its leader has applied".into(),
             None if status.pulse.pending > 0 => {
                 format!("the outcomes of {} transactions", status.pulse.pending)

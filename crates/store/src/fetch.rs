@@ -10,6 +10,10 @@
 //! An intact frame is right whoever wrote it and whenever, so a fetch can turn to another peer or to
 //! a newer manifest and keep what it has. Until step 4 the old checkpoint stands.
 //!
+//! History may be long, and peers do not keep old live state for as long as it takes. So a replica lists
+//! only what it lacks of [`Manifest::live_state`], opens a [`Gap`](crate::Gap) before step 4, and mends
+//! that afterwards.
+//!
 //! To mend a range while the store is open: steps 2 and 3, then [`sync`].
 
 use std::{collections::BTreeSet, io};

@@ -129,6 +129,12 @@ impl FrameRange {
         (self.end - self.first) as usize * self.frame_bytes()
     }
 
+    /// The part of it that is among `frames` of a store with this `layout`.
+    pub(crate) fn within(self, layout: Layout, frames: Range<u64>) -> Option<Self> {
+        let (first, end) = (self.first.max(frames.start), self.end.min(frames.end));
+        (self.layout == layout && first < end).then_some(Self { first, end, ..self })
+    }
+
     pub(crate) fn frame_bytes(self) -> usize {
         self.layout.frame_bytes as usize
     }

@@ -36,6 +36,7 @@
 //! | name | contents |
 //! | --- | --- |
 //! | `store-manifest-a`, `store-manifest-b` | two copies of the manifest, which also carries the format's version |
+//! | `store-gap` | where the history begins that is still to be fetched, if any is |
 //! | `store-STREAM-SEGMENT` | consecutive frames, each followed by a CRC-32 of its place and its bytes |
 //!
 //! Whatever is said to *block* belongs in a job.
@@ -43,6 +44,7 @@
 mod error;
 pub mod fetch;
 mod frame;
+mod gap;
 mod laps;
 mod manifest;
 mod map;
@@ -57,6 +59,7 @@ mod writer;
 
 pub use error::StoreError;
 pub use frame::{FrameRange, Layout};
+pub use gap::Gap;
 pub use manifest::Manifest;
 pub use registry::{Id, Mark, Registry, RegistryReader};
 pub use shelf::{Found, Shelf, ShelfReader};

@@ -8,7 +8,7 @@ use sb_host::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::MAX_STREAM_BYTES;
-use crate::{Layout, StoreError, StreamId};
+use crate::{FrameRange, Layout, StoreError, StreamId};
 
 /// Covers the manifest, the frames, and what each structure puts in its streams.
 const FORMAT_VERSION: u32 = 2;
@@ -35,6 +35,8 @@ pub(crate) struct StreamSummary {
     pub(crate) end: u64,
     /// The bytes after the last whole frame.
     pub(crate) tail: Bytes,
+    /// Whether its structure can be opened without reading it.
+    pub(crate) is_history: bool,
     /// A CRC-32 of all that was ever appended.
     pub(crate) checksum: u32,
     /// The bookkeeping of the structure that owns the stream.
@@ -80,6 +82,21 @@ impl Manifest {
             return Err(StoreError::Version { found, supported: FORMAT_VERSION });
         }
         postcard::from_bytes(body).ok().filter(Self::is_sound).ok_or(StoreError::Malformed("manifest"))
+    }
+
+    /// The checkpoint less its history: what must be on the disk before the store can be opened.
+    pub fn live_state(&self) -> Self {
+        let mut live = self.clone();
+        live.streams
+            .iter_mut()
+            .filter(|stream| stream.is_history)
+            .for_each(|stream| stream.start = stream.end);
+        live
+    }
+
+    /// The part of `range` that the checkpoint needs.
+    pub fn needs(&self, range: FrameRange) -> Option<FrameRange> {
+        range.within(self.layout, self.frames(range.stream))
     }
 
     /// The whole frames that the checkpoint needs from one stream.

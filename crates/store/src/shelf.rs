@@ -72,6 +72,7 @@ impl Shelf {
     /// The shelf at `stream`, which is empty if the stream is. Blocks.
     pub fn open(store: &mut Store, stream: StreamId) -> Result<Self, StoreError> {
         let (index, directory_stream) = (stream.next(), stream.next().next());
+        [stream, index].into_iter().for_each(|history| store.stream(history).is_history = true);
         let bounds: Bounds = store.recall(stream)?;
         let mut directory = Directory::default();
         store.reader(directory_stream).scan("shelf", |offset, bytes| {

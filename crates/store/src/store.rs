@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::frame::Segment;
 use crate::stream::{Stream, StreamReader};
 use crate::writer::Writer;
-use crate::{FrameRange, Layout, Manifest, StoreError, StoreJob, StreamId, Written};
+use crate::{FrameRange, Layout, Manifest, StoreError, StoreJob, StreamId, Written, gap};
 
 /// The store's sizes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,6 +78,7 @@ impl Store {
     /// Removes all the store's files. Blocks.
     pub fn erase(disk: &dyn Disk) -> io::Result<()> {
         Manifest::remove(disk)?;
+        disk.remove(gap::FILE)?;
         Segment::list(disk)?.iter().try_for_each(|segment| disk.remove(&segment.file))?;
         disk.sync_directory()
     }
@@ -126,9 +127,7 @@ impl Store {
     /// The part of `range` that should be on this disk, and so is worth repairing. The rest has
     /// been pruned, or is yet to be written.
     pub fn needs(&self, range: FrameRange) -> Option<FrameRange> {
-        let wanted = self.streams.get(range.stream.index())?.frames_on_disk();
-        let (first, end) = (range.first.max(wanted.start), range.end.min(wanted.end));
-        (range.layout == self.config.layout && first < end).then_some(FrameRange { first, end, ..range })
+        range.within(self.config.layout, self.streams.get(range.stream.index())?.frames_on_disk())
     }
 
     pub(crate) fn layout(&self) -> Layout {

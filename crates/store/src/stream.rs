@@ -63,6 +63,8 @@ pub(crate) struct Stream {
     unchecked_from: usize,
     /// The bookkeeping of the structure that owns the stream.
     pub(crate) note: Bytes,
+    /// Whether that structure can be opened without reading it.
+    pub(crate) is_history: bool,
 }
 
 impl Stream {
@@ -82,6 +84,7 @@ impl Stream {
             checksum: summary.checksum,
             unchecked_from: summary.tail.len(),
             note: summary.note.clone(),
+            is_history: summary.is_history,
         }
     }
 
@@ -165,6 +168,7 @@ impl Stream {
             start: self.start,
             end,
             tail: tail.into(),
+            is_history: self.is_history,
             checksum: self.checksum(),
             note: self.note.clone(),
         }

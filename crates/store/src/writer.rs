@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use sb_host::Disk;
 
 use crate::frame::Segment;
@@ -34,6 +35,12 @@ pub struct Written {
 }
 
 impl StoreJob {
+    /// Gives a checkpoint its head, for one that takes too long to encode on the replica's own thread.
+    pub fn with_head(mut self, head: impl Into<Bytes>) -> Self {
+        self.manifest.as_mut().expect("the job is a checkpoint").head = head.into();
+        self
+    }
+
     /// Blocks. Once a job has failed, all later jobs of the store fail too: a second fsync may
     /// succeed though the bytes that the first one lost are gone.
     pub fn run(self) -> io::Result<Written> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, MemoryDisk, Process};
 use sb_protocol::{Name, NodeId};
-use sb_replica::{Machine, Operation, Replica, ReplicaConfig};
+use sb_replica::{EncodeHead, Machine, Operation, Replica, ReplicaConfig};
 use sb_store::{Registry, Shelf, Store, StoreError, StreamId, Table};
 
 use crate::{
@@ -65,8 +65,8 @@ impl Machine for Scrapbook {
         }
     }
 
-    fn head(&self) -> Vec<u8> {
-        Vec::new()
+    fn head(&self) -> EncodeHead {
+        Box::new(Vec::new)
     }
 }
 

@@ -122,7 +122,7 @@ struct Waiting {
 }
 
 /// A block that is cut and not yet sealed.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Unsealed {
     base: Base,
     slot_offset: u64,
@@ -130,7 +130,7 @@ struct Unsealed {
 }
 
 /// A part that a sealed block has accepted.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SealedPart {
     pub(crate) bundle: Arc<CheckedBundle>,
     /// Its place in the candidate.
@@ -140,7 +140,7 @@ pub(crate) struct SealedPart {
 }
 
 /// One link's parts in a block that is not wholly settled, in the block's order.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Section {
     group: Name,
     parts: Vec<SealedPart>,
@@ -150,14 +150,14 @@ struct Section {
     evidence: Option<Evidence>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Unsettled {
     height: u64,
     sections: Vec<Section>,
 }
 
 /// The state that checkpoints hold whole.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
     /// The last sealed block.
     tip: Option<SignedHeader>,
@@ -227,8 +227,8 @@ impl Core for Chain {
         })
     }
 
-    fn head(&self) -> Vec<u8> {
-        wire::encode(&self.head)
+    fn head(&self) -> impl Serialize + Send + 'static {
+        self.head.clone()
     }
 
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {

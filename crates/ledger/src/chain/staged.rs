@@ -12,13 +12,13 @@ use super::IndexMap;
 const STAGED_FOR_MS: u64 = 30_000;
 const FRESHLY_STAGED_MS: u64 = 5000;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Kept {
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Staged {
     bundles: IndexMap<BundleId, Kept>,
     weight: usize,

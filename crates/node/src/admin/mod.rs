@@ -61,7 +61,7 @@ pub enum Health {
 pub struct RoleStatus {
     /// Whether it is doing its job.
     pub health: Health,
-    /// A replica is in good standing, has caught up and knows a leader; a gateway takes calls.
+    /// A replica is in good standing, has caught up, has its history and knows a leader; a gateway takes calls.
     pub ready: bool,
     /// Whether it leads its group.
     pub leading: bool,

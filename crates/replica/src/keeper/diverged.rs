@@ -34,6 +34,7 @@ impl<M: Machine> Keeper<M> {
         });
         self.leave_for(host, State::Diverged);
         self.checkpoint = None;
+        self.offered_heads.clear();
     }
 
     /// Erases the store, to fetch a peer's in its place. The log stays, since it is not in doubt.

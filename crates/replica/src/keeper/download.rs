@@ -20,14 +20,26 @@ const WINDOW_RANGES: usize = 64;
 /// A request is repeated after this long, doubled for each earlier try up to `MAX_DOUBLINGS` times.
 const TIMEOUT_MS: u64 = 200;
 const MAX_DOUBLINGS: usize = 3;
+/// Ranges that no source has are asked for again after this long.
+const REST_MS: u64 = 400;
 
-/// Ranges pass through the four collections in order.
+/// How long to wait for the answer to a request that has been sent so many times before.
+pub(super) fn timeout_ms(tries: usize) -> u64 {
+    TIMEOUT_MS << tries.min(MAX_DOUBLINGS)
+}
+
+/// Ranges pass through the first four collections in order.
 #[derive(Debug, Default)]
 pub(super) struct Download {
     waiting: VecDeque<FrameRange>,
     asked: BTreeMap<FrameRange, Request>,
     arrived: BTreeMap<FrameRange, Bytes>,
     writing: Vec<FrameRange>,
+    /// Those that no source has. They leave the window, so as not to hold up the others.
+    resting: Vec<FrameRange>,
+    rest_until_ms: u64,
+    /// For each range that rests or is being tried again, the peers that lacked it.
+    refusals: BTreeMap<FrameRange, BTreeSet<u16>>,
 }
 
 #[derive(Debug, Default)]
@@ -37,57 +49,83 @@ struct Request {
     lacking: BTreeSet<u16>,
 }
 
-impl Request {
-    fn is_lacked_by_all(&self, sources: &[u16]) -> bool {
-        sources.iter().all(|source| self.lacking.contains(source))
-    }
-}
-
 impl Download {
-    pub(super) fn of(ranges: Vec<FrameRange>) -> Self {
-        Self { waiting: ranges.into(), ..Self::default() }
+    /// Adds ranges, to be fetched last.
+    pub(super) fn extend(&mut self, ranges: Vec<FrameRange>) {
+        self.waiting.extend(ranges);
     }
 
-    /// Adds a range. Returns whether it is new.
+    /// Adds a range, to be fetched first. Returns whether it is new.
     pub(super) fn want(&mut self, range: FrameRange) -> bool {
-        let is_new = !self.window().chain(&self.waiting).any(|known| *known == range);
-        self.waiting.extend(is_new.then_some(range));
+        let is_new = !self.ranges().any(|known| *known == range);
+        if is_new {
+            self.waiting.push_front(range);
+        }
         is_new
     }
 
     /// Stops asking for ranges that are no longer needed.
     pub(super) fn retain(&mut self, is_needed: impl Fn(FrameRange) -> bool) {
-        self.asked.retain(|range, _| is_needed(*range));
+        for (range, _) in self.asked.extract_if(.., |range, _| !is_needed(*range)) {
+            self.refusals.remove(&range);
+        }
     }
 
     fn window(&self) -> impl Iterator<Item = &FrameRange> {
         self.asked.keys().chain(self.arrived.keys()).chain(&self.writing)
     }
 
-    pub(super) fn ranges_left(&self) -> usize {
+    /// All that is left to fetch.
+    pub(super) fn ranges(&self) -> impl Iterator<Item = &FrameRange> {
+        self.window().chain(&self.waiting).chain(&self.resting)
+    }
+
+    /// How many ranges are left, but for those that rest.
+    pub(super) fn ranges_pending(&self) -> usize {
         self.waiting.len() + self.asked.len() + self.arrived.len() + self.writing.len()
     }
 
-    pub(super) fn bytes_left(&self) -> u64 {
-        self.window().chain(&self.waiting).map(|range| range.bytes() as u64).sum()
+    pub(super) fn ranges_left(&self) -> usize {
+        self.ranges_pending() + self.resting.len()
     }
 
-    /// How many ranges have been refused by all of `sources`.
-    pub(super) fn unobtainable(&self, sources: &[u16]) -> usize {
-        self.asked.values().filter(|request| request.is_lacked_by_all(sources)).count()
+    pub(super) fn bytes_left(&self) -> u64 {
+        self.ranges().map(|range| range.bytes() as u64).sum()
+    }
+
+    /// Whether some range is not to be had from `sources`.
+    pub(super) fn is_stuck(&self, sources: &[u16]) -> bool {
+        !self.refusals.is_empty() || (sources.is_empty() && !self.asked.is_empty())
+    }
+
+    /// Whether each of `peers` has said that it lacks all that is left.
+    pub(super) fn is_lacked_by_all(&self, peers: &[u16]) -> bool {
+        let lacks_all = |peer| self.refusals.values().all(|lacking| lacking.contains(peer));
+        peers.iter().all(|peer| self.ranges_pending() == 0 && lacks_all(peer))
     }
 
     /// Sends the requests that are due. `sources` are in order of preference.
     pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId, sources: &[u16]) {
-        while self.ranges_left() - self.waiting.len() < WINDOW_RANGES
+        let now_ms = host.uptime_ms();
+        let is_refused = |_: &_, request: &mut Request| {
+            !request.lacking.is_empty() && sources.iter().all(|source| request.lacking.contains(source))
+        };
+        for (range, request) in self.asked.extract_if(.., is_refused) {
+            self.refusals.insert(range, request.lacking);
+            self.resting.push(range);
+            self.rest_until_ms = now_ms + REST_MS;
+        }
+        if self.waiting.is_empty() && now_ms >= self.rest_until_ms {
+            self.waiting.extend(self.resting.drain(..));
+        }
+        while self.ranges_pending() - self.waiting.len() < WINDOW_RANGES
             && self.window().map(|range| range.bytes()).sum::<usize>() < WINDOW_BYTES
             && let Some(range) = self.waiting.pop_front()
         {
             self.asked.entry(range).or_default();
         }
-        let now_ms = host.uptime_ms();
         for (range, request) in self.asked.iter_mut().filter(|(_, request)| now_ms >= request.ask_at_ms) {
-            request.ask_at_ms = now_ms + (TIMEOUT_MS << request.tries.min(MAX_DOUBLINGS));
+            request.ask_at_ms = now_ms + timeout_ms(request.tries);
             if let Some(&source) = request.tries.checked_rem(sources.len()).map(|turn| &sources[turn]) {
                 request.tries += 1;
                 Message::Transfer(Transfer::WantRange(*range)).send(host, me, source);
@@ -96,7 +134,9 @@ impl Download {
     }
 
     pub(super) fn wake_at_ms(&self) -> u64 {
-        self.asked.values().map(|request| request.ask_at_ms).min().unwrap_or(u64::MAX)
+        let rested_at_ms =
+            (self.waiting.is_empty() && !self.resting.is_empty()).then_some(self.rest_until_ms);
+        self.asked.values().map(|request| request.ask_at_ms).chain(rested_at_ms).min().unwrap_or(u64::MAX)
     }
 
     /// Takes a peer's answer. If it lacks the range, the next is asked unless all have been.
@@ -104,6 +144,7 @@ impl Download {
         let Some(request) = self.asked.get_mut(&range) else { return };
         if !frames.is_empty() {
             self.asked.remove(&range);
+            self.refusals.remove(&range);
             self.arrived.insert(range, frames);
         } else if request.lacking.insert(from) {
             request.ask_at_ms = 0;

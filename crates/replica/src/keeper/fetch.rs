@@ -1,12 +1,16 @@
 //! Bringing the disk to a checkpoint: a peer's newer one, or its own damaged one.
 //!
-//! The machine is dropped first, so there are never two in memory. Only what the disk lacks is
-//! fetched, and a fetch that cannot finish turns to another checkpoint and keeps what it has.
+//! The machine is dropped first, so there are never two in memory. Only live state is fetched here,
+//! and of that only what the disk lacks: history follows once the machine runs. A fetch that cannot
+//! finish turns to another checkpoint, keeps what it has, and looks only at what is new.
 
+use std::mem;
+
+use bytes::Bytes;
 use sb_host::{Host, Lane, Point};
-use sb_store::{FrameRange, fetch};
+use sb_store::{FrameRange, Gap, fetch};
 
-use super::{Checkpoint, Keeper, State, StoreNews, Transfer, download::Download, spawn};
+use super::{Checkpoint, Keeper, State, StoreNews, Transfer, download::Download, head::HeadDownload, spawn};
 use crate::{Machine, consensus::Consensus, message::Message};
 
 /// A fetch that is getting nowhere asks for a manifest this often.
@@ -25,12 +29,40 @@ enum Step {
     Asking,
     /// A job is surveying the disk, or installing the checkpoint.
     Working,
-    Downloading(Box<Checkpoint>),
+    Downloading(Box<Target>),
+}
+
+/// A checkpoint that is being fetched.
+pub(crate) struct Target {
+    /// It gets its head when it is installed.
+    pub(super) checkpoint: Checkpoint,
+    pub(super) head: HeadDownload,
+}
+
+impl Target {
+    pub(super) fn own(checkpoint: Checkpoint) -> Self {
+        Self { head: HeadDownload::whole(checkpoint.manifest.head.clone()), checkpoint }
+    }
 }
 
 impl Fetch {
     pub(super) fn wake_at_ms(&self) -> u64 {
-        if self.stuck_since_ms.is_some() { self.ask_at_ms } else { u64::MAX }
+        let ask_at_ms = if self.stuck_since_ms.is_some() { self.ask_at_ms } else { u64::MAX };
+        self.target().map_or(ask_at_ms, |target| target.head.wake_at_ms().min(ask_at_ms))
+    }
+
+    pub(super) fn head_bytes_left(&self) -> u64 {
+        self.target().map_or(0, |target| target.head.bytes_left())
+    }
+
+    pub(super) fn hear_head(&mut self, from: u16, index: u64, offset: u64, piece: Bytes) {
+        if let Step::Downloading(target) = &mut self.step {
+            target.head.hear(from, index, offset, piece);
+        }
+    }
+
+    fn target(&self) -> Option<&Target> {
+        if let Step::Downloading(target) = &self.step { Some(target) } else { None }
     }
 }
 
@@ -41,29 +73,41 @@ impl<M: Machine> Keeper<M> {
         self.leave_for(host, fetching(Step::Asking));
     }
 
-    /// Finds out what the disk lacks of `target`.
-    pub(super) fn survey(&mut self, host: &mut dyn Host, target: Checkpoint) {
+    /// Leaves the present step for a job. Returns the checkpoint that was being downloaded, if any.
+    fn begin_job(&mut self) -> Option<Box<Target>> {
         self.download = Download::default();
-        self.state = fetching(Step::Working);
-        let disk = self.disk.clone();
-        let trusted = self.checkpoint.as_ref().filter(|_| !self.is_damaged).map(|own| own.manifest.clone());
+        match mem::replace(&mut self.state, fetching(Step::Working)) {
+            State::Fetching(Fetch { step: Step::Downloading(target), .. }) => Some(target),
+            _ => None,
+        }
+    }
+
+    /// Finds out what the disk lacks of the live state of `target`.
+    pub(super) fn survey(&mut self, host: &mut dyn Host, target: Target) {
+        let (disk, live) = (self.disk.clone(), target.checkpoint.manifest.live_state());
+        let left: Vec<_> = self.download.ranges().filter_map(|&range| live.needs(range)).collect();
+        // The disk holds all of the last target but for what was left of it.
+        let own = self.checkpoint.clone().filter(|_| !self.is_damaged);
+        let known = self.begin_job().map(|last| last.checkpoint).or(own);
         spawn(host, Lane::Store, move || {
-            let missing = fetch::missing(&*disk, &target.manifest, trusted.as_ref())?;
-            Ok(StoreNews::Surveyed(target, missing))
+            let new = fetch::missing(&*disk, &live, known.as_ref().map(|known| &known.manifest))?;
+            Ok(StoreNews::Surveyed(Box::new(target), [left, new].concat()))
         });
     }
 
-    pub(super) fn surveyed(&mut self, target: Checkpoint, missing: Vec<FrameRange>) {
-        self.download = Download::of(missing);
-        self.state = fetching(Step::Downloading(Box::new(target)));
+    pub(super) fn surveyed(&mut self, target: Box<Target>, missing: Vec<FrameRange>) {
+        self.download.extend(missing);
+        self.state = fetching(Step::Downloading(target));
     }
 
-    fn install(&mut self, host: &mut dyn Host, target: Checkpoint) {
-        (self.state, self.download) = (fetching(Step::Working), Download::default());
-        let disk = self.disk.clone();
+    fn install(&mut self, host: &mut dyn Host) {
+        let Target { mut checkpoint, head } = *self.begin_job().expect("it has been downloaded");
+        let (disk, own) = (self.disk.clone(), self.checkpoint.clone());
         spawn(host, Lane::Store, move || {
-            fetch::install(&*disk, &target.manifest)?;
-            Ok(StoreNews::Installed(target))
+            checkpoint.manifest.head = head.join();
+            Gap::open(&*disk, own.as_ref().map(|own| &own.manifest), &checkpoint.manifest)?;
+            fetch::install(&*disk, &checkpoint.manifest)?;
+            Ok(StoreNews::Installed(checkpoint))
         });
     }
 
@@ -83,14 +127,16 @@ impl<M: Machine> Keeper<M> {
 
     /// The lowest index at which a peer's checkpoint is worth having now.
     fn least_useful_index(&self, consensus: &Consensus) -> Option<u64> {
-        let State::Fetching(Fetch { step, stuck_since_ms: Some(_), .. }) = &self.state else { return None };
-        let tried = if let Step::Downloading(target) = step { target.index() } else { 0 };
+        let State::Fetching(fetch @ Fetch { stuck_since_ms: Some(_), .. }) = &self.state else { return None };
+        // If only its head is lacking, another peer's checkpoint need not be newer.
+        let tried = fetch.target().filter(|_| self.download.ranges_left() > 0);
+        let tried = tried.map_or(0, |target| target.checkpoint.index());
         let stranded = if consensus.is_stranded() { consensus.commit() } else { 0 };
         Some((1 + tried.max(stranded).max(self.checkpoint_index())).max(consensus.log().base().index))
     }
 
-    pub(super) fn consider_offer(&mut self, host: &mut dyn Host, consensus: &Consensus, offered: Checkpoint) {
-        if self.least_useful_index(consensus).is_some_and(|least| offered.index() >= least) {
+    pub(super) fn consider_offer(&mut self, host: &mut dyn Host, consensus: &Consensus, offered: Target) {
+        if self.least_useful_index(consensus).is_some_and(|least| offered.checkpoint.index() >= least) {
             self.survey(host, offered);
         }
     }
@@ -98,22 +144,19 @@ impl<M: Machine> Keeper<M> {
     pub(super) fn advance_fetch(&mut self, host: &mut dyn Host, consensus: &mut Consensus, sources: &[u16]) {
         let now_ms = host.uptime_ms();
         let State::Fetching(fetch) = &mut self.state else { return };
-        let (left, unobtainable) = (self.download.ranges_left(), self.download.unobtainable(sources));
-        let is_stuck = matches!(fetch.step, Step::Asking) || unobtainable > 0;
+        let (is_stuck, is_done) = match &mut fetch.step {
+            Step::Asking => (true, false),
+            Step::Working => (false, false),
+            Step::Downloading(target) => {
+                target.head.ask(host, self.config.id);
+                let is_stuck = self.download.is_stuck(sources) || target.head.is_stuck(sources);
+                (is_stuck, self.download.ranges_left() == 0 && target.head.bytes_left() == 0)
+            }
+        };
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
         let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
-        // What nobody has may be old history, without which the machine runs all the same.
-        let leader_answers = consensus.leader().is_some_and(|leader| sources.contains(&leader));
-        let has_nothing_to_lose =
-            self.checkpoint.is_none() || self.is_damaged || (consensus.is_stranded() && leader_answers);
-        let is_worth_a_try =
-            has_given_up && has_nothing_to_lose && unobtainable == left && !sources.is_empty();
-
-        if let Step::Downloading(target) = &fetch.step
-            && (left == 0 || is_worth_a_try)
-        {
-            let target = Checkpoint::clone(target);
-            self.install(host, target);
+        if is_done {
+            self.install(host);
         } else if is_stuck && now_ms >= fetch.ask_at_ms {
             fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
             if !(has_given_up && self.fall_back(host, consensus)) {
@@ -136,7 +179,7 @@ impl<M: Machine> Keeper<M> {
     /// Turns to the disk's own checkpoint, or to the genesis. Returns whether there was one to turn to.
     fn fall_back(&mut self, host: &mut dyn Host, consensus: &mut Consensus) -> bool {
         match &self.checkpoint {
-            Some(own) if self.is_damaged => self.survey(host, own.clone()),
+            Some(own) if self.is_damaged => self.survey(host, Target::own(own.clone())),
             Some(_) => self.load(host),
             None if consensus.has_whole_log() && !self.founding.members.voters.is_empty() => self.load(host),
             None => return false,

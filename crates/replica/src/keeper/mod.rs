@@ -2,24 +2,32 @@
 //!
 //! Every job that changes the store's files runs on `Lane::Store`, so none overtakes another.
 
+mod backfill;
 mod checkpoint;
 mod diverged;
 mod download;
 mod fetch;
+mod head;
+mod running;
 mod scrub;
 mod transfer;
 
-use std::{any::Any, sync::Arc};
+use std::{any::Any, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 pub(crate) use checkpoint::{Checkpoint, fatal};
 pub(crate) use diverged::has_diverged;
 use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
-use sb_protocol::{NodeId, wire};
-use sb_store::{FrameRange, Store, StoreError, StoreJob};
+use sb_protocol::NodeId;
+use sb_store::{FrameRange, Store, StoreError};
 pub(crate) use transfer::Transfer;
 
-use self::{download::Download, fetch::Fetch, scrub::Scrub};
+use self::{
+    download::Download,
+    fetch::{Fetch, Target},
+    running::Running,
+    transfer::OfferedHead,
+};
 use crate::{
     Machine, ReplicaConfig, Standing,
     consensus::{Consensus, Local},
@@ -45,7 +53,10 @@ pub(crate) enum StoreNews {
     Nothing,
     Erased,
     Scrubbed(Vec<FrameRange>),
-    Surveyed(Checkpoint, Vec<FrameRange>),
+    /// The history in these ranges is not on the disk yet.
+    Lacking(Vec<FrameRange>),
+    Backfilled,
+    Surveyed(Box<Target>, Vec<FrameRange>),
     /// Answers have been written, which left out these ranges.
     Accepted(Vec<FrameRange>),
     Installed(Checkpoint),
@@ -74,6 +85,8 @@ pub(crate) struct Keeper<M: Machine> {
     /// The ranges of a fetch, or else those being mended in place.
     download: Download,
     serving: usize,
+    /// By the peer that is fetching it.
+    offered_heads: BTreeMap<u16, OfferedHead>,
 }
 
 enum State<M> {
@@ -84,69 +97,6 @@ enum State<M> {
     Diverged,
     /// It is being erased, to be fetched anew.
     Erasing,
-}
-
-struct Running<M> {
-    machine: M,
-    store: Store,
-    applied: Anchor,
-    /// The store's, after that entry.
-    digest: u64,
-    /// The log applied since the last checkpoint was begun, and when that was.
-    fresh_bytes: u64,
-    checkpointed_at_ms: u64,
-    is_checkpointing: bool,
-    scrub: Scrub,
-}
-
-impl<M: Machine> Running<M> {
-    /// The machine at `checkpoint`, or else at its genesis, which is checkpointed. Blocks.
-    fn load(
-        disk: Arc<dyn Disk>,
-        config: &ReplicaConfig,
-        setup: &M::Setup,
-        start: Result<Checkpoint, Anchor>,
-    ) -> Result<(Self, Checkpoint), StoreError> {
-        let scrub = start.as_ref().map(|checkpoint| Scrub::of(&checkpoint.manifest)).unwrap_or_default();
-        let (machine, mut store, checkpoint) = match start {
-            Ok(checkpoint) => {
-                let mut store = Store::open(disk, config.store, &checkpoint.manifest)?;
-                (M::restore(setup, &mut store, &checkpoint.manifest.head)?, store, checkpoint)
-            }
-            Err(founding) => {
-                let mut store = Store::create(disk, config.store)?;
-                let machine = M::genesis(setup, &mut store)?;
-                let written = store.checkpoint(wire::encode(&founding), machine.head()).run()?;
-                store.finish(&written);
-                let manifest = written.manifest().expect("the job was a checkpoint").clone();
-                (machine, store, Checkpoint::new(manifest)?)
-            }
-        };
-        let applied = checkpoint.anchor.clone();
-        let running = Self {
-            machine,
-            digest: store.digest(),
-            store,
-            applied,
-            fresh_bytes: 0,
-            checkpointed_at_ms: 0,
-            is_checkpointing: false,
-            scrub,
-        };
-        Ok((running, checkpoint))
-    }
-
-    /// A state that is in dispute is not kept, so that a corrected program can apply the log again.
-    fn checkpoint(&mut self, host: &mut dyn Host, consensus: &Consensus) {
-        if !self.is_checkpointing && consensus.disputed_by().is_empty() {
-            (self.is_checkpointing, self.fresh_bytes, self.checkpointed_at_ms) = (true, 0, host.uptime_ms());
-            write(host, self.store.checkpoint(wire::encode(&self.applied), self.machine.head()));
-        }
-    }
-}
-
-fn write(host: &mut dyn Host, job: StoreJob) {
-    spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
 }
 
 impl<M: Machine> Keeper<M> {
@@ -167,6 +117,7 @@ impl<M: Machine> Keeper<M> {
             is_damaged: false,
             download,
             serving: 0,
+            offered_heads: BTreeMap::new(),
         }
     }
 
@@ -224,7 +175,7 @@ impl<M: Machine> Keeper<M> {
                 host.reach(Point::DamageFound);
                 self.is_damaged = true;
                 match self.checkpoint.clone() {
-                    Some(own) => self.survey(host, own),
+                    Some(own) => self.survey(host, Target::own(own)),
                     None => self.begin_fetch(host),
                 }
             }
@@ -236,6 +187,18 @@ impl<M: Machine> Keeper<M> {
                     running.scrub.rest(host.uptime_ms());
                 }
                 damage.into_iter().for_each(|range| self.mend(host, range));
+            }
+            StoreNews::Lacking(ranges) => {
+                if let State::Running(running) = &mut self.state {
+                    running.backfill.as_mut().expect("it asked").is_busy = false;
+                    self.download.extend(ranges);
+                }
+            }
+            StoreNews::Backfilled => {
+                if let State::Running(running) = &mut self.state {
+                    tracing::info!(node = %self.config.id, "its history is whole");
+                    running.backfill = None;
+                }
             }
             StoreNews::Surveyed(target, missing) => self.surveyed(target, missing),
             StoreNews::Accepted(unserved) => self.download.written(unserved),
@@ -265,9 +228,11 @@ impl<M: Machine> Keeper<M> {
 
     /// Fetches a damaged range again, while the machine runs.
     pub(crate) fn mend(&mut self, host: &mut dyn Host, range: FrameRange) {
-        if let Some(range) = self.machine().and_then(|(_, store)| store.needs(range))
+        if let State::Running(running) = &self.state
+            && let Some(range) = running.store.needs(range)
             && self.download.ranges_left() < MAX_MENDING
             && self.download.want(range)
+            && running.backfill.as_ref().is_none_or(|backfill| !backfill.gap.may_include(range))
         {
             tracing::warn!(node = %self.config.id, %range, "mending damage");
             host.reach(Point::DamageFound);
@@ -276,6 +241,7 @@ impl<M: Machine> Keeper<M> {
 
     /// Does all that is due. The machine is dropped only if `may_drop`.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, consensus: &mut Consensus, may_drop: bool) {
+        self.offered_heads.retain(|_, offered| host.uptime_ms() < offered.until_ms);
         if may_drop && self.machine().is_some() && consensus.is_outvoted() {
             self.give_up_state(host);
         }
@@ -284,12 +250,16 @@ impl<M: Machine> Keeper<M> {
                 running.checkpoint(host, consensus);
             }
             if let Some(job) = running.store.take_writes() {
-                write(host, job);
-            }
-            if self.download.ranges_left() < SCRUB_PAUSES_AT {
-                running.scrub.advance(host, &self.disk);
+                spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
             }
             self.download.retain(|range| running.store.needs(range).is_some());
+            if let Some(backfill) = &mut running.backfill {
+                let others: Vec<u16> =
+                    consensus.members().all().filter(|&it| it != self.config.id.number).collect();
+                backfill.advance(host, (&self.disk, &running.store), &self.download, &others);
+            } else if self.download.ranges_left() < SCRUB_PAUSES_AT {
+                running.scrub.advance(host, &self.disk);
+            }
             if may_drop && consensus.is_stranded() {
                 self.begin_fetch(host);
             } else if self.download.ranges_left() == 0 {
@@ -305,7 +275,9 @@ impl<M: Machine> Keeper<M> {
     pub(crate) fn wake_at_ms(&self) -> u64 {
         let state_at_ms = match &self.state {
             State::Fetching(fetch) => fetch.wake_at_ms(),
-            State::Running(running) if self.download.ranges_left() < SCRUB_PAUSES_AT => {
+            State::Running(running)
+                if running.backfill.is_none() && self.download.ranges_left() < SCRUB_PAUSES_AT =>
+            {
                 running.scrub.wake_at_ms()
             }
             _ => u64::MAX,
@@ -376,7 +348,12 @@ impl<M: Machine> Keeper<M> {
     }
 
     pub(crate) fn bytes_to_fetch(&self) -> u64 {
-        self.download.bytes_left()
+        let head_bytes = if let State::Fetching(fetch) = &self.state { fetch.head_bytes_left() } else { 0 };
+        self.download.bytes_left().saturating_add(head_bytes)
+    }
+
+    pub(crate) fn lacks_history(&self) -> bool {
+        matches!(&self.state, State::Running(running) if running.backfill.is_some())
     }
 
     fn checkpoint_index(&self) -> u64 {

@@ -1,20 +1,44 @@
-//! Messages about checkpoints, and serving them to peers.
+//! Messages about checkpoints, and serving them to peers. None is longer for a larger state.
 
 use bytes::Bytes;
 use sb_host::{Host, Lane};
 use sb_store::{FrameRange, Manifest, StoreError, fetch};
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Keeper, State, StoreNews, fatal, spawn};
+use super::{Checkpoint, Keeper, State, StoreNews, Target, fatal, head::HeadDownload, spawn};
 use crate::{Machine, consensus::Consensus, message::Message};
 
 /// The most ranges being read for peers. Further requests are dropped, and will be repeated.
 const MAX_SERVING: usize = 128;
+/// A head is kept for this long after a peer last asked for it, however many checkpoints follow.
+const KEEP_HEAD_MS: u64 = 10_000;
+
+/// The head of a checkpoint that a peer has been offered.
+pub(super) struct OfferedHead {
+    index: u64,
+    head: Bytes,
+    pub(super) until_ms: u64,
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Transfer {
     WantManifest,
-    Manifest(Bytes),
+    /// With only the first piece of its head.
+    Manifest {
+        manifest: Bytes,
+        head_bytes: u64,
+    },
+    /// Asks for a piece of the head of the checkpoint at `index`.
+    WantHead {
+        index: u64,
+        offset: u64,
+    },
+    /// Empty if the sender no longer has it.
+    Head {
+        index: u64,
+        offset: u64,
+        piece: Bytes,
+    },
     WantRange(FrameRange),
     /// The frames from the range's start: all, some, or none if the sender lacks the first.
     Range(FrameRange, Bytes),
@@ -31,22 +55,49 @@ impl<M: Machine> Keeper<M> {
         let is_in_doubt =
             matches!(self.state, State::Diverged | State::Erasing) || !consensus.disputed_by().is_empty();
         match message {
-            Transfer::WantManifest | Transfer::WantRange(_) if is_in_doubt => {}
-            Transfer::WantManifest => {
-                if let Some(checkpoint) = &self.checkpoint {
-                    let manifest = Transfer::Manifest(checkpoint.manifest.encode().into());
-                    Message::Transfer(manifest).send(host, self.config.id, from);
+            Transfer::WantManifest | Transfer::WantHead { .. } | Transfer::WantRange(_) if is_in_doubt => {}
+            Transfer::WantManifest => self.offer(host, from),
+            Transfer::Manifest { manifest, head_bytes } => {
+                match Manifest::decode(&manifest).and_then(Checkpoint::new) {
+                    Ok(checkpoint) => {
+                        let first = checkpoint.manifest.head.clone();
+                        let head = HeadDownload::new(from, checkpoint.index(), head_bytes, first);
+                        self.consider_offer(host, consensus, Target { checkpoint, head });
+                    }
+                    Err(error) => {
+                        tracing::warn!(node = %self.config.id, from, %error, "a peer's manifest is unusable")
+                    }
                 }
             }
-            Transfer::Manifest(bytes) => match Manifest::decode(&bytes).and_then(Checkpoint::new) {
-                Ok(offered) => self.consider_offer(host, consensus, offered),
-                Err(error) => {
-                    tracing::warn!(node = %self.config.id, from, %error, "a peer's manifest is unusable")
+            Transfer::WantHead { index, offset } => self.serve_head(host, from, index, offset),
+            Transfer::Head { index, offset, piece } => {
+                if let State::Fetching(fetch) = &mut self.state {
+                    fetch.hear_head(from, index, offset, piece);
                 }
-            },
+            }
             Transfer::WantRange(range) => self.serve(host, from, range),
             Transfer::Range(range, frames) => self.download.hear(from, range, frames),
         }
+    }
+
+    fn offer(&mut self, host: &mut dyn Host, to: u16) {
+        let Some(checkpoint) = &self.checkpoint else { return };
+        let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest.clone());
+        let (head, until_ms) = (manifest.head.clone(), host.uptime_ms() + KEEP_HEAD_MS);
+        manifest.head.truncate(self.config.message_bytes as usize);
+        let offer = Transfer::Manifest { manifest: manifest.encode().into(), head_bytes: head.len() as u64 };
+        Message::Transfer(offer).send(host, self.config.id, to);
+        self.offered_heads.insert(to, OfferedHead { index, head, until_ms });
+    }
+
+    fn serve_head(&mut self, host: &mut dyn Host, to: u16, index: u64, offset: u64) {
+        let mut piece = Bytes::new();
+        if let Some(offered) = self.offered_heads.get_mut(&to).filter(|offered| offered.index == index) {
+            offered.until_ms = host.uptime_ms() + KEEP_HEAD_MS;
+            piece = offered.head.slice(offered.head.len().min(offset as usize)..);
+            piece.truncate(self.config.message_bytes as usize);
+        }
+        Message::Transfer(Transfer::Head { index, offset, piece }).send(host, self.config.id, to);
     }
 
     fn serve(&mut self, host: &mut dyn Host, to: u16, range: FrameRange) {

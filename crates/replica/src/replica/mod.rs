@@ -341,6 +341,7 @@ impl<M: Machine> Replica<M> {
             checkpoint_index: local.checkpoint,
             log_bytes: consensus.log().bytes_after(0),
             bytes_to_fetch: self.keeper.bytes_to_fetch(),
+            lacks_history: self.keeper.lacks_history(),
             lag_ms: consensus.lag_ms(now_ms),
             clock_ahead_of_group_ms,
             group_ahead_of_wall_ms,

@@ -6,6 +6,7 @@
 mod damage;
 mod divergence;
 mod elections;
+mod fetching;
 mod loss;
 mod members;
 mod node;

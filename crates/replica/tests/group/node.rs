@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub(crate) build: Build,
     pub(crate) skew_ms: i64,
     pub(crate) slow_disk_ms: u64,
+    /// Slow reads make a small store behave as a large one does.
+    pub(crate) read_bytes_per_ms: Option<u64>,
     /// Added to, and lost of, what it sends.
     pub(crate) delay_ms: u64,
     pub(crate) loss_percent: u64,
@@ -55,6 +57,15 @@ pub(crate) struct History {
     pub(crate) acknowledged_ms: Vec<(u64, u64)>,
     pub(crate) confirmed: u64,
     leaders: BTreeMap<u64, NodeId>,
+}
+
+impl Node {
+    /// If reads are slow, does the job's work now to learn how long its reads are to take.
+    pub(crate) fn time_reads(&self, job: Job) -> (u64, Job) {
+        let Some(bytes_per_ms) = self.read_bytes_per_ms else { return (0, job) };
+        let (bytes_before, done) = (self.disk.bytes_read(), job());
+        ((self.disk.bytes_read() - bytes_before) / bytes_per_ms, Box::new(|| done))
+    }
 }
 
 impl Process {

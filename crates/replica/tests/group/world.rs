@@ -340,13 +340,14 @@ impl World {
             }
         }
         for (lane, job) in mem::take(&mut self.host.spawned) {
+            let (reads_ms, job) = self.node(from).time_reads(job);
             let takes_ms =
                 1 + self.below(if lane == Lane::Log { 3 } else { 10 }) + self.node(from).slow_disk_ms;
             self.sequence += 1;
             let jobs = &mut self.nodes[usize::from(from)].process.as_mut().expect("it has had a turn").jobs;
             let ahead = jobs.iter().rev().find(|(_, (other, _))| *other == lane && lane != Lane::Read);
             let begins_ms = ahead.map_or(0, |((done_ms, _), _)| *done_ms).max(self.host.now_ms);
-            jobs.insert((begins_ms + takes_ms, self.sequence), (lane, job));
+            jobs.insert((begins_ms + takes_ms + reads_ms, self.sequence), (lane, job));
         }
     }
 }

@@ -40,8 +40,11 @@ impl World {
         self.reached.get(&point).copied().unwrap_or(0)
     }
 
+    /// Whether it is a full member and a full copy, so that its group can do without another.
     pub(crate) fn is_in_good_standing(&self, id: NodeId) -> bool {
-        self.node(id).replica().is_some_and(|replica| replica.standing == Standing::Good)
+        self.node(id)
+            .replica()
+            .is_some_and(|replica| replica.standing == Standing::Good && !replica.lacks_history)
     }
 
     /// Starts a new machine, whose disk is empty unless it is one of its group's founders.

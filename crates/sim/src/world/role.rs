@@ -7,7 +7,7 @@ use sb_execution::Rulebook;
 use sb_gateway::{Gateway, GatewayConfig};
 use sb_host::{Fatal, Host, MemoryDisk, Process};
 use sb_ledger::{Ledger, LedgerConfig};
-use sb_protocol::{Network, NodeId};
+use sb_protocol::{Network, NodeId, wire};
 use sb_replica::{Operation, OperationError, ReplicaConfig};
 use sb_service::{Core, ServerStatus};
 
@@ -87,8 +87,8 @@ impl Role {
     /// A checksum of a replica's state, once it is loaded. A ledger's covers every write it has made.
     pub(crate) fn checksum(&self) -> Option<u32> {
         let head = match self {
-            Self::Ledger(ledger) => ledger.core()?.head(),
-            Self::Builder(builder) => builder.core()?.head(),
+            Self::Ledger(ledger) => wire::encode(&ledger.core()?.head()),
+            Self::Builder(builder) => wire::encode(&builder.core()?.head()),
             Self::Gateway(_) => return None,
         };
         Some(crc32fast::hash(&head))

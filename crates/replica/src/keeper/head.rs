@@ -1,0 +1,91 @@
+//! Getting a checkpoint's head, which may be far longer than a message, from the peer that offered it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sb_host::Host;
+use sb_protocol::NodeId;
+
+use super::{Transfer, download::timeout_ms};
+use crate::message::Message;
+
+/// The most pieces that are asked for at once.
+const WINDOW_PIECES: usize = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct HeadDownload {
+    source: u16,
+    /// The checkpoint's.
+    index: u64,
+    bytes: u64,
+    /// The length of the first piece, and of every other but the last.
+    piece_bytes: u64,
+    /// By offset.
+    pieces: BTreeMap<u64, Bytes>,
+    /// By offset, how often each has been asked for, and when to ask again.
+    asked: BTreeMap<u64, (usize, u64)>,
+    next_offset: u64,
+    is_refused: bool,
+}
+
+impl HeadDownload {
+    /// For a head of `bytes`, of which the `first` piece came with its manifest.
+    pub(super) fn new(source: u16, index: u64, bytes: u64, first: Bytes) -> Self {
+        let piece_bytes = first.len() as u64;
+        let pieces = [(0, first)].into();
+        Self { source, index, bytes, piece_bytes, pieces, next_offset: piece_bytes, ..Self::default() }
+    }
+
+    pub(super) fn whole(head: Bytes) -> Self {
+        Self { pieces: [(0, head)].into(), ..Self::default() }
+    }
+
+    pub(super) fn bytes_left(&self) -> u64 {
+        let asked: u64 = self.asked.keys().map(|&offset| self.length_at(offset)).sum();
+        self.bytes.saturating_sub(self.next_offset) + asked
+    }
+
+    /// Whether the rest is not to be had from its source.
+    pub(super) fn is_stuck(&self, sources: &[u16]) -> bool {
+        self.bytes_left() > 0 && (self.is_refused || self.piece_bytes == 0 || !sources.contains(&self.source))
+    }
+
+    /// Sends the requests that are due.
+    pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId) {
+        while self.asked.len() < WINDOW_PIECES && self.length_at(self.next_offset) > 0 {
+            self.asked.insert(self.next_offset, (0, 0));
+            self.next_offset += self.length_at(self.next_offset);
+        }
+        let now_ms = host.uptime_ms();
+        for (&offset, (tries, ask_at_ms)) in self.asked.iter_mut().filter(|(_, (_, at_ms))| now_ms >= *at_ms)
+        {
+            (*tries, *ask_at_ms) = (*tries + 1, now_ms + timeout_ms(*tries));
+            Message::Transfer(Transfer::WantHead { index: self.index, offset }).send(host, me, self.source);
+        }
+    }
+
+    pub(super) fn wake_at_ms(&self) -> u64 {
+        self.asked.values().map(|&(_, ask_at_ms)| ask_at_ms).min().unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn hear(&mut self, from: u16, index: u64, offset: u64, piece: Bytes) {
+        if (from, index) != (self.source, self.index) || !self.asked.contains_key(&offset) {
+            return;
+        }
+        if piece.len() as u64 == self.length_at(offset) {
+            self.asked.remove(&offset);
+            self.pieces.insert(offset, piece);
+        } else {
+            self.is_refused = true;
+        }
+    }
+
+    /// It copies them all, so it belongs in a job.
+    pub(super) fn join(self) -> Bytes {
+        Vec::from_iter(self.pieces.into_values()).concat().into()
+    }
+
+    fn length_at(&self, offset: u64) -> u64 {
+        self.bytes.saturating_sub(offset).min(self.piece_bytes)
+    }
+}
