@@ -72,9 +72,10 @@ that speed it uses more memory than simply holding every account. So state stays
 ## Unreadable sectors
 
 A read that failed with `EIO` stopped the node, at every start, although a peer had the bytes. Such a sector is now read as zeros, so the checksums
-that were already there find it, and no second way of repair was needed. Two things did not follow by themselves. The marker's two copies shared a
-sector, so each now has its own. And a write to a part of an unreadable sector fails, so a file of the log that has one is removed instead of being
-written over; frames are whole sectors, and mend them. A failed write or fsync still stops the node. No really failing disk was tried.
+that were already there find it, and no second way of repair was needed. Three things did not follow by themselves. The marker's two copies shared a
+sector, so each now has its own. A write to a part of an unreadable sector fails, so a file of the log that has one is removed instead of being
+written over; frames are whole sectors, and mend them. And a sector at the log's end takes with it the record of how far the log went, so that an acknowledged
+batch looks torn: with that on both its holders, a test read stale state. Such a replica now counts as one that has forgotten. A failed write or fsync still stops the node. No really failing disk was tried.
 
 ## Known limits
 

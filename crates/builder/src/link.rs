@@ -70,7 +70,7 @@ struct Candidate {
 }
 
 /// What the receipts that rest on one certificate have in common.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Commits {
     ids: Vec<BundleId>,
     tree: Tree,

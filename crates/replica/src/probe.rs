@@ -25,7 +25,8 @@ pub struct Progress {
 /// What a replica has found out about losses. It is kept on disk, so that no restart ends a stop.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Evidence {
-    /// Its disk was empty, or older than a peer had seen it, and it has not yet made up for that.
+    /// Its disk was empty, older than a peer had seen it, or unreadable at its log's end, and it has not
+    /// yet made up for that.
     pub has_forgotten: bool,
     /// Its group has been led from a log that lacks committed entries.
     pub has_forked: bool,

@@ -20,18 +20,27 @@ pub(crate) struct Recovered {
 /// Reads every segment. Blocks, so it runs in a job.
 pub(crate) fn recover(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Recovered, Fatal> {
     let owner = Owner::of(config);
-    let mut recovered = Recovered::default();
+    let (mut recovered, mut is_end_unreadable) = (Recovered::default(), false);
     for (file, bytes) in disk.list()? {
         let Some(mut segment) = Segment::from_file(&file, bytes) else { continue };
         // A killed process may have left writes that can be read but are not durable.
         disk.sync(&file)?;
         let mut contents = vec![0; bytes as usize];
-        segment.has_unreadable_sector = disk.salvage(&file, 0, &mut contents)?.is_some();
+        let unreadable_at = disk.salvage(&file, 0, &mut contents)?;
+        segment.has_unreadable_sector = unreadable_at.is_some();
+        is_end_unreadable = (is_end_unreadable || segment.has_unreadable_sector)
+            && !has_receipt(&contents[unreadable_at.unwrap_or(0) as usize..], segment.salt);
         recovered.is_damaged |= segment.has_unreadable_sector;
         recovered.read_segment(segment, &contents, &owner)?;
     }
     disk.sync_directory()?;
+    // What looks like a torn batch may then be one that was acknowledged.
+    recovered.summary.evidence.has_forgotten |= is_end_unreadable;
     Ok(recovered)
+}
+
+fn has_receipt(bytes: &[u8], salt: u32) -> bool {
+    record::scan(bytes, salt).flatten().any(|record| matches!(record, Record::Receipt(_)))
 }
 
 impl Recovered {

@@ -54,3 +54,28 @@ fn no_one_sector_makes_a_founder_forget_that_it_is_one() {
     world.start(0);
     world.assert_recovers();
 }
+
+/// The record of how far the log went is lost with its end, so it looks like a write that was torn.
+#[test]
+fn the_group_stops_when_all_who_held_a_command_cannot_read_the_end_of_their_logs() {
+    let mut world = World::running(1, 3);
+    world.load_every_ms = None;
+    world.run(500);
+    world.kill(2);
+    let command = b"the last command".to_vec();
+    world.node(0).process.as_mut().unwrap().propose(command.clone(), 0);
+    world.run_until(100, |world| world.history.applied.last().unwrap().0 == command).unwrap();
+    for number in [0, 1] {
+        world.kill(number);
+        let disk = world.node(number).disk.clone();
+        let (file, length) = disk.list().unwrap().into_iter().rfind(|it| it.0.starts_with("log-")).unwrap();
+        let mut bytes = vec![0; length as usize];
+        disk.read(&file, 0, &mut bytes).unwrap();
+        let offset = bytes.windows(command.len()).position(|window| window == command).unwrap();
+        (offset as u64..length).for_each(|offset| disk.lose_sector(&file, offset));
+    }
+    world.numbers().for_each(|number| world.start(number));
+    world.load_every_ms = Some(20);
+    assert_eq!(world.time_to_commit_ms(10_000), None);
+    assert!(world.status(2).stoppage.is_some());
+}
