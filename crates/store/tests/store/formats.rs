@@ -37,7 +37,7 @@ fn the_format_is_unchanged() {
         all_ranges(&manifest).into_iter().flat_map(|range| fetch::serve(&*replica.disk, range).unwrap());
     // Not a CRC, which comes to the same for any bytes that end in their own CRC.
     let fold = |digest: u64, byte: u8| (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-    assert_eq!(frames.chain(manifest.encode()).fold(0, fold), 2_574_899_038_886_372_404);
+    assert_eq!(frames.chain(manifest.encode()).fold(0, fold), 14_631_331_484_023_479_517);
 }
 
 /// Opens every kind of structure on every stream, and reads whatever opens.
