@@ -49,11 +49,12 @@ one retention old. No clock enters into that. A pending bundle keeps the running
 
 - The first plan was a frontier of ids that follows the time as it was ten minutes ago. It closes the future as soon as a fault outlasts those minutes.
 - The builder took a ledger's time to fall by 10% at most, since a pulse may be held up. After a step back of 3 hours it would have been 30 hours behind.
+- Bundles that a step had left pending were still drafted and staged, and took the room of good ones.
 - Slewing alone cannot keep the 30 s even for 2 s of error, which takes 40 s. So every error that lasts ends in a step.
 
 ## Measured, in simulated time
 
-300 seeds with wrong clocks or a week off, on top of their other faults, passed at the first run (1000 to 1299).
+300 seeds with wrong clocks or a week off, on top of their other faults, passed at the first run (1000 to 1299), and so did 200 with no other fault (2000 to 2199).
 
 ## What is left
 

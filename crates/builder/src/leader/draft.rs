@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_execution::{Footprint, PartKeys, Rules};
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Network};
 use smallvec::SmallVec;
 
 use super::{
@@ -43,7 +43,7 @@ pub(super) struct Draft {
     pub(super) sheets: Vec<Sheet>,
     /// The weight of its bundles, but for those that are tried again: they have a bound of their own.
     pub(super) weight: usize,
-    /// The weight that was left out because a ledger was down, or its candidate full.
+    /// The weight that was left out because a ledger was down or its candidate full, or for its expiry.
     pub(super) passed_over: usize,
     places: HashMap<Name, u16>,
     /// The ledgers that were down, and whose bundles were therefore passed over.
@@ -66,6 +66,9 @@ impl Draft {
             *self = Self::default();
         }
         let now_ms = cx.host.uptime_ms();
+        // After a step of the time, bundles stay pending that no ledger would take. They must take no room.
+        let start_s = cx.start_ms(cx.slot()).div_ceil(1000);
+        let expiries_s = start_s..=cx.latest_expiry_s() + u64::from(Network::LONGEST_LIFETIME_S);
         let mut weight_seen = 0;
         for (turn, bundle) in cx.core().free_from(self.next_turn) {
             if weight_seen >= most {
@@ -74,6 +77,10 @@ impl Draft {
             let weight = bundle.bundle.weight();
             weight_seen += weight;
             self.next_turn = turn + 1;
+            if !expiries_s.contains(&bundle.id.expiry_s().into()) {
+                self.passed_over += weight;
+                continue;
+            }
             let sheet_of = |ledger| self.sheet_of(cx, is_up, caps, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();

@@ -80,3 +80,29 @@ fn a_ledger_that_keeps_raising_its_slot_offset_costs_the_others_no_slot_and_cann
     }
     assert!((1 << 40..1 << 52).contains(&stage.ledger(b).slot_offsets.1));
 }
+
+#[test]
+fn a_backlog_from_another_time_is_neither_failed_at_once_nor_put_to_the_ledgers() {
+    const WEEK_MS: u64 = 7 * 86_400_000;
+    for is_back in [false, true] {
+        let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+        if is_back {
+            stage.jump_ms(WEEK_MS);
+            stage.replace_builder();
+        }
+        stage.ledger(a).is_up = false;
+        assert!(stage.save_many([a, b], 100).iter().all(Result::is_ok));
+        if is_back {
+            stage.jump_back();
+        } else {
+            stage.jump_ms(WEEK_MS);
+            LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = WEEK_MS as i64);
+        }
+        stage.replace_builder();
+        stage.ledger(a).is_up = true;
+        stage.wait_ms(3000);
+        let id = stage.save([a, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1200);
+        assert_eq!((stage.pending(), stage.ledger(a).checked), (100, 1));
+    }
+}

@@ -215,7 +215,8 @@ impl Stage {
     ) -> Vec<SignedBundle> {
         let sign = |_| {
             self.serial += 1;
-            let (salt, expires_at) = (Salt(self.serial.to_be_bytes()), (START_MS / 1000) as u32 + 500);
+            let expires_at = ((START_MS + self.machine.wall_ahead_ms) / 1000) as u32 + 500;
+            let salt = Salt(self.serial.to_be_bytes());
             let steps = steps(sender.address(), self.serial).to_vec();
             sender.sign(Bundle { network: self.network.name, steps, expires_at, salt })
         };
