@@ -76,8 +76,12 @@ impl Run {
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
             bundle_waits.look(world, clients, monitor);
         }
-        // What will be pruned must be fetched as it comes.
-        if world.network.retention_s.is_some() && world.now_ms.is_multiple_of(world.network.slot_ms) {
+        // What will be pruned must be fetched as it comes, and so must a chain too long to fetch at the end.
+        let is_long =
+            matches!(world.plan.episode, Some(Episode::Wrong { for_ms, .. }) if for_ms > PATIENCE_MS);
+        if (world.network.retention_s.is_some() || is_long)
+            && world.now_ms.is_multiple_of(world.network.slot_ms)
+        {
             clients.follow_chains(world);
         }
     }
