@@ -226,7 +226,7 @@ impl Run {
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
         if world.plan.is_calm() {
-            breaches.extend(chains.values().find_map(|blocks| missed_slot(blocks)));
+            breaches.extend(chains.values().find_map(|blocks| missed_slot(&world.plan, blocks)));
         }
         if breaches.is_empty() {
             let unchecked = verdict.unchecked.keys().cloned();
@@ -249,8 +249,14 @@ impl Run {
     }
 }
 
-fn missed_slot(blocks: &[Block]) -> Option<Breach> {
-    let pair = blocks.windows(2).find(|pair| pair[1].seal.header.slot > pair[0].seal.header.slot + 1)?;
+fn missed_slot(plan: &Plan, blocks: &[Block]) -> Option<Breach> {
+    // Any group can have slot numbers skip ahead (rule 8), so with a liar only the time shows a gap.
+    let time_in_slots = |header: &Header| header.sealed_at_ms / plan.network.slot_ms;
+    let is_gap = |before: &Header, after: &Header| {
+        after.slot > before.slot + 1
+            && (plan.lying_group().is_none() || time_in_slots(after) > time_in_slots(before) + 1)
+    };
+    let pair = blocks.windows(2).find(|pair| is_gap(&pair[0].seal.header, &pair[1].seal.header))?;
     let Header { ledger, slot, .. } = pair[0].seal.header;
     Some(Breach { check: Check::EverySlot, detail: format!("{ledger} has no block in slot {}", slot + 1) })
 }

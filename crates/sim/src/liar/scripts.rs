@@ -1,9 +1,6 @@
 //! Lies that take knowledge of the protocol, or several steps, and that chance would seldom tell.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{
     View,
@@ -20,6 +17,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{field::Field, forger::Forger};
 use crate::{dice::Dice, plan::group_key};
 
+type Parts = Vec<(BundleId, Decision)>;
+
 pub(super) struct Scripts {
     group: Name,
     /// The last bundle that each gateway heard to be saved by another group.
@@ -29,14 +28,14 @@ pub(super) struct Scripts {
     ledgers: BTreeMap<BundleId, Vec<Name>>,
     /// The offers that it was made, by caller and serial.
     offers: BTreeMap<(NodeId, u64), (LinkId, Vec<BundleId>)>,
-    /// The candidates that it has offered, by slot.
-    candidates: BTreeMap<u64, BTreeSet<Vec<BundleId>>>,
+    /// The candidates that it has offered, and the instalments that it has sent, by slot.
+    unfinished: BTreeMap<u64, Vec<Parts>>,
 }
 
 impl Scripts {
     pub(super) fn new(group: Name) -> Self {
-        let (foreign, ledgers, offers, candidates) = Default::default();
-        Self { group, foreign, notices_skipped: 0, ledgers, offers, candidates }
+        let (foreign, ledgers, offers, unfinished) = Default::default();
+        Self { group, foreign, notices_skipped: 0, ledgers, offers, unfinished }
     }
 
     /// Notes what an honest node sends.
@@ -65,12 +64,23 @@ impl Scripts {
     pub(super) fn note_sent(&mut self, message: &[u8]) {
         match wire::decode(message) {
             Ok(Message::Relayed { message, .. }) => self.note_sent(&message),
-            Ok(Message::Call { request, .. }) => {
-                if let Request::Offer { base, parts } = &*request {
-                    self.candidates.entry(base.slot).or_default().insert(parts.clone());
+            Ok(Message::Call { request, .. }) => match &*request {
+                Request::Offer { base, parts } => {
+                    self.note_open(base.slot, parts.iter().map(|&id| (id, Decision::Open)).collect());
                 }
-            }
+                Request::Settle(certificate) => {
+                    self.note_open(certificate.link.slot, certificate.parts.clone())
+                }
+                _ => {}
+            },
             _ => {}
+        }
+    }
+
+    fn note_open(&mut self, slot: u64, parts: Parts) {
+        let known = self.unfinished.entry(slot).or_default();
+        if parts.iter().any(|&(_, decision)| decision == Decision::Open) && !known.contains(&parts) {
+            known.push(parts);
         }
     }
 
@@ -143,17 +153,18 @@ impl Scripts {
         }
     }
 
-    /// A certificate that voids each candidate which `ledger` may have sealed for `slot`.
+    /// For each state in which `ledger` may have the link of `slot`, a certificate that voids what is open.
     pub(super) fn void_all(&self, network: &Network, slot: u64, ledger: Name) -> Vec<Request> {
-        let void = |ids: &Vec<BundleId>| {
+        let void = |parts: &Parts| {
             let (link, votes, signature) =
                 (LinkId { slot, group: self.group }, Vec::new(), Default::default());
-            let parts = ids.iter().map(|&id| (id, Decision::Void)).collect();
+            let mut parts = parts.clone();
+            parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
             let certificate = Certificate { link, ledger, parts, votes, signature };
             let signature = group_key(self.group).sign(&certificate.digest(network.name));
             Request::Settle(Certificate { signature, ..certificate })
         };
-        self.candidates.get(&slot).into_iter().flatten().map(void).collect()
+        self.unfinished.get(&slot).into_iter().flatten().map(void).collect()
     }
 }
 
