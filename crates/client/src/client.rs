@@ -112,7 +112,7 @@ impl Client {
         let give_up_at = next_attempt_at + self.patience;
         let (first, count) = (self.preferred.load(Relaxed), self.gateways.len());
         let mut idle: Vec<usize> = (first..count).chain(0..first).collect();
-        let mut attempts = FuturesUnordered::new();
+        let (unanswered, mut attempts) = (&AtomicUsize::new(0), FuturesUnordered::new());
         let mut ending = Ending { result: Err(ApiError::Unavailable), unsure: false };
         let mut backoff = Backoff::among(count);
         loop {
@@ -132,12 +132,12 @@ impl Client {
                     if !idle.is_empty() =>
                 {
                     let place = idle.remove(0);
-                    attempts.push(async move { (place, self.gateways[place].call(call).await) });
+                    attempts.push(async move { (place, self.gateways[place].call(call, unanswered).await) });
                     next_attempt_at = Instant::now() + self.ask_another_after;
                 }
             }
         }
-        ending.unsure |= !attempts.is_empty();
+        ending.unsure |= unanswered.load(Relaxed) > 0;
         ending
     }
 }
@@ -163,8 +163,12 @@ impl<T> Ending<T> {
 }
 
 impl Gateway {
-    /// `None` if there is no connection, so that nothing was sent.
-    async fn call<M: Method>(&self, call: &M) -> Option<Result<M::Output, CallError>> {
+    /// `None` if there is no connection, so that nothing was sent. Once it is sent it counts as `unanswered`.
+    async fn call<M: Method>(
+        &self,
+        call: &M,
+        unanswered: &AtomicUsize,
+    ) -> Option<Result<M::Output, CallError>> {
         let connection = {
             let mut connection = self.connection.lock().await;
             if !connection.as_ref().is_some_and(Connection::is_open) {
@@ -172,6 +176,9 @@ impl Gateway {
             }
             connection.clone()?
         };
-        Some(connection.call(call).await)
+        unanswered.fetch_add(1, Relaxed);
+        let answer = connection.call(call).await;
+        unanswered.fetch_sub(1, Relaxed);
+        Some(answer)
     }
 }

@@ -73,6 +73,11 @@ async fn when_its_patience_ends_it_says_whether_the_bundle_may_have_left() {
     let impatient = |url| Client::new([url]).with_patience(Duration::from_millis(500));
     assert_eq!(send(&impatient(gateway(vec![]).await)).await, Err(ApiError::OutcomeUnknown));
     assert_eq!(send(&impatient(dead_gateway().await)).await, Err(ApiError::Unavailable));
+    let never_greets = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    assert_eq!(
+        send(&impatient(never_greets.local_addr().unwrap().to_string())).await,
+        Err(ApiError::Unavailable)
+    );
 }
 
 #[tokio::test]
