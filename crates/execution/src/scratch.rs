@@ -46,6 +46,11 @@ impl Footprint {
         PartKeys { steps: (first, self.step_ends.len() as u32) }
     }
 
+    /// Whether any part was added. A part need not have keys.
+    pub fn has_parts(&self) -> bool {
+        !self.step_ends.is_empty()
+    }
+
     /// The keys to ask the ledger for, each once.
     pub fn keys(&self) -> &[Key] {
         &self.keys

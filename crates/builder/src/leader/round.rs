@@ -231,9 +231,8 @@ impl Round {
         self.calls.drain(..).for_each(|call| drop(ledgers.cancel(call)));
 
         let copies = sheets.iter().map(|_| None).collect();
-        let is_wanted = |sheet: &Sheet| {
-            !sheet.footprint.keys().is_empty() && self.lookout.expects(cx, ledgers, sheet.ledger)
-        };
+        let is_wanted =
+            |sheet: &Sheet| sheet.footprint.has_parts() && self.lookout.expects(cx, ledgers, sheet.ledger);
         let awaited: BTreeMap<_, _> =
             sheets.into_iter().enumerate().filter(|(_, it)| is_wanted(it)).collect();
         for (&place, sheet) in &awaited {
