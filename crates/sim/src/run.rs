@@ -118,7 +118,7 @@ impl Run {
                 |it: &LedgerInfo| self.world.plan.policy(it.name).block_size == BlockSize::default();
             let choices: Vec<_> = choices.filter(|ledgers| ledgers.iter().all(is_roomy)).collect();
             let ids: Vec<_> =
-                choices.into_iter().map(|on| self.clients.send_sure_to_land(&mut self.world, on)).collect();
+                choices.into_iter().map(|on| self.clients.send_uncontended(&mut self.world, on)).collect();
             (0..monitor::SINGLE_WITHIN_MS).for_each(|_| self.tick_with_traffic());
             for id in ids {
                 let outcome = self.clients.transactions[&id].outcome;
@@ -164,8 +164,7 @@ impl Run {
 
     /// Says whether the matter is settled. While clocks that jumped are still apart, it may expire.
     fn lands_fresh_bundle(&mut self, deadline_ms: u64) -> bool {
-        let network = self.world.network.clone();
-        let id = self.clients.send_sure_to_land(&mut self.world, &network.ledgers);
+        let id = self.clients.send_fresh_bundle(&mut self.world);
         self.wait(Self::tick, |run| run.clients.unfinished());
         let may_expire =
             self.world.plan.faults.contains(&FaultKind::ClockJump) && self.world.now_ms < deadline_ms;

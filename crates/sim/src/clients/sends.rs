@@ -71,12 +71,19 @@ impl Clients {
     }
 
     /// Sends a bundle that nothing but a fault can keep from landing.
-    pub(crate) fn send_sure_to_land(&mut self, world: &mut World, ledgers: &[LedgerInfo]) -> BundleId {
-        let signed = self.workload.sure_to_land(&world.network, ledgers, EPOCH_MS + world.now_ms);
+    pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
+        let signed =
+            self.workload.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
         self.send(world, signed, None)
     }
 
-    /// The same on two or three ledgers, if one is due, to be timed.
+    /// The same on these ledgers, and sure to land in the next slot.
+    pub(crate) fn send_uncontended(&mut self, world: &mut World, ledgers: &[LedgerInfo]) -> BundleId {
+        let signed = self.workload.uncontended(&world.network, ledgers, EPOCH_MS + world.now_ms);
+        self.send(world, signed, None)
+    }
+
+    /// Sends one that is sure to land on two or three ledgers, if one is due, to be timed.
     pub(crate) fn send_probe(&mut self, world: &mut World) {
         if !world.now_ms.is_multiple_of(PROBE_GAP_MS) {
             return;

@@ -84,7 +84,7 @@ impl Workload {
         let step = |ledger: &LedgerInfo| {
             let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
             match ledger.kind {
-                _ if has_small_cap => Step { amount: 0, to: NOBODY, ..step(action::REVOKE) },
+                _ if has_small_cap => idle_step(ledger, issuer),
                 kind::MARKETPLACE => Step { asset, ..step(action::CREATE_ITEM) },
                 kind::TICKETING => {
                     Step { asset, price: 1, accepts: vec![kind::PAYMENTS], ..step(action::CREATE_EVENT) }
@@ -94,6 +94,18 @@ impl Workload {
         };
         let expiry_s = wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1;
         let bundle = self.bundle(network, ledgers.iter().map(step).collect(), expiry_s);
+        self.sign(bundle)
+    }
+
+    /// The same, which no other transaction can cost a slot either. Creating can, by a change of grants.
+    pub(super) fn uncontended(
+        &mut self,
+        network: &Network,
+        ledgers: &[LedgerInfo],
+        wall_ms: u64,
+    ) -> SignedBundle {
+        let steps = ledgers.iter().map(|ledger| idle_step(ledger, self.plan.genesis.issuer)).collect();
+        let bundle = self.bundle(network, steps, wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1);
         self.sign(bundle)
     }
 
@@ -252,4 +264,9 @@ impl Workload {
     fn sum(&mut self) -> u64 {
         self.dice.within(1..=self.plan.genesis.balance * 2 / 3)
     }
+}
+
+/// Succeeds, and changes nothing.
+fn idle_step(ledger: &LedgerInfo, issuer: Address) -> Step {
+    Step { to: NOBODY, ..Step::new(ledger.name, action::REVOKE, issuer) }
 }
