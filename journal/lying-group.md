@@ -54,3 +54,9 @@ The first liar had no budget. A lie that makes its hearer ask again was told eve
 A bundle's wait was excused when its ledger *said* that its time was off, so a ledger whose time was wrong by a bug of ours excused itself. The simulator now works out from the clocks that
 it set how far off the time can be. Any refusal stopped a single's clock, so a ledger that refused everything passed. Now only a block that really is full does. Neither found anything in 700 seeds,
 but the first finding above could not have been seen without the second.
+
+## Two false alarms
+
+Both came from changes to the protocol that were made at the same time. A ledger that claims a higher slot offset has every ledger renumber its slots, which the check for missed slots
+took for a gap; with a liar it now also asks whether a slot's time went by. And a certificate must now repeat the instalments before it, so the liar could no longer void a link of
+which it had sent a false one; it now keeps those too.
