@@ -55,6 +55,8 @@ one retention old. No clock enters into that. A pending bundle keeps the running
 ## Measured, in simulated time
 
 300 seeds with wrong clocks or a week off, on top of their other faults, passed at the first run (1000 to 1299), and so did 200 with no other fault (2000 to 2199).
+Four seeds with clocks wrong for an hour pass (3000 to 3003). Two seeds failed through the simulator's own fault: 3001, which could not fetch 14,000 blocks in its two minutes at the end,
+and 69, where a change of grants cost the timed bundle a slot.
 
 ## What is left
 
