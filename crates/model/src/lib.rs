@@ -10,13 +10,14 @@
 //!   them, and closes a link or fails a bundle at any moment. A ledger seals with any of the offers
 //!   that it has. So the real leaders' behaviours are among those checked.
 //!
-//! What must hold is listed in [`Promise`].
+//! What must hold is listed in [`Promise`]. [`rejoin`] is a second model, of one group whose disks fail.
 
 mod builder;
 mod group;
 mod ledger;
 mod log;
 mod promises;
+pub mod rejoin;
 mod scenario;
 mod search;
 mod values;

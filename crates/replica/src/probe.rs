@@ -53,6 +53,8 @@ pub struct Answer {
     pub members: Membership,
     /// The voters of any later membership in its log.
     pub nominees: BTreeSet<u16>,
+    /// Those that it has heard are retired, and so would not follow.
+    pub deserted: BTreeSet<u16>,
     /// The members by its network file.
     pub listed: BTreeSet<u16>,
 }
@@ -99,7 +101,7 @@ pub enum Loss {
 /// What the answers allow.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Verdict {
-    /// Nothing yet: these replicas may know more.
+    /// Nothing yet: these replicas have not answered, or must answer again.
     Unanswered(BTreeSet<u16>),
     /// Nothing, until a disk comes back or an operator accepts the loss.
     Stop(Loss),
@@ -172,6 +174,13 @@ impl<'a> Probe<'a> {
         let commit = self.greatest(|answer| answer.heard_commit);
         if commit > self.greatest(|answer| answer.last.index) {
             return Verdict::Stop(Loss::Missing { index: commit });
+        }
+        // A retired replica is not asked. If it still leads, it counts what the asker has forgotten.
+        let may_follow_retired = |voter: &u16| !self.answers[voter].deserted.is_superset(&members.retired);
+        let unaware: BTreeSet<u16> =
+            voters.into_iter().filter(|it| *it != self.me && may_follow_retired(it)).collect();
+        if !unaware.is_empty() {
+            return Verdict::Unanswered(unaware);
         }
         let commit = commit.min(last.index);
         Verdict::Floor { term: self.greatest(|answer| answer.term), last, commit }

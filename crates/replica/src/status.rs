@@ -139,6 +139,10 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
         Standing::Good => "a leader, which takes a majority in good standing".into(),
         Standing::Retired => "nothing: it has been removed from its group".into(),
         Standing::Loading => "its state to load".into(),
+        Standing::Fetching if bytes_to_fetch > 0 && consensus.leader().is_none() => format!(
+            "{bytes_to_fetch} bytes of state from its peers. If none has them, acknowledged data is gone: start \
+             one on a sound disk, or override one that has a state"
+        ),
         Standing::Fetching if bytes_to_fetch > 0 => format!("{bytes_to_fetch} bytes of state from its peers"),
         Standing::Fetching => "a peer's checkpoint".into(),
         Standing::Probing if unanswered.is_empty() => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use raft::{
     StateRole,
-    eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2},
+    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
 };
 use sb_host::Host;
 
@@ -64,6 +64,13 @@ impl Consensus {
             // Until followers hear of the commit, they need a majority of the old voters to elect.
             self.raft.bcast_heartbeat();
         }
+    }
+
+    /// Whether a replica that any peer knows to be retired asks to lead, or acts as leader.
+    pub(super) fn is_bid_of_retired(&self, message: &eraftpb::Message) -> bool {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestPreVote, MsgRequestVote};
+        matches!(message.msg_type, MsgAppend | MsgHeartbeat | MsgRequestPreVote | MsgRequestVote)
+            && self.newest_members().retired.iter().any(|&number| raft_id(number) == message.from)
     }
 
     /// Takes the members that a newer network file lists.

@@ -261,6 +261,7 @@ impl Consensus {
         let Some(floor) = self.floor.as_ref().filter(|_| !self.is_retired) else { return false };
         let (position, last_index) = (position_in(message), self.log().last().index);
         match message.msg_type {
+            _ if self.is_bid_of_retired(message) => false,
             MessageType::MsgRequestPreVote => floor.admits(position) && !self.is_loyal(now_ms),
             MessageType::MsgRequestVote => floor.admits(position),
             MessageType::MsgTimeoutNow => self.may_campaign(now_ms) && self.log().last() >= position,

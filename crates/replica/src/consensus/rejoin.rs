@@ -143,6 +143,7 @@ impl Consensus {
             evidence: self.evidence,
             members: self.members.clone(),
             nominees: self.nominees(),
+            deserted: self.newest_members().retired.clone(),
             listed: self.config.members.iter().copied().collect(),
         }
     }
