@@ -37,6 +37,8 @@ pub enum QueueCommand {
     Fail(Vec<(BundleId, Failure)>),
     /// No ledger lacks a certificate on a link `before` this slot.
     Settled { before: u64 },
+    /// Opens no link up to this `slot` from now on, so that one which a ledger holds is surely lost.
+    Skip { slot: u64 },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -161,6 +163,7 @@ impl Core for Queue {
                     }
                 }
             }
+            QueueCommand::Skip { slot } => self.head.last_slot = self.head.last_slot.max(slot),
             QueueCommand::Settled { before } => {
                 self.head.settled_before = self.head.settled_before.max(before)
             }

@@ -56,6 +56,8 @@ points! {
     StaleBase = "stale_base",
     /// A ledger has settled a certificate that left some of its parts open.
     Instalment = "instalment",
+    /// A builder group has told a ledger to void a link that it has lost.
+    LostLink = "lost_link",
     /// A ledger has refused a certificate.
     BadCertificate = "bad_certificate",
     /// A bundle that waited on a link has failed in the same slot.

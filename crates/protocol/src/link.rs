@@ -146,6 +146,21 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// What stands for the parts of a lost link. No bundle has this id.
+    const LOST: [(BundleId, Decision); 1] = [(BundleId([0; 32]), Decision::Void)];
+
+    /// A group's word that it has lost its record of `link`, so that all that is open of it is void.
+    pub fn of_lost_link(network: Name, key: &GroupKey, link: LinkId, ledger: Name) -> Self {
+        let (votes, signature) = Default::default();
+        let unsigned = Self { link, ledger, parts: Self::LOST.into(), votes, signature };
+        Self { signature: key.sign(&unsigned.digest(network)), ..unsigned }
+    }
+
+    /// Whether it has the form of [`Self::of_lost_link`].
+    pub fn is_of_lost_link(&self) -> bool {
+        self.parts == Self::LOST
+    }
+
     /// The ids with this decision, in order.
     pub fn ids(&self, decision: Decision) -> impl Iterator<Item = &BundleId> {
         self.parts.iter().filter(move |(_, made)| *made == decision).map(|(id, _)| id)

@@ -143,6 +143,11 @@ impl<L: Leader> Context<'_, L> {
         self.replica.id()
     }
 
+    /// Whether an operator has ever accepted that the group may have lost part of its log.
+    pub fn has_been_overridden(&self) -> bool {
+        self.replica.mark().is_some_and(|mark| mark.progress.epoch > 0)
+    }
+
     /// The replica's store.
     pub fn store(&self) -> &Store {
         self.machine().1

@@ -30,6 +30,13 @@ pub struct SignedMark {
     signature: GroupSignature,
 }
 
+impl SignedMark {
+    /// Signs a mark of `group` with its `key`.
+    pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
+        Self { mark, signature: key.sign(&digest(network, group, mark)) }
+    }
+}
+
 /// The newest mark of each group.
 pub type Marks = BTreeMap<Name, SignedMark>;
 
@@ -128,7 +135,7 @@ impl Marking {
         if self.signed.is_none_or(|last| last.mark.lead != mark.lead)
             || now_ms >= self.marked_at_ms + MARK_EVERY_MS
         {
-            let signed = SignedMark { mark, signature: key.sign(&digest(network, me.group, mark)) };
+            let signed = SignedMark::new(key, network, me.group, mark);
             (self.signed, self.marked_at_ms) = (Some(signed), now_ms);
             let replicas = witness_groups(network, me.group)
                 .flat_map(|(group, members)| members.iter().map(move |&number| NodeId { group, number }));

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sb_protocol::{BundleId, Certificate, Name, Status};
+use sb_host::Point;
+use sb_protocol::{BundleId, Certificate, LinkId, Name, Status};
 use sb_service::{Call, Core, Request, Response, Trouble};
 use sb_store::{Found, StoreError};
 
@@ -127,7 +128,7 @@ impl Certificates {
 
 /// The certificate and the number of parts that it decides, unless that is none, or is `stale`.
 fn certificate_with_news(
-    cx: &Context,
+    cx: &mut Context,
     slot: u64,
     ledger: Name,
     stale: Option<(u64, usize)>,
@@ -144,8 +145,26 @@ fn certificate_with_news(
     // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
     Ok(match cx.core().archive(cx.store()).get(slot)? {
         Found::Present(link) => make(&link),
-        Found::Absent | Found::Pruned => None,
-    })
+        // It was settled everywhere, so a ledger that still asks has gone back, or its pulse is old.
+        Found::Pruned => disown(cx, slot, ledger),
+        Found::Absent if cx.has_been_overridden() => disown(cx, slot, ledger),
+        Found::Absent => None,
+    }
+    .filter(|&(decided, _)| stale != Some((slot, decided))))
+}
+
+/// The certificate for a link that was lost with an override. Without it, the ledger's holds would never end.
+fn disown(cx: &mut Context, slot: u64, ledger: Name) -> Option<(usize, Certificate)> {
+    // A later leader may have opened it, unless the log says that nobody can have.
+    if slot > cx.core().last_slot() {
+        if slot.saturating_add(1) < cx.slot() {
+            cx.propose(QueueCommand::Skip { slot });
+        }
+        return None;
+    }
+    cx.host.reach(Point::LostLink);
+    let QueueSetup { network, group, ref key, .. } = cx.core().setup;
+    Some((0, Certificate::of_lost_link(network, key, LinkId { slot, group }, ledger)))
 }
 
 fn answer(cx: &mut Context, call: Call, request: &Request) {

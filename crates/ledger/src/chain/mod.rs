@@ -3,6 +3,7 @@
 mod cut;
 mod evidence;
 mod history;
+mod lost;
 mod recent;
 mod seal;
 mod settle;
@@ -98,6 +99,8 @@ pub enum ChainCommand {
     Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
     /// Applies the decisions in the `evidence` of a checked certificate with this `digest`.
     Settle { link: LinkId, digest: Hash, evidence: Evidence },
+    /// Voids what is open of a `link` that its group has lost, on a certificate with this `digest`.
+    VoidLost { link: LinkId, digest: Hash },
 }
 
 /// What a [`ChainCommand`] came to.
@@ -278,6 +281,7 @@ impl Core for Chain {
                 ChainEvent::Sealed { slot }
             }
             ChainCommand::Settle { link, digest, evidence } => self.settle(change, link, digest, evidence),
+            ChainCommand::VoidLost { link, digest } => self.void_lost(change, link, digest),
         };
         self.state.values.fold_writes(&mut self.head.effects);
         event

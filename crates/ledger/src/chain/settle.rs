@@ -24,6 +24,9 @@ impl Chain {
         if certificate.votes.len() > network.ledgers.len() {
             return Err(BadCertificate);
         }
+        if certificate.is_of_lost_link() {
+            return self.check_lost(section, certificate, network);
+        }
         let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
         let mut decides_any = false;
         for SealedPart { bundle, index, .. } in

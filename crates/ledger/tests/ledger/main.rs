@@ -9,6 +9,7 @@ mod faulty_offers;
 mod greedy_gateways;
 mod holds;
 mod link;
+mod losses;
 mod net;
 mod node;
 mod oversized;
