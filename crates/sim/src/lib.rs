@@ -15,9 +15,10 @@
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
 //! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |
+//! | `disaster` | after the check, on some seeds: most of a group's disks are lost, and it must not go back in silence |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
 //!
-//! No more disks are harmed at once than a group can do without. Nothing else is held back: any
+//! Outside a disaster, no more disks are harmed at once than a group can do without. Nothing else is held back: any
 //! number of nodes may be down, frozen or cut off. A process takes no simulated time over its own
 //! work, so the simulator says nothing about capacity.
 
@@ -25,6 +26,7 @@ mod bundle_waits;
 mod clients;
 mod clock_errors;
 mod dice;
+mod disaster;
 mod faults;
 mod liar;
 mod monitor;
@@ -42,6 +44,7 @@ use std::{
     thread,
 };
 
+pub use disaster::Ending;
 pub use faults::FaultKind;
 pub use liar::{LiarRole, Lie};
 pub use operator::Change;

@@ -95,6 +95,19 @@ impl Operator {
 
     fn begin(&mut self, world: &mut World, change: Change) -> bool {
         let group = self.dice.pick(&world.network.groups().collect::<Vec<_>>());
+        self.begin_on(world, change, group)
+    }
+
+    /// Drops whatever it was at, and has `survivor` go on alone, whatever that loses.
+    pub(crate) fn accept_loss(&mut self, world: &mut World, survivor: NodeId) {
+        let mut others = world.members(survivor.group);
+        others.retain(|&id| id != survivor);
+        self.exchange(world, survivor.group, &others, 2);
+        self.tasks = [Task::Publish, Task::Override(survivor), Task::Reconcile(survivor.group)].into();
+    }
+
+    /// Says whether it could begin.
+    pub(crate) fn begin_on(&mut self, world: &mut World, change: Change, group: Name) -> bool {
         let members = world.members(group);
         let is_sound =
             |id: &NodeId| world.is_in_good_standing(*id) && !world.node(*id).conditions.is_targeted;

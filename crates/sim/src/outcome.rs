@@ -6,7 +6,7 @@ use sb_audit::{Promise, Violation};
 use sb_host::Point;
 use sb_protocol::{Bundle, Name, Reason, Status};
 
-use crate::{Change, Lie, Waits};
+use crate::{Change, Ending, Lie, Waits};
 
 /// What a run can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +27,8 @@ pub enum Check {
     Recovery,
     /// Nothing is pruned before it is as old as the retention.
     Retention,
+    /// A group that has lost committed entries stops, wherever that can be known.
+    GoingBack,
     /// No node stops unless its disk fails.
     NodeStopped,
     /// No node sends a message that is longer than the transport carries.
@@ -48,6 +50,7 @@ impl fmt::Display for Check {
             Self::Agreement => "agreement",
             Self::Recovery => "recovery",
             Self::Retention => "retention",
+            Self::GoingBack => "going back",
             Self::NodeStopped => "node stopped",
             Self::TooLong => "message too long",
             Self::Panic => "panic",
@@ -125,6 +128,8 @@ pub struct Tally {
     pub changes: BTreeMap<Change, u64>,
     /// How often each kind of lie was told.
     pub lies: BTreeMap<Lie, u64>,
+    /// How disasters ended.
+    pub disasters: BTreeMap<Ending, u64>,
 }
 
 impl Tally {
@@ -154,6 +159,7 @@ impl Tally {
         merge(&mut self.points, other.points);
         merge(&mut self.changes, other.changes);
         merge(&mut self.lies, other.lies);
+        merge(&mut self.disasters, other.disasters);
     }
 }
 
@@ -171,6 +177,7 @@ impl fmt::Display for Tally {
         writeln!(f, "reached: {}", list(&self.points, |point| point.name().into()))?;
         writeln!(f, "changes: {}", list(&self.changes, |change| format!("{change:?}")))?;
         writeln!(f, "lies:    {}", list(&self.lies, |lie| format!("{lie:?}")))?;
+        writeln!(f, "disasters: {}", list(&self.disasters, |ending| format!("{ending:?}")))?;
         let Self { seeds, transactions, healthy_singles, pruned_statuses, .. } = self;
         writeln!(f, "singles: {healthy_singles}")?;
         for (&slot_ms, waits) in &self.healthy_bundles {

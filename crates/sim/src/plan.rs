@@ -15,6 +15,7 @@ use sb_protocol::{
 
 use crate::{
     dice::Dice,
+    disaster::Disaster,
     faults::FaultKind,
     liar::{LiarPlan, LiarRole, Lie},
     operator::Change,
@@ -53,6 +54,10 @@ pub struct Focus {
     /// Have a liar tell these kinds of lie, instead of those that it draws.
     #[arg(long, value_delimiter = ',')]
     pub lies: Option<Vec<Lie>>,
+    /// End every seed with a disaster, in which most of a group's disks are lost. Otherwise one seed in five
+    /// does, unless its faults are chosen. No seed with a liar does.
+    #[arg(long)]
+    pub disaster: bool,
 }
 
 /// One seed's run, in outline.
@@ -80,6 +85,7 @@ pub(crate) struct Plan {
     pub(crate) has_hang_ups: bool,
     pub(crate) episode: Option<Episode>,
     pub(crate) liar: Option<LiarPlan>,
+    pub(crate) has_disaster: bool,
 }
 
 impl Plan {
@@ -133,6 +139,8 @@ impl Plan {
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
             episode: None,
+            has_disaster: liar.is_none()
+                && (focus.disaster || (focus.faults.is_none() && Disaster::is_drawn(seed))),
             liar,
             changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
         }

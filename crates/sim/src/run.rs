@@ -10,6 +10,7 @@ use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
     bundle_waits::BundleWaits,
     clients::Clients,
+    disaster::Disaster,
     faults::{FaultKind, Faults, MAX_SKEW_MS},
     liar::Liar,
     monitor::{self, Monitor},
@@ -206,7 +207,7 @@ impl Run {
     }
 
     fn check(self) -> Outcome {
-        let Self { mut world, mut clients, operator, monitor, bundle_waits, clocks } = self;
+        let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks } = self;
         let plan = &world.plan;
         let allowances = Allowances {
             crowded_builders: false,
@@ -238,12 +239,17 @@ impl Run {
             healthy_singles: monitor.healthy_singles,
             healthy_bundles: bundle_waits.waits,
             pruned_statuses: clients.pruned_statuses,
-            points: world.reached,
-            lies: world.liar.map(|liar| liar.told).unwrap_or_default(),
+            lies: world.liar.take().map(|liar| liar.told).unwrap_or_default(),
             ..Tally::default()
         };
-        operator.changes_made.into_iter().for_each(|change| *tally.changes.entry(change).or_default() += 1);
+        operator.changes_made.drain(..).for_each(|change| *tally.changes.entry(change).or_default() += 1);
         clients.transactions.values().for_each(|it| tally.count(&it.signed.bundle, it.outcome));
+        if world.plan.has_disaster && breaches.is_empty() {
+            let ending = Disaster::new(&mut world, &mut clients, &mut operator).run();
+            tally.disasters.extend(ending.map(|ending| (ending, 1)));
+            breaches = mem::take(&mut world.breaches);
+        }
+        tally.points = world.reached;
         Outcome { seed: world.plan.seed, breaches, tally, trace: world.trace.finalize() }
     }
 }

@@ -5,7 +5,7 @@ use std::thread;
 use clap::ValueEnum;
 use sb_host::Point;
 use sb_protocol::Reason;
-use sb_sim::{Change, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
+use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
 fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
@@ -21,8 +21,8 @@ fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
 #[test]
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass(0..400, &Focus::default());
-    // Only faults beyond the model lose what was acknowledged.
-    for point in Point::ALL.iter().filter(|&&point| point != Point::StoppedForLoss) {
+    // Too few of these seeds lose a link. The test of disasters requires it.
+    for point in Point::ALL.iter().filter(|&&point| point != Point::LostLink) {
         assert!(tally.points.contains_key(point), "{point:?} was never reached");
     }
     // Only a ledger's own rules can be broken.
@@ -70,6 +70,17 @@ fn a_disk_from_just_after_an_override_does_not_split_its_group() {
         0..40,
         &Focus { faults: Some(vec![FaultKind::RollBack]), changes: Some(changes), ..Focus::default() },
     );
+}
+
+#[test]
+fn a_group_that_loses_most_of_its_disks_never_goes_back_in_silence() {
+    let focus =
+        Focus { faults: Some(Vec::new()), changes: Some(Vec::new()), disaster: true, ..Focus::default() };
+    let tally = pass(0..100, &focus);
+    assert!(tally.points.contains_key(&Point::LostLink), "{tally}");
+    for ending in Ending::value_variants().iter().filter(|&&ending| ending != Ending::Unknowable) {
+        assert!(tally.disasters.contains_key(ending), "no disaster ended as {ending:?}: {tally}");
+    }
 }
 
 #[test]
