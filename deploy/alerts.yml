@@ -9,6 +9,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has no leader, and does nothing" }
 
+      - alert: DataMayBeLost
+        expr: max by (group) (superbuilder_stopped_for_loss) == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.group }} has stopped, because acknowledged data may be gone" }
+
       - alert: LedgerMissesSlots
         expr: max by (group) (delta(superbuilder_height[1m])) < 50 and max by (group) (superbuilder_keys_stored)
         for: 15s

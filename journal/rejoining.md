@@ -20,7 +20,7 @@ Details that the plain rule does not show:
   incarnation's acknowledgement, loses power before its own fsync, restarts, and answers without X too. Found by reasoning, not by a test.
 - **The floor can be lowered** by later answers, or an uncommitted entry that has vanished from its only holder would be awaited for ever. Never below an index that
   anyone has heard was committed: then the group waits for an operator.
-- **Whose answer is needed** comes from the newest committed membership that anyone reports, plus the voters of any uncommitted one. A replica syncs its commit index
+- **Whose answer is needed** comes from the newest committed membership that anyone reports, plus the voters of any uncommitted one and the members in the network file. A replica syncs its commit index
   when the members change, or a restart would wait for a member that had been removed.
 - **Good standing needs the floor on disk**, not just in memory, so that it is safe to take the next replica down.
 
@@ -42,6 +42,6 @@ A surprise: acknowledging before the fsync on *followers alone* passed every pow
 
 ## What is left
 
-- Two replicas of three that lose the same entry without a trace (old or empty disks, at once) lose it. No protocol can tell.
+- Half of a group or more on empty or old disks is the subject of [`going-back.md`](going-back.md). This page once said that no protocol can tell. Mostly one can.
 - Members change when the entry commits. For one round trip after that, followers still need a majority of the old voters to elect.
-- A group of one that was later grown, restored to a backup of when it was alone, believes itself alone.
+- A group of one that was later grown, restored to a backup of when it was alone *with its network file*, believes itself alone until a witness is heard.
