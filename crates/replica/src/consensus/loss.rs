@@ -110,7 +110,13 @@ impl Consensus {
         }
         match self.recent_verdict(now_ms) {
             Verdict::Stop(loss) => Some(loss),
-            _ => self.lost_index().map(|index| Loss::Missing { index }),
+            Verdict::Floor { last, .. } => {
+                let lost = self.lost_entry().filter(|&lost| lost <= last)?;
+                let matters =
+                    self.with_probe(|peer| peer.recent_report(now_ms), |it| it.may_be_committed(lost));
+                matters.then_some(Loss::Missing { index: lost.index })
+            }
+            Verdict::Unanswered(_) => None,
         }
     }
 

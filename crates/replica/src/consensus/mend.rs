@@ -65,10 +65,10 @@ impl Consensus {
         self.mend.wanted.as_ref().map(|(position, _)| position.index)
     }
 
-    /// The index of an entry that every peer has said it lacks.
-    pub(super) fn lost_index(&self) -> Option<u64> {
+    /// An entry that every peer has said it lacks.
+    pub(super) fn lost_entry(&self) -> Option<Position> {
         let (position, lacking) = self.mend.wanted.as_ref()?;
-        (self.awaited().is_subset(lacking) && !self.is_stranded()).then_some(position.index)
+        (self.awaited().is_subset(lacking) && !self.is_stranded()).then_some(*position)
     }
 
     /// Joins loose entries to the log if they reach the floor, and otherwise asks for what is missing.

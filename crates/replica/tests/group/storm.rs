@@ -217,10 +217,10 @@ fn so_does_a_group_of_any_size_whose_replicas_are_far_apart_and_hang_up() {
 
 #[test]
 fn seeds_that_once_failed() {
-    for seed in [283, 557, 675, 1757, 2306, 3656, 3710, 10_480, 11_170, 11_806, 14_336] {
+    for seed in [283, 382, 557, 675, 1757, 2306, 3656, 3710, 10_480, 11_170, 11_806, 14_336] {
         Storm::new(seed).blow();
     }
-    for seed in [1926, 1986, 2171, 2396] {
+    for seed in [338, 430, 698, 759, 1198, 1272, 1926, 1986, 2171, 2396] {
         Storm::awkward(seed).blow();
     }
 }
