@@ -75,6 +75,10 @@ and a minority was counted by the new members before any survivor knew of them.
 300 seeds with `--disaster`, each after its own faults and changes: in 81 the group lost nothing and went on by itself, in 130 it stopped and went on when its disks came
 back, in 62 it was overridden, and in 16 it was overridden after a fork. In 11 it went on without its last moments, which nothing could have shown. None failed.
 
+Of 300 more, seed 5154 did: a builder group lost its last link unnoticed, and a ledger held it open for ever. Voiding such a link without an override was rejected, since the
+right disks could still decide it. The operator overrides, as the documents now say. And 7 of 3,000 storms on one group raised the alarm for a moment within the fault
+model, over an uncommitted entry that had vanished. An entry now counts as missing only if the latest answers still claim it, and it may have been committed.
+
 It found that a group whose only copy of some state is damaged said merely that it waited for bytes. It now says what to do if no peer has them, but raises no
 alarm of its own, since it cannot tell that from a slow repair.
 

@@ -108,7 +108,26 @@ impl<'a> Disaster<'a> {
             Ok(ending) => ending,
             Err(stoppage) => self.obey(stoppage, &truth)?,
         };
+        if ending == Ending::Unknowable {
+            self.answer_open_links();
+        }
         self.recover().then_some(ending)
+    }
+
+    /// A builder group may have lost a link unnoticed. It stays open on its ledgers until an override.
+    fn answer_open_links(&mut self) {
+        let from_slot = self.open_links().max();
+        self.pass(VERDICT_MS);
+        let is_stuck = self.open_links().any(|slot| Some(slot) <= from_slot);
+        if let Some(leader) = self.world.leader(self.group).filter(|_| is_stuck) {
+            self.operator.accept_loss(self.world, leader);
+        }
+    }
+
+    /// The slots of the group's links that any node has open.
+    fn open_links(&self) -> impl Iterator<Item = u64> {
+        let statuses = self.world.ids().into_iter().filter_map(|id| self.world.node(id).role()?.status());
+        statuses.flat_map(|it| it.pulse.open).filter(|link| link.group == self.group).map(|link| link.slot)
     }
 
     /// Runs under load, perhaps while the group grows. Returns backups, and replicas that were cut off.
@@ -264,8 +283,7 @@ impl<'a> Disaster<'a> {
     }
 
     fn lands_fresh_bundle(&mut self, call: CallId) -> bool {
-        let network = self.world.network.clone();
-        let id = self.clients.send_sure_to_land(self.world, &network.ledgers);
+        let id = self.clients.send_fresh_bundle(self.world);
         (0..1_000).for_each(|_| self.tick());
         let request = WaitForOutcome { id, timeout_ms: Some(5_000) }.into();
         self.world.call(
