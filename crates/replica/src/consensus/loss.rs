@@ -111,7 +111,9 @@ impl Consensus {
         match self.recent_verdict(now_ms) {
             Verdict::Stop(loss) => Some(loss),
             Verdict::Floor { last, .. } => {
-                let lost = self.lost_entry().filter(|&lost| lost <= last)?;
+                // Its own floor may be on a branch that has since been given up.
+                let lost =
+                    self.lost_entry().filter(|_| self.floor.is_some_and(|floor| floor.last == last))?;
                 let matters =
                     self.with_probe(|peer| peer.recent_report(now_ms), |it| it.may_be_committed(lost));
                 matters.then_some(Loss::Missing { index: lost.index })
