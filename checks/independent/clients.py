@@ -7,8 +7,9 @@ from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_diges
 
 MONEY = ["payments-0", "payments-1"]
 TICKETS, MARKET, POINTS, NARROW = "ticketing-0", "marketplace-0", "loyalty-0", "loyalty-1"
-WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(305)))}
-ISSUER, SELLER, BANNED, *USERS, FLOODER, CROWD = WALLETS
+WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(330)))}
+ISSUER, SELLER, BANNED, *USERS, FLOODER, CROWD, HOARDER = list(WALLETS)[:306]
+ORGANISERS, STRANGERS = list(WALLETS)[306:310], list(WALLETS)[310:]
 POOR = USERS[:30]
 PRICE, SEATS, SALE_S = 10, 40, 3
 DRAIN_LIMIT_S = 90
@@ -23,10 +24,16 @@ def sign(bundle, digest):
     return [WALLETS[actor].sign(digest) for actor in dict.fromkeys(step["from"] for step in bundle["steps"])]
 
 
+def links_of(blocks):
+    return [{key: block["seal"]["header"][key] for key in ("ledger", "slot")} | {"group": section["group"]}
+            for block in blocks for section in block["linked"]]
+
+
 class Clients:
     def __init__(self, connections, seed, record):
         self.connections, self.dice, self.record = connections, random.Random(seed), record
         self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
+        self.invalid_share = 0.02
 
     def call(self, method, **params):
         return self.dice.choice(self.connections).call(method, **params)
@@ -43,12 +50,12 @@ class Clients:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
 
-    def make(self, steps, life_s=300, network=NETWORK, refusal=None):
+    def make(self, steps, life_s=300, network=NETWORK, refusal=None, **notes):
         bundle = {"network": network, "steps": steps, "expiresAt": int(time.time() + life_s),
                   "salt": hexed(self.dice.randbytes(8))}
         digest = bundle_digest(bundle)
         id = bundle_id(bundle, digest, self.ledgers)
-        self.record["bundles"][id] = {"bundle": bundle, "signatures": sign(bundle, digest), "refusal": refusal}
+        self.record["bundles"][id] = {"bundle": bundle, "signatures": sign(bundle, digest), "refusal": refusal} | notes
         self.ids.append(id)
         return id
 
@@ -65,9 +72,9 @@ class Clients:
         call["bundle"] = id
         return 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
 
-    async def submit(self, id, patient=True):
+    async def submit(self, id, patient=True, connection=None):
         """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
-        connection = self.dice.choice(self.connections)
+        connection = connection or self.dice.choice(self.connections)
         while code := await self.send(id, connection):
             if 1000 < code < 1013 or not patient or self.dice.random() < 0.1:
                 self.record["bundles"][id]["abandoned"] = True
@@ -189,7 +196,9 @@ class Clients:
     async def look_at_head(self, ledger):
         if head := (await self.call("sb_getHead", ledger=ledger)).get("result"):
             for method in ("sb_getHeader", "sb_getBlock"):
-                await self.call(method, ledger=ledger, height=head["height"])
+                answer = await self.call(method, ledger=ledger, height=head["height"])
+            for link in links_of([answer["result"]] if "result" in answer else []):
+                await self.call("sb_getSettledCertificate", **link)
 
     def act(self):
         dice = self.dice
@@ -197,7 +206,7 @@ class Clients:
         self.spawn(self.submit(id))
         for chance, action in [(0.05, lambda: self.cancel(id)), (0.03, lambda: self.submit(id)),
                                (0.05, lambda: self.send(self.recent(), dice.choice(self.connections))),
-                               (0.02, lambda: self.submit(self.invalid())), (0.3, lambda: self.look_at(self.recent())),
+                               (self.invalid_share, lambda: self.submit(self.invalid())), (0.3, lambda: self.look_at(self.recent())),
                                (0.02, lambda: self.look_at_head(dice.choice(self.ledgers)))]:
             if dice.random() < chance:
                 self.spawn(action())
@@ -246,8 +255,20 @@ class Clients:
                 self.spawn(self.submit(self.make([self.transfer(ledger, CROWD, SELLER) for ledger in ledgers], 10), patient=False))
             await asyncio.sleep(0.1)
 
+    async def probe(self, faults):
+        """Sends what nothing can fail or hold up: a single to each ledger, and a bundle to those whose policies delay none."""
+        while not faults.done():
+            for ledgers in [[ledger] for ledger in self.ledgers] + [[*MONEY, TICKETS, POINTS]] * 2:
+                grants = [step(ledger, "grant", ISSUER, to=hexed(self.dice.randbytes(20))) for ledger in ledgers]
+                self.spawn(self.submit(self.make(grants, sure=True)))
+            await asyncio.sleep(0.25)
+
+    async def insist_on_all(self, queries):
+        for start in range(0, len(queries), 100):
+            await asyncio.gather(*(self.insist(method, **params) for method, params in queries[start:start + 100]))
+
     async def close(self):
-        """On the healed network: every status, the last state, some receipts, and then the chains."""
+        """On the healed network: every status, the last state, some receipts, the chains, and their certificates."""
         last, deadline = self.record["last"], time.time() + 30
         await asyncio.sleep(3)
         self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
@@ -259,14 +280,17 @@ class Clients:
         queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in [*MONEY, POINTS, NARROW] for user in WALLETS]
         applied = [id for id in last if last[id]["status"] == 200]
         queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
-        for start in range(0, len(queries), 100):
-            await asyncio.gather(*(self.insist(method, **params) for method, params in queries[start:start + 100]))
+        await self.insist_on_all(queries)
+        unrecorded = []  # What is seen from here on could lie beyond the chains that are fetched.
         for connection in self.connections:
-            connection.calls = []  # What is seen from here on could lie beyond the chains that are fetched.
+            connection.calls = unrecorded
         await asyncio.sleep(1)
         for ledger in self.ledgers:
             heights = range(1, (await self.insist("sb_getHead", ledger=ledger))["height"] + 1)
             self.record["chains"][ledger] = [await self.insist("sb_getBlock", ledger=ledger, height=height) for height in heights]
+        links = links_of(block for chain in self.record["chains"].values() for block in chain if block)
+        await self.insist_on_all([("sb_getSettledCertificate", link) for link in links] + [("sb_getCertificate", link) for link in links[::10]])
+        self.record["calls"] += [call for call in unrecorded if "Certificate" in call["method"] or "error" in call]
 
     async def health(self):
         answer = await self.call("sb_getHealth")

@@ -37,7 +37,9 @@ class Connection:
                 break
             message = json.loads(frame.data)
             if "method" in message:
-                self.record(message["method"], {}, opened, message["params"])
+                self.record(message["method"], {"subscription": message["params"]["subscription"]}, opened, message["params"])
+                if message["method"] == "sb_outcomes" and "error" in message["params"]:
+                    self.outcomes, self.renewal = None, asyncio.create_task(self.subscribe(None))
             elif answer := self.answers.get(message["id"]):
                 answer.put_nowait(message)
         for answer in self.answers.values():

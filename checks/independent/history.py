@@ -4,13 +4,17 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
 from itertools import accumulate
 
-from model import run_part
+from model import first_state, run_part
 from wire import ledgers_of
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
 SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
+EARLY_EXPIRY_S = 10  # How much of its life a pending bundle may lose to clocks that are far ahead.
 Seen = namedtuple("Seen", "start end value")
 Send = namedtuple("Send", "start end code gateway answer error")
+
+
+def slot_time(header): return header["slot"] - header["slotOffset"]
 
 
 def parts_of(block):
@@ -23,15 +27,17 @@ class Replay:
     def __init__(self, history, ledger):
         self.history, self.ledger, self.writes, self.reverts = history, ledger, defaultdict(list), []
         self.slots, self.positions = defaultdict(list), {(0, False): 0, (0, True): 0}
+        self.writes.update((key, [(0, value)]) for key, value in first_state(history.issuer).items())
         earliest, known = [0], []
         for block in history.chains[ledger]:
             header = block["seal"]["header"]
+            began = history.began(header)
             self.positions[header["height"], False] = len(known) + len(block["own"])
             for part in parts_of(block):
                 writes, failure = self.run(part["bundle"], len(known))
                 self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
                 self.slots[part["id"]].append(header["slot"])
-                earliest.append(max(history.first_sent(part["id"]), header["slot"] - CLOCK_SLACK_S - history.ahead_s(ledger, header["slot"])))
+                earliest.append(max(history.first_sent(part["id"]), began - CLOCK_SLACK_S - history.ahead_s(ledger, began)))
                 known.append(history.known_applied.get(part["id"], math.inf))
                 for key, value in writes.items():
                     self.writes[key].append((len(known), value))
@@ -66,6 +72,7 @@ class History:
         self.known_applied, self.answered = {}, defaultdict(list)
         for call in self.calls:
             self.note(call)
+        self.far_off = [fault for fault in self.faults if "offset_s" in fault]
         self.keys = {group["name"]: group["key"] for group in self.network["ledgers"] + self.network["builders"]}
         self.replays = {ledger: Replay(self, ledger) for ledger in self.chains}
 
@@ -96,9 +103,23 @@ class History:
             self.known_applied[id] = min(call["end"], self.known_applied.get(id, math.inf))
 
     def clock_error_s(self, group, time, sign):
-        """How far a group's time may be ahead (1) or behind (-1). Not at all, unless most of its clocks are wrong."""
+        """How far a group's time may have leant ahead (1) or behind (-1). Not at all, unless most of its clocks are wrong."""
+        if booted := self.booted_wrong(group, time):
+            return SLEW * (time - booted["start"])
         return max((SLEW * min(time - fault["start"], fault["end"] - time) for fault in self.faults
                     if fault["group"] == group and fault.get("clock") == sign and fault["start"] < time < fault["end"]), default=0)
+
+    def booted_wrong(self, group, time):
+        """The fault, if any, in which a group may have taken its time from clocks that were far off at their boot."""
+        return next((fault for fault in self.far_off if fault["group"] == group and fault["start"] - 1 < time < fault["end"]), None)
+
+    def offset_s(self, group, time): return (self.booted_wrong(group, time) or {"offset_s": 0})["offset_s"]
+
+    def true_time(self, group, time):
+        """Takes out of a group's time the offset of the clocks that it booted on. Offsets are too large to be confused."""
+        return next((time - fault["offset_s"] for fault in self.far_off if self.booted_wrong(group, time - fault["offset_s"]) is fault), time)
+
+    def began(self, header): return self.true_time(header["ledger"], slot_time(header))
 
     def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
     def behind_s(self, group, time): return self.clock_error_s(group, time, -1)
@@ -108,8 +129,21 @@ class History:
         builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16)]
         return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
 
-    def may_have_expired(self, id, time):
-        return time + CLOCK_SLACK_S + self.ahead_s(self.home(id), time) >= self.bundles[id]["bundle"]["expiresAt"]
+    def may_have_expired(self, id, time, lead_s=0):
+        return time + lead_s + CLOCK_SLACK_S + self.ahead_s(self.home(id), time) >= self.bundles[id]["bundle"]["expiresAt"]
+
+    def may_seem_expired(self, id, time):
+        return self.may_have_expired(id, time, max(0, self.offset_s(self.home(id), time)))
+
+    def may_seem_too_far(self, id, time):
+        home = self.home(id)
+        earliest = time + min(0, self.offset_s(home, time)) - CLOCK_SLACK_S - self.behind_s(home, time)
+        return self.bundles[id]["bundle"]["expiresAt"] > earliest + self.network["maxLifetimeS"]
+
+    def has_had_its_life(self, id, time):
+        """If its home has been far ahead since it was sent, the life that its wallet gave it counts, less a little."""
+        return any(fault["group"] == self.home(id) and fault["offset_s"] > 0 and fault["start"] < time and self.first_sent(id) < fault["end"]
+                   and self.may_have_expired(id, time, EARLY_EXPIRY_S + max(0, self.bundles[id].get("offset_s", 0))) for fault in self.far_off)
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)

@@ -1,9 +1,10 @@
-"""Runs a network under load and faults, saves the record, and checks it. Exit status: 1 unsafe, 2 only late."""
+"""Runs networks under load and faults, saves their records, and checks them. Exit status: 1 unsafe, 2 only late."""
 import argparse
 import asyncio
 import gc
 import json
 import os
+import subprocess
 import sys
 import tempfile
 import time
@@ -11,11 +12,19 @@ from pathlib import Path
 
 import aiohttp
 
+import clocks
+import disks
+import limits
+import storm
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
 from nemesis import Nemesis
 from network import Network
 from report import report
+from splits import successor
+
+TRIALS = {"storm": storm, "limits": limits, "disks": disks, "clocks": clocks}
+PORTS = {name: range(10_000 + 5000 * place, 15_000 + 5000 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -26,37 +35,64 @@ async def watch_machine(samples):
         samples.append({"time": due, "late_s": time.time() - due, "load": os.getloadavg()[0]})
 
 
-async def harm(nemesis, clients, options):
-    await nemesis.storm(options.seed, options.seconds)
-    await nemesis.failovers(options.seed, options.seconds / 2)
-    clients.life_s = 598  # Only bundles that live nearly as long as any may can soon be a new builder group's.
-    await nemesis.growth(options.seed)
-
-
 async def experiment(options, record):
-    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas)
-    record["troubles"], connections = network.troubles, []
+    trial, connections = TRIALS[options.only], []
+    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only])
+    record["troubles"] = network.troubles
+
+    def connect(calls, gateway=network.groups["gateway"][-1], followed=None):
+        connections.append(Connection(session, gateway.id, gateway.url("rpc"), calls, followed))
+        return connections[-1]
+
     async with aiohttp.ClientSession() as session:
         try:
             await network.start()
-            for node, ledger in zip(network.groups["gateway"], [*MONEY, TICKETS]):
-                connections += [Connection(session, node.id, node.url("rpc"), record["calls"], followed)
-                                for followed in (ledger, None, None, None)]
-            clients = Clients(connections[:], options.seed, record)
-            connections.append(flooded := Connection(session, node.id, node.url("rpc"), [], None))
+            clients = Clients([connect(record["calls"], gateway, followed)
+                               for gateway, ledger in zip(network.groups["gateway"], [*MONEY, TICKETS])
+                               for followed in (ledger, None, None, None)], options.seed, record)
             await clients.open()
             watcher = asyncio.create_task(watch_machine(record["machine"]))
-            faults = asyncio.create_task(harm(Nemesis(network, clients.health, record["faults"]), clients, options))
-            clients.spawn(clients.flood(flooded, faults))
-            clients.spawn(clients.crowd(faults))
-            await clients.load(options.rate, faults)
-            await faults
+            faults = asyncio.create_task(trial.harm(Nemesis(network, clients.health, record["faults"]), clients, options))
+            extras = asyncio.gather(*trial.extra_traffic(clients, network, connect, faults))
+            await clients.load(options.rate * trial.SHARE_OF_RATE, faults)
+            await asyncio.gather(faults, extras)
             watcher.cancel()
             await clients.close()
+            record["sizes"] = {ledger: await (await successor(network.groups[ledger])).metric("state_bytes") for ledger in clients.ledgers}
         finally:
             for connection in connections:
                 connection.task.cancel()
             await network.stop()
+
+
+def run_one(options):
+    gc.disable()  # The record only grows, and a collector's pauses would count as the network's.
+    if not options.record:
+        options.record = options.out / "record.json"
+        record = {"trial": options.only, "issuer": ISSUER, "banned": BANNED, "bundles": {}, "calls": [], "faults": [], "machine": [],
+                  "last": {}, "chains": {}}
+        try:
+            asyncio.run(experiment(options, record))
+        finally:
+            os.nice(10)  # Other trials may still be timing their networks.
+            options.record.write_text(json.dumps(record))
+            print(f"record: {options.record}", *record.get("troubles", []), sep="\n")
+    record = json.loads(options.record.read_text())
+    return report(record, TRIALS[record["trial"]])
+
+
+def run_all(options):
+    """Side by side, each trial in a process and on a network of its own."""
+    children, statuses = {}, {}
+    for name in TRIALS:
+        with open(options.out / f"{name}.txt", "w") as output:
+            children[name] = subprocess.Popen([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / name],
+                                              stdout=output, stderr=output)
+    for name, child in children.items():
+        statuses[name] = {0: "PASSED", 2: "LATE"}.get(child.wait(), "FAILED")
+        print(f"== {name} ==", (options.out / f"{name}.txt").read_text(), sep="\n")
+    print(", ".join(f"{name} {status}" for name, status in statuses.items()))
+    return 1 if "FAILED" in statuses.values() else 2 if "LATE" in statuses.values() else 0
 
 
 def main():
@@ -64,25 +100,17 @@ def main():
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("binary", type=Path, nargs="?", help="the superbuilder command")
     source.add_argument("--record", type=Path, help="only check this saved record")
+    parser.add_argument("--only", choices=TRIALS, help="run one trial instead of all")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
-    parser.add_argument("--seconds", type=int, default=60, help="of the storm; the failovers take half as long")
-    parser.add_argument("--rate", type=int, default=400, help="new bundles a second")
-    parser.add_argument("--out", type=Path, help="a new folder for the record and the nodes' logs")
+    parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")
+    parser.add_argument("--rate", type=int, default=400, help="new bundles a second in the storm; the other trials send half")
+    parser.add_argument("--out", type=Path, help="a new folder for the records and the nodes' logs")
     options = parser.parse_args()
-    gc.disable()  # The record only grows, and a collector's pauses would count as the network's.
     if not options.record:
         options.out = options.out or Path(tempfile.mkdtemp(prefix="independent-"))
         options.out.mkdir(parents=True, exist_ok=True)
-        options.record = options.out / "record.json"
-        record = {"issuer": ISSUER, "banned": BANNED, "bundles": {}, "calls": [], "faults": [], "machine": [],
-                  "last": {}, "chains": {}}
-        try:
-            asyncio.run(experiment(options, record))
-        finally:
-            options.record.write_text(json.dumps(record))
-            print(f"record: {options.record}", *record.get("troubles", []), sep="\n")
-    return report(json.loads(options.record.read_text()))
+    return run_one(options) if options.record or options.only else run_all(options)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,9 @@
 """The rules of the four kinds of ledger, written from the table in docs/protocol.md."""
 
 ANYONE = "0x" + "ff" * 20
+CREATING = ("run-programme", "create-event", "create-numbered-event", "create-item")
+SIZE, CAP = ("size",), ("cap",)
+COUNTER_BYTES, CELL_BYTES, ADDRESS_BYTES, DEFAULT_CAP = 48, 96, 21, 2**30
 
 
 class Fails(Exception):
@@ -12,8 +15,41 @@ def require(condition, reason):
         raise Fails(reason)
 
 
+def size_of(key, value):
+    """What one key adds to the state's size."""
+    def varint(number): return max(1, -(-number.bit_length() // 7))
+    def terms(): return ADDRESS_BYTES + varint(value["price"]) + 1 + sum(1 + len(name) for name in value["accepts"])
+
+    match key[0] if value else None:
+        case None: return 0
+        case "issuer" | "seat" | "item": return CELL_BYTES + ADDRESS_BYTES
+        case "grant": return CELL_BYTES + 1
+        case "cap": return CELL_BYTES + 8
+        case "listing": return CELL_BYTES + terms()
+        case "programme": return CELL_BYTES + terms() + varint(value["amount"])
+        case "event": return CELL_BYTES + terms() + varint(value["amount"]) + 1
+        case _: return COUNTER_BYTES
+
+
+def first_state(issuer):
+    state = {("issuer",): issuer, ("grant", issuer): True, CAP: DEFAULT_CAP}
+    return state | {SIZE: sum(size_of(key, value) for key, value in state.items())}
+
+
 def run_part(bundle, ledger, read, issuer):
     """Runs one part on the state that `read` gives. Returns its writes, and (step, reason) if it fails."""
+    writes, failure = run_steps(bundle, ledger, read, issuer)
+    if change := growth(writes, read):
+        writes[SIZE] = read(SIZE) + change
+        if change > 0 and writes[SIZE] > read(CAP):
+            return {}, (next(number for number, step in enumerate(bundle["steps"], 1) if step["ledger"] == ledger), "state_full")
+    return writes, failure
+
+
+def growth(writes, read): return sum(size_of(key, value) - size_of(key, read(key)) for key, value in writes.items())
+
+
+def run_steps(bundle, ledger, read, issuer):
     writes = {}
     for number, step in enumerate(bundle["steps"], 1):
         if step["ledger"] == ledger:
@@ -25,6 +61,9 @@ def run_part(bundle, ledger, read, issuer):
     for key in [key for key, count in writes.items() if key[0] == "listed" and not count]:
         writes["listing", *key[1:]] = None
     return writes, None
+
+
+def may_create(read, account): return bool(read(("grant", account)) or read(("grant", ANYONE)))
 
 
 def run_step(step, payment, read, writes, issuer):
@@ -56,14 +95,16 @@ def run_step(step, payment, read, writes, issuer):
     def check_seats(event):
         require(event["numbered"] == bool(seats) and all(seat[2] <= event["amount"] for seat in seats), "no_such_seat")
 
-    if step["action"] in ("issue", "grant", "revoke"):
+    if step["action"] in ("issue", "grant", "revoke", "set-cap"):
         require(actor == issuer, "not_issuer")
-    if step["action"] in ("run-programme", "create-event", "create-numbered-event", "create-item"):
-        require(read(("grant", actor)) or read(("grant", ANYONE)) or actor == issuer, "not_authorised")
+    if step["action"] in CREATING:
+        require(may_create(read, actor), "not_authorised")
 
     match step["action"]:
         case "grant" | "revoke":
             writes["grant", other] = step["action"] == "grant"
+        case "set-cap":
+            writes[CAP] = amount
         case "transfer":
             move(("balance", actor), ("balance", other), "insufficient_funds")
         case "issue":

@@ -65,6 +65,20 @@ def overload_saves_nothing(history):
     hear(history, send.end + 0.001, "sb_getStatus", {}, {"id": id, "status": 100})
 
 
+def certificates(history):
+    """A ledger serves a well-signed certificate, and its chain lacks what that commits."""
+    ask = next(call["params"] for call in history.answered["sb_getSettledCertificate"] if "committed" in dict(call["result"]["parts"]).values())
+    block = next(block for block in history.chains[ask["ledger"]] if block["seal"]["header"]["slot"] == ask["slot"])
+    next(section for section in block["linked"] if section["group"] == ask["group"])["committed"].pop()
+
+
+def forged_certificate(history):
+    history.answered["sb_getSettledCertificate"][0]["result"]["parts"].append(["0x" + "00" * 32, "void"])
+
+
+def nothing_pruned(history): hear(history, the_end(history), "sb_getStatus", {}, {"id": a_report(history, status=200)["id"], "status": 1})
+
+
 def steady_time(history): history.answered["sb_block"][0]["result"]["seal"]["header"]["sealedAtMs"] += 1000
 
 

@@ -20,11 +20,12 @@ from wire import NETWORK
 
 ADDRESSES = [f"127.0.0.{number}" for number in range(1, 6)]
 RECOVERY_LIMIT_S = 60
+RETENTION_S = 3600  # Longer than any run, and shorter than the clocks' errors.
 
 
-def free_ports(count):
+def free_ports(count, among):
     while True:
-        base = random.SystemRandom().randrange(10_000, 30_000)
+        base = random.SystemRandom().choice(among[:-count])
         try:
             for place in itertools.product(ADDRESSES, range(base, base + count)):
                 socket.create_server(place).close()
@@ -62,19 +63,23 @@ class Node:
         await asyncio.to_thread(self.process.wait)
 
     async def monitor(self, path):
-        """The page's text, or None unless it says 200."""
+        """The page's HTTP status and text, or 0 if there is no answer."""
         try:
             async with aiohttp.request("GET", self.url("monitor") + path, timeout=aiohttp.ClientTimeout(total=2)) as answer:
-                return await answer.text() if answer.status == 200 else None
+                return answer.status, await answer.text()
         except (aiohttp.ClientError, TimeoutError):
-            return None
+            return 0, ""
 
-    async def is_ready(self): return await self.monitor("/readyz") is not None
-    async def leads(self): return bool(re.search(r"(?m)^superbuilder_leading\S* 1", await self.monitor("/metrics") or ""))
+    async def metric(self, name):
+        found = re.search(rf"(?m)^superbuilder_{name}(?:{{.*}})? (\S+)", (await self.monitor("/metrics"))[1])
+        return float(found[1]) if found else None
+
+    async def is_ready(self): return (await self.monitor("/readyz"))[0] == 200
+    async def leads(self): return await self.metric("leading") == 1
 
 
 class Network:
-    def __init__(self, binary, folder, issuer, banned, builder_groups, replicas):
+    def __init__(self, binary, folder, issuer, banned, builder_groups, replicas, ports):
         self.binary, self.replicas, self.troubles, self.groups, self.nodes = binary, replicas, [], {}, []
         self.operator, self.admin_log, self.clock_library = (folder.resolve() / name for name in ("network/operator", "admin.log", "clock.so"))
         self.admin_log.touch()
@@ -82,8 +87,8 @@ class Network:
         hosts = "".join(f'[[host]]\nname = "h{number}"\naddress = "{address}"\n' for number, address in enumerate(ADDRESSES[:replicas]))
         (folder / "description.toml").write_text(
             f'issuer = "{issuer}"\n[network]\nname = "{NETWORK}"\nbuilder_groups = {builder_groups}\ngateways = 3\n'
-            f"replicas = {replicas}\nledgers = {{ payments = 2, ticketing = 1, marketplace = 1, loyalty = 2 }}\n"
-            f'[hosts]\nbase_port = {free_ports(48)}\nexpose = ["rpc", "monitor"]\n{hosts}')
+            f"replicas = {replicas}\nretention_s = {RETENTION_S}\nledgers = {{ payments = 2, ticketing = 1, marketplace = 1, loyalty = 2 }}\n"
+            f'[hosts]\nbase_port = {free_ports(48, ports)}\nexpose = ["rpc", "monitor"]\n{hosts}')
         for arguments in [["init", "description.toml", "--out", "network"],
                           *(["host", f"network/hosts/h{number}", "--found", "--no-start"] for number in range(replicas))]:
             subprocess.run([binary, *arguments], cwd=folder, check=True, stdout=subprocess.DEVNULL)
@@ -113,6 +118,13 @@ class Network:
         with open(self.admin_log, "ab") as log:
             return await asyncio.create_subprocess_exec(
                 self.binary, "admin", "--operator", self.operator, "--patience-s", "10", *arguments, stdout=log, stderr=log)
+
+    async def status(self):
+        """The exit status and the text of `superbuilder status`."""
+        command = await asyncio.create_subprocess_exec(self.binary, "status", "--operator", self.operator,
+                                                       stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        text, _ = await command.communicate()
+        return command.returncode, text.decode()
 
     async def make_leader(self, node):
         if await (await self.admin("lead", node.id)).wait():

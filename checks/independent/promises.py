@@ -2,10 +2,12 @@
 import math
 from collections import defaultdict
 
-from history import CLOCK_SLACK_S, parts_of
-from model import run_part
+from history import CLOCK_SLACK_S, parts_of, slot_time
+from model import ANYONE, CAP, CREATING, SIZE, growth, may_create, run_part, run_steps
 from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, root,
                   root_by_proof)
+
+STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
 
 
 def saved(history):
@@ -71,7 +73,7 @@ def sovereignty(history):
         kept = history.chains[header["ledger"]][header["height"] - 1:header["height"]]
         if not kept or call["result"] not in (kept[0], kept[0]["seal"]):
             yield f"{header['ledger']} block {header['height']}, seen at {call['end']}, is not the chain's"
-        if header["slot"] > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
+        if history.began(header) > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
             yield f"{header['ledger']} block {header['height']} was seen before its slot"
     for id in history.replays["ticketing-0"].slots:
         if is_banned(history, history.bundles[id]["bundle"]):
@@ -101,17 +103,27 @@ def one_home(history):
 
 
 def was_held(history, bundle, start, end):
-    """Whether a part that shares an account or an asset with this single was open on its ledger meanwhile."""
+    """Whether a part was open on this single's ledger meanwhile that shares an account, an asset, a grant or the last room with it."""
     ledger, *others = ledgers_of(bundle)
-    start, end = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
+    first, last = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
+    own, rivals = bundle["steps"], [
+        step for block in history.chains[ledger] for section in block["linked"]
+        if history.began(block["seal"]["header"]) <= last and history.true_time(ledger, section["settledAtMs"] / 1000) >= first
+        for id in accepted_ids(section) for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
 
-    def names(body):
-        return {step["asset"] or step[side] for step in body["steps"] for side in ("from", "to") if step["ledger"] == ledger}
+    def names(steps): return {step["asset"] or step[side] for step in steps for side in ("from", "to")}
+    def sets_cap(steps): return any(step["action"] == "set-cap" for step in steps)
 
-    return not others and any(
-        names(bundle) & names(history.bundles[id]["bundle"])
-        for block in history.chains[ledger] for section in block["linked"]
-        if block["seal"]["header"]["slot"] <= end and section["settledAtMs"] / 1000 >= start for id in accepted_ids(section))
+    def changes_grant(steps, creators):
+        return any(step["action"] in ("grant", "revoke") and other["action"] in CREATING and step["to"] in (other["from"], ANYONE)
+                   for step in steps for other in creators)
+
+    def may_lack_room(read):
+        more = growth(run_steps(bundle, ledger, read, history.issuer)[0], read)
+        return more > 0 and (sets_cap(rivals) or read(SIZE) + more + STEP_GROWTH * len(rivals) > read(CAP))
+
+    return not others and rivals and (names(own) & names(rivals) or changes_grant(own, rivals) or changes_grant(rivals, own)
+                                      or sets_cap(own) or any(history.replays[ledger].outcomes(may_lack_room, start, end)))
 
 
 def honest_failure(history):
@@ -125,7 +137,7 @@ def honest_failure(history):
             continue
         bundle, report, start, end = signed["bundle"], final.value, history.first_sent(id), final.end
         match report["reason"]:
-            case "expired": honest = history.may_have_expired(id, end)
+            case "expired": honest = history.may_have_expired(id, end) or history.has_had_its_life(id, end)
             case "cancelled": honest = any(time < end for time in cancelled[id])
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
@@ -151,6 +163,7 @@ READS = {"sb_getBalance": lambda read, ask: read(("balance", ask["account"])) or
          "sb_getTickets": lambda read, ask: read(("tickets", ask["event"], ask["account"])) or 0,
          "sb_getItems": lambda read, ask: read(("items", ask["item"], ask["account"])) or 0,
          "sb_getSeatOwner": lambda read, ask: read(("seat", ask["event"], ask["seat"])),
+         "sb_mayCreate": lambda read, ask: may_create(read, ask["account"]),
          "sb_getEvent": lambda read, ask: read(("unsold", ask["event"]))}
 
 
@@ -170,13 +183,14 @@ def linearizable_reads(history):
 def only_what_was_signed(history):
     for id, signed in history.bundles.items():
         codes = {send.code for send in history.sends[id]}
-        if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1012}):
+        if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1011, 1012}):
             yield f"{id} should get {signed['refusal'] or 'saved'}, and got {codes}"
         if not codes & {0, 2001} and history.last.get(id, {}).get("status"):
             yield f"{id} was only ever refused ({codes}), and has status {history.last[id]}"
         for send in history.sends[id]:
             if (send.code == 0 and send.answer != id or send.code == 1012 and not is_banned(history, signed["bundle"])
-                    or send.code == 1010 and not history.may_have_expired(id, send.end)):
+                    or send.code == 1010 and not history.may_seem_expired(id, send.end) and not history.may_seem_expired(id, send.start)
+                    or send.code == 1011 and not history.may_seem_too_far(id, send.start) and not history.may_seem_too_far(id, send.end)):
                 yield f"{id} got {send}"
     for chain in history.chains.values():
         for block in chain:
@@ -184,7 +198,7 @@ def only_what_was_signed(history):
                 sent = history.bundles.get(part["id"])
                 if not sent or sent["refusal"] or (sent["bundle"], sent["signatures"]) != (part["bundle"], part["signatures"]):
                     yield f"{part['id']} is in a block, and was not sent so"
-                if block["seal"]["header"]["slot"] > part["bundle"]["expiresAt"]:
+                if slot_time(block["seal"]["header"]) > part["bundle"]["expiresAt"]:
                     yield f"{part['id']} landed after its expiry"
 
 
@@ -204,6 +218,31 @@ def receipts(history):
             good &= is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
         if not good:
             yield f"the receipt of {id} proves nothing"
+
+
+def certificates(history):
+    """Whether a ledger serves it or its builder group, a certificate is signed, and decides each part as the chain has it."""
+    sections = {(section["group"], block["seal"]["header"]["slot"], ledger): section
+                for ledger, chain in history.chains.items() for block in chain for section in block["linked"]}
+    for call in history.answered["sb_getSettledCertificate"] + history.answered["sb_getCertificate"]:
+        ask, certificate = call["params"], call["result"]
+        link, section = {"group": ask["group"], "slot": ask["slot"]}, sections.get((ask["group"], ask["slot"], ask["ledger"]))
+        committed, void = ([id for id, decision in certificate["parts"] if decision == wanted] for wanted in ("committed", "void"))
+        digest = certificate_digest(link, ask["ledger"], root(committed), root(void))
+        if (certificate["link"], certificate["ledger"]) != (link, ask["ledger"]) or not is_signed(history.keys[ask["group"]], digest, certificate["signature"]):
+            yield f"{call['method']} {ask} is not signed by that group"
+        if not section or set(committed) != {part["id"] for part in section["committed"]} or {id for _, id in section["void"]} - set(void):
+            yield f"{call['method']} {ask} decides otherwise than the chain"
+
+
+def nothing_pruned(history):
+    """No run lasts as long as its network's retention, whatever the clocks say."""
+    for call in history.calls:
+        if isinstance(call.get("error"), dict) and call["error"].get("code") == 2004:
+            yield f"{call['method']} {call['params']} was pruned"
+    for id in history.bundles:
+        if any(seen.value["status"] == 1 for seen in history.statuses[id]):
+            yield f"the status of {id} was pruned"
 
 
 def blocks_without_gaps(history):
@@ -250,13 +289,17 @@ def overload_saves_nothing(history):
 
 
 def steady_time(history):
-    """A ledger's time never goes back, and no wrong clock takes it ahead of what rule 8 allows."""
+    """Unless it booted on wrong clocks, a ledger's time never goes back, and is never further ahead than rule 8 allows."""
     for ledger, chain in history.chains.items():
-        times = [block["seal"]["header"]["sealedAtMs"] for block in chain]
-        yield from (f"{ledger}'s time went from {one} to {other}" for one, other in zip(times, times[1:]) if other < one)
+        headers = [block["seal"]["header"] for block in chain]
+        times = [history.true_time(ledger, header["sealedAtMs"] / 1000) for header in headers]
+        yield from (f"{ledger}'s time went from {one} to {other}" for one, other in zip(times, times[1:])
+                    if other < one and not history.booted_wrong(ledger, one))
+        yield from (f"{ledger} block {header['height']} has a slot offset before any group's time was wrong" for header, time in zip(headers, times)
+                    if header["slotOffset"] and not any(fault["start"] - 1 < time for fault in history.far_off))
     for call in history.answered["sb_block"]:
         header = call["result"]["seal"]["header"]
-        if header["sealedAtMs"] / 1000 > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
+        if history.true_time(header["ledger"], header["sealedAtMs"] / 1000) > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
             yield f"{header['ledger']} block {header['height']} was sealed at {header['sealedAtMs']}, and seen at {call['end']}"
 
 
@@ -265,5 +308,5 @@ def recovers(history):
 
 
 SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, once, one_home, honest_failure, no_reader_sees_half,
-          linearizable_reads, only_what_was_signed, receipts, blocks_without_gaps, minority_is_silent, overload_saves_nothing,
-          steady_time, recovers]
+          linearizable_reads, only_what_was_signed, receipts, certificates, nothing_pruned, blocks_without_gaps,
+          minority_is_silent, overload_saves_nothing, steady_time, recovers]

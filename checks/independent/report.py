@@ -1,45 +1,48 @@
 """Prints what a record holds, each check's verdict, and whether the check catches its mutation."""
 import os
+import traceback
 from collections import Counter
 
-import mutations
 from history import History
 from promises import SAFETY
 from timing import TIMING, single_waits, swap_waits
 
 EXAMPLES = 4
+LIES_AT_ONCE = 4
 
 
-def catches_mutation(check, history, record, before):
-    """In a child process, so that the lie does not reach the other checks."""
+def tell_lie(check, lie, history, record, before):
+    """In a child process, so that the lie does not reach the other checks. Its exit status is 0 if the check catches it."""
     if not (child := os.fork()):
         caught = False
         try:
-            getattr(mutations, check.__name__)(history)
+            lie(history)
             caught = bool(set(check(History(record))) - set(before))
+        except Exception:
+            traceback.print_exc()
         finally:
             os._exit(0 if caught else 1)
-    return os.waitpid(child, 0)[1] == 0
+    return child
 
 
-def judge(checks, history, record):
-    passed = True
-    for check in checks:
-        breaches = list(check(history))
-        mutated = hasattr(mutations, check.__name__)
-        blind = mutated and not catches_mutation(check, history, record, breaches)
-        note = "MUTATION NOT CAUGHT" if blind else "mutation caught" if mutated else ""
-        print(f"  {check.__name__:24} {f'BROKEN {len(breaches)} times' if breaches else 'kept':20} {note}",
-              *breaches[:EXAMPLES], sep="\n      ")
-        passed &= not breaches and not blind
-    return passed
+def judge(checks, lies, history, record):
+    breaches, missed = {check: list(check(history)) for check in checks}, []
+    lies = [(check, lie) for check, lie in lies if check in checks]
+    for start in range(0, len(lies), LIES_AT_ONCE):
+        children = {tell_lie(check, lie, history, record, breaches[check]): (check, lie) for check, lie in lies[start:start + LIES_AT_ONCE]}
+        missed += [told for child, told in children.items() if os.waitpid(child, 0)[1]]
+    for check, found in breaches.items():
+        blind_to, told = [lie.__name__ for other, lie in missed if other is check], sum(other is check for other, _ in lies)
+        note = f"MUTATION NOT CAUGHT: {', '.join(blind_to)}" if blind_to else f"mutations caught: {told}" if told else ""
+        print(f"  {check.__name__:28} {f'BROKEN {len(found)} times' if found else 'kept':20} {note}", *found[:EXAMPLES], sep="\n      ")
+    return not missed and not any(breaches.values())
 
 
 def tally(title, items):
     print(f"{title}:", ", ".join(f"{item} {count}" for item, count in Counter(items).most_common()))
 
 
-def report(record):
+def report(record, trial):
     history = History(record)
     print(f"{len(history.bundles)} bundles, {len(history.calls)} calls, {len(history.faults)} faults")
     tally("faults", (fault["what"] for fault in history.faults))
@@ -47,8 +50,8 @@ def report(record):
     tally("sends by error code", (send.code or "none" for sends in history.sends.values() for send in sends))
     tally("calls by error code", (call["error"].get("code") for call in history.calls if isinstance(call.get("error"), dict)))
     print("void parts:", sum(len(section["void"]) for chain in history.chains.values() for block in chain for section in block["linked"]))
-    print("safety:")
-    safe = judge(SAFETY, history, record)
+    print(*trial.notes(history), "safety:", sep="\n")
+    safe = judge(SAFETY + trial.SAFETY, trial.LIES, history, record)
     loads = [sample["load"] for sample in history.machine]
     print(f"timing, at a load average of {min(loads):.0f} to {max(loads):.0f} on {os.cpu_count()} cores, with the client itself "
           f"up to {max(sample['late_s'] for sample in history.machine):.2f} s late:")
@@ -56,6 +59,6 @@ def report(record):
     for kind, waits in kinds + [(f"swaps, {count} failovers", waits) for count, waits in sorted(swap_waits(history).items())]:
         waits_s = sorted(wait[0] for wait in waits)
         print(f"  {len(waits)} {kind}: p99 {waits_s[len(waits) * 99 // 100]:.2f} s, longest {waits_s[-1]:.2f} s")
-    timely = judge(TIMING, history, record)
+    timely = judge(TIMING + trial.TIMING, trial.LIES, history, record)
     print(f"safety {'PASSED' if safe else 'FAILED'}, timing {'PASSED' if timely else 'FAILED'}")
     return 1 if not safe else 0 if timely else 2

@@ -43,7 +43,7 @@ def isolation(history):
 
 def a_block_every_slot(history):
     for ledger, chain in history.chains.items():
-        slots = {block["seal"]["header"]["slot"] for block in chain}
+        slots = {history.began(block["seal"]["header"]) for block in chain}
         for slot in range(math.ceil(history.machine[0]["time"]), max(slots)):
             if slot not in slots and (state := condition(history, ledger, slot - 1, slot + 1)):
                 yield f"{ledger} ({state}) has no block for slot {slot}"
@@ -54,8 +54,8 @@ def swap_waits(history):
     waits = defaultdict(list)
     for id, signed in history.bundles.items():
         steps, ledgers = signed["bundle"]["steps"], ledgers_of(signed["bundle"])
-        if (len(ledgers) > 1 and all(step["action"] == "transfer" and step["from"] in RICH for step in steps)
-                and history.acknowledged(id) < math.inf and history.finals(id) and not signed.get("abandoned")):
+        sure = signed.get("sure") or all(step["action"] == "transfer" and step["from"] in RICH for step in steps)
+        if (len(ledgers) > 1 and sure and history.acknowledged(id) < math.inf and history.finals(id) and not signed.get("abandoned")):
             send, groups = min(send for send in history.sends[id] if send.code != 1013), [history.home(id), *ledgers]
             limit_s, failovers = 0, 0
             while limit_s < LIMIT_S + failovers:  # A fault that comes after the limit excuses nothing.

@@ -1,0 +1,23 @@
+"""The trial of faults that the promises must survive: a storm, failovers one at a time, and a new builder group."""
+import mutations
+import promises
+import timing
+
+SHARE_OF_RATE = 1
+SAFETY, TIMING = [], []
+LIES = [(check, getattr(mutations, check.__name__)) for check in promises.SAFETY + timing.TIMING if check is not promises.recovers]
+LIES += [(promises.certificates, mutations.forged_certificate)]
+
+
+def extra_traffic(clients, _network, outsider, faults):
+    return [clients.flood(outsider([]), faults), clients.crowd(faults)]
+
+
+async def harm(nemesis, clients, options):
+    await nemesis.storm(options.seed, options.seconds)
+    await nemesis.failovers(options.seed, options.seconds / 2)
+    clients.life_s = 598  # Only bundles that live nearly as long as any may can soon be a new builder group's.
+    await nemesis.growth(options.seed)
+
+
+def notes(_history): return []
