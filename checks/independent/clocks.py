@@ -82,6 +82,16 @@ def normal_within_30_s(history):
         yield from (f"after {fault['what']}, nothing was sent to {group}" for group in set(history.keys) - {history.home(id) for id, _, _ in waits})
 
 
+def expired_within_30_s(history):
+    """From 30 s after the clocks are right, nothing is pending whose expiry has long passed."""
+    for id, statuses in history.statuses.items():
+        expiry, home = history.bundles[id]["bundle"]["expiresAt"], history.home(id)
+        late = [seen.start for seen in statuses if seen.value["status"] == 100 and seen.start > expiry + NORMAL_AFTER_S
+                and not any(fault["start"] < seen.start < fault["end"] for fault in history.far_off)]
+        if late:
+            yield f"{id} of {home} was acknowledged at {history.acknowledged(id):.0f}, and pending at {max(late):.0f}, {max(late) - expiry:.0f} s after its expiry"
+
+
 def notes(history):
     for fault in ends(history):
         right = fault["end"] - NORMAL_AFTER_S
@@ -95,6 +105,11 @@ def notes(history):
 def slow_to_recover(history):
     for fault in history.far_off:
         fault["end"] -= NORMAL_AFTER_S + WATCHED_S
+
+
+def pending_for_long(history):
+    id = next(id for id, signed in history.bundles.items() if signed.get("offset_s", 0) < 0)
+    mutations.hear(history, mutations.the_end(history), "sb_getStatus", {}, {"id": id, "status": 100})
 
 
 def lands_again_in_the_past(history):
@@ -120,7 +135,7 @@ def refused_after_the_30_s(history):
 def stays_ahead(history): history.answered["sb_block"][-1]["result"]["seal"]["header"]["sealedAtMs"] += max(f["offset_s"] for f in history.far_off) * 1000
 
 
-SAFETY, TIMING = [], [normal_within_30_s]
-LIES = [(normal_within_30_s, slow_to_recover), (promises.once, lands_again_in_the_past), (promises.honest_failure, a_probe_expires_early),
-        (promises.only_what_was_signed, refused_after_the_30_s), (promises.nothing_pruned, mutations.nothing_pruned),
-        (promises.steady_time, stays_ahead), (promises.linearizable_reads, mutations.linearizable_reads)]
+SAFETY, TIMING = [], [normal_within_30_s, expired_within_30_s]
+LIES = [(normal_within_30_s, slow_to_recover), (expired_within_30_s, pending_for_long), (promises.once, lands_again_in_the_past),
+        (promises.honest_failure, a_probe_expires_early), (promises.only_what_was_signed, refused_after_the_30_s),
+        (promises.nothing_pruned, mutations.nothing_pruned), (promises.steady_time, stays_ahead), (promises.linearizable_reads, mutations.linearizable_reads)]

@@ -43,14 +43,17 @@ def put_back(node):
 
 
 async def explanations(network, nodes):
-    """What the operator is told by each replica's health page, log and alarm, and by `status`."""
+    """What the operator is told by each replica's health page, by the alarm's metric, and by `status`."""
     deadline = time.time() + EXPLANATION_LIMIT_S
-    while True:
-        pages = {node.id: await node.monitor("/healthz") for node in nodes}
-        if all(EXPLANATION in text for _, text in pages.values()) or time.time() > deadline:
-            alarm = max([await node.metric("stopped_for_loss") or 0 for node in nodes])
-            return {"pages": pages, "alarm": alarm, "status": await network.status()}
-        await asyncio.sleep(0.2)
+
+    async def page(node):
+        while EXPLANATION not in (answer := await node.monitor("/healthz"))[1] and time.time() < deadline:
+            await asyncio.sleep(0.2)
+        return node.id, answer
+
+    pages = dict(await asyncio.gather(*map(page, nodes)))
+    status, *alarms = await asyncio.gather(network.status(), *(node.metric("stopped_for_loss") for node in nodes))
+    return {"pages": pages, "alarm": any(alarms), "status": status}
 
 
 async def lose(network, nodes, dice, disk, everyone=False, meanwhile=None):

@@ -145,6 +145,11 @@ class History:
         return any(fault["group"] == self.home(id) and fault["offset_s"] > 0 and fault["start"] < time and self.first_sent(id) < fault["end"]
                    and self.may_have_expired(id, time, EARLY_EXPIRY_S + max(0, self.bundles[id].get("offset_s", 0))) for fault in self.far_off)
 
+    def has_life_left(self, id):
+        """Whether, in the end, it still has life by the time of a home that was behind when it was sent."""
+        return any(self.bundles[id]["bundle"]["expiresAt"] - self.offset_s(self.home(id), send.start) > self.statuses[id][-1].start
+                   for send in self.sends[id] if send.code in (0, 2001) and self.offset_s(self.home(id), send.start) < 0)
+
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)
     def finals(self, id): return sorted((seen for seen in self.statuses[id] if seen.value["status"] >= 200), key=lambda seen: seen.end)

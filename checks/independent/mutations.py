@@ -47,7 +47,7 @@ def no_reader_sees_half(history):
 
 def linearizable_reads(history):
     """A balance that was true once, and says truly when."""
-    account = next(key[1] for key, writes in history.replays["payments-0"].writes.items() if writes and writes[-1][1])
+    account = next(key[1] for key, writes in history.replays["payments-0"].writes.items() if key[0] == "balance" and writes and writes[-1][1])
     hear(history, the_end(history), "sb_getBalance", {"ledger": "payments-0", "account": account},
          {"value": 0, "asOf": {"height": 0, "sealed": True}})
 

@@ -13,7 +13,9 @@ STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more byt
 def saved(history):
     for id in history.bundles:
         acknowledged, last = history.acknowledged(id), history.last.get(id, {}).get("status")
-        if last in (100, None) or acknowledged < math.inf and last not in (200, 400):
+        if last == 100 and history.has_life_left(id):
+            pass  # Rule 8 lets it wait. The clocks' trial judges that wait.
+        elif last in (100, None) or acknowledged < math.inf and last not in (200, 400):
             yield f"{id} ends with status {last}"
         if any(seen.value["status"] < 100 and seen.start > acknowledged for seen in history.statuses[id]):
             yield f"{id} was unknown after its acknowledgement"
