@@ -114,12 +114,13 @@ async def heavy(clients, connection, faults):
 async def too_heavy(clients, faults):
     """The lightest of each shape that must be refused, and the heaviest that must not."""
     pay = step(MONEY[0], "transfer", HOARDER, to=SELLER, amount=1)
-    shapes = [([pay] * 16, [pay] * 17), (gifts(HOARDER, 1, [64]), gifts(HOARDER, 1, [65])),
-              (gifts(HOARDER, 1, [64, 64, 64, 4]), gifts(HOARDER, 1, [64, 64, 64, 5])),
-              (gifts(HOARDER, 1, [64, 64, 64, 3]) + [pay], gifts(HOARDER, 1, [64, 64, 64, 4]) + [pay]), ([pay], gifts(HOARDER, 1, [64] * 15))]
+    shapes = [([pay] * 16, [pay] * 17, 1002), (gifts(HOARDER, 1, [64]), gifts(HOARDER, 1, [65]), 1005),
+              (gifts(HOARDER, 1, [64, 64, 64, 4]), gifts(HOARDER, 1, [64, 64, 64, 5]), 1002), ([pay], gifts(HOARDER, 1, [64] * 15), 1002),
+              (gifts(HOARDER, 1, [64, 64, 64, 3]) + [pay], gifts(HOARDER, 1, [64, 64, 64, 4]) + [pay], 1002)]
 
     def act():
-        for steps, refusal in zip(clients.dice.choice(shapes), (None, 1002)):
+        allowed, refused, code = clients.dice.choice(shapes)
+        for steps, refusal in ((allowed, None), (refused, code)):
             clients.spawn(clients.submit(clients.make(steps, 10, refusal=refusal), patient=False))
     await repeat(faults, 0.25, act)
 

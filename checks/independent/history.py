@@ -70,6 +70,7 @@ class History:
         vars(self).update(record)
         self.sends, self.statuses, self.parts = defaultdict(list), defaultdict(list), defaultdict(list)
         self.known_applied, self.answered = {}, defaultdict(list)
+        self.ended = {call["params"]["subscription"] for call in self.calls if call["method"] == "sb_outcomes" and "error" in call}
         for call in self.calls:
             self.note(call)
         self.far_off = [fault for fault in self.faults if "offset_s" in fault]
@@ -81,6 +82,8 @@ class History:
         if "bundle" in call:
             answer = result[0] if isinstance(result, list) else call
             code = 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
+            if code == -32602 and call["params"].get("notify") in self.ended:
+                code = 2002  # The call crossed the end of its subscription, and must have saved nothing.
             self.sends[call["bundle"]].append(Send(*times, code, call["gateway"], answer.get("result"), answer.get("error")))
         if result is None:
             return

@@ -54,7 +54,7 @@ def swap_waits(history):
     waits = defaultdict(list)
     for id, signed in history.bundles.items():
         steps, ledgers = signed["bundle"]["steps"], ledgers_of(signed["bundle"])
-        sure = signed.get("sure") or all(step["action"] == "transfer" and step["from"] in RICH for step in steps)
+        sure = signed.get("sure") or all(step["action"] == "transfer" and {step["from"], step["to"]} <= RICH for step in steps)
         if (len(ledgers) > 1 and sure and history.acknowledged(id) < math.inf and history.finals(id) and not signed.get("abandoned")):
             send, groups = min(send for send in history.sends[id] if send.code != 1013), [history.home(id), *ledgers]
             limit_s, failovers = 0, 0
