@@ -108,3 +108,34 @@ In the second run there were 353 answers, all final outcomes from `sb_waitForOut
 that. The first 92 were probably the same. From that second run on, the check also forbids *pending* and *unknown* from `sb_waitForOutcome` and `sb_cancel` there.
 
 Seen and not judged: besides the forger's bundles and the crowd's singles, up to 3 a run (6 in seed 601) were refused as overloaded.
+
+## Grants, caps, weight, lost disks and clocks that are wrong at boot
+
+Added from the documents alone, as three more trials beside the storm. [The README](../checks/independent/README.md) has their checks.
+
+- **Each trial has its own network.** Caps and heavy traffic would have changed the storm's workload, and a group that rightly stops, or is a year
+  off, would have excused most of its waits. Side by side they take as long as the longest.
+- **The model measures the state**, from the documents' encodings. So `no_reverts` enforces the cap and `honest_failure` judges `state_full`, with no
+  new idea. Its size agreed with every ledger's `state_bytes` to the byte.
+- **A wrong clock is taken out, not excused.** The offsets are too large to be confused, so a header's time is mapped back to the true time, and
+  the old checks keep their bounds through the fault.
+- **The true disks are kept and put back**, so that the whole record must still be one history.
+
+The old checks changed only where the documents had: a slot's time is its number less the offset; `held` may come from a grant or from the last room
+under the cap; 1011 is allowed while a group may be behind; and a send that names an outcome subscription which the gateway has just ended may be
+refused as invalid, if it saves nothing.
+
+| commit | seed | trials | load average | bundles | faults | safety | time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 13ecc04 | 701 | storm, disks, clocks | 73 to 255 | 146,140 | 78 | 46 bundles stayed pending (second finding). Two health pages were not read in time by a client that was 3.5 s late | missed in all |
+| 13ecc04 | 702 | limits | 51 to 79 | 55,435 | 74 | the check expected 1002 for 65 seats, which get 1005, and had not allowed for an ended subscription | 8 "swaps" that could fail as `state_full`, and should not have been timed |
+| d63afec | 703 | all | 47 to 104 | 200,345 | 199 | **10 bundles stayed pending** (first finding) | the second finding; 180 singles took up to 3.03 s, with the client up to 1.3 s late |
+
+In seed 701 the limits trial gave no record: the shell that had started it ended, and the hang-up signal killed the four nodes that were paused just then.
+
+### Found
+
+1. **A bundle that is saved while its builder group is ahead does not end when the time goes back.** The group booted 400 days ahead, and acknowledged bundles from
+   a wallet as wrong, with 20 s to live. The ten whose expiry it had not reached when it stepped back were still pending 195 s later.
+2. **What a group saves while it is behind stays pending long after its expiry.** Every group booted 400 s behind, and acknowledged transactions that had really expired.
+   Three singles and a bundle were still pending 155 s after the clocks were right. Rule 8 allows this, for as long as the life that they seemed to have.

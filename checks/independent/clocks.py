@@ -13,7 +13,7 @@ SHARE_OF_RATE = 0.5
 NORMAL_AFTER_S, WATCHED_S = 30, 5
 HOUR_S, DAY_S = 3600, 86_400
 RECENT_PAST_S = -400  # Brings back to life what has landed and expired in this very run.
-WRONG_WALLETS_LIFE_S = 20
+WRONG_WALLETS_LIFE_S = 28  # Some outlive the 20 s after which a group steps back.
 
 
 def episodes(nemesis, dice):
