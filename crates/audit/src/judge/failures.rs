@@ -6,7 +6,7 @@
 
 use std::{io, ops::RangeInclusive};
 
-use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
+use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason, slot_start_ms};
 
 use super::Judge;
 use crate::{
@@ -134,7 +134,18 @@ impl Judge<'_> {
         let (trace, opens) = (&self.traces[window.place], window.opens);
         // The ledger's own time, at the last seal that is known to have come before the single was sent.
         let last_sealed = trace.block(opens.height.saturating_sub((!opens.sealed).into()));
-        let opens_at_ms = last_sealed.map_or(0, |block| block.sealed_at_ms);
+        let opens_at_ms = last_sealed.map_or(0, |last| {
+            // If that time went back within the window, what was settled afterwards is dated earlier.
+            let later = trace
+                .blocks
+                .iter()
+                .filter(|it| it.height > last.height && it.own_end <= *window.positions.end());
+            let slot_ms = self.audit.setting.network.slot_ms;
+            let renumbered = later.filter(|it| it.slot_offset > last.slot_offset);
+            renumbered
+                .map(|it| slot_start_ms(it.slot, it.slot_offset, slot_ms))
+                .fold(last.sealed_at_ms, u64::min)
+        });
         let was_open = |&at: &usize| {
             trace.blocks[at].own_end <= *window.positions.end()
                 && trace.blocks[at].settled_at_ms >= opens_at_ms
