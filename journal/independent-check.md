@@ -130,6 +130,7 @@ refused as invalid, if it saves nothing.
 | 13ecc04 | 701 | storm, disks, clocks | 73 to 255 | 146,140 | 78 | 46 bundles stayed pending (second finding). Two health pages were not read in time by a client that was 3.5 s late | missed in all |
 | 13ecc04 | 702 | limits | 51 to 79 | 55,435 | 74 | the check expected 1002 for 65 seats, which get 1005, and had not allowed for an ended subscription | 8 "swaps" that could fail as `state_full`, and should not have been timed |
 | d63afec | 703 | all | 47 to 104 | 200,345 | 199 | **10 bundles stayed pending** (first finding) | the second finding; 180 singles took up to 3.03 s, with the client up to 1.3 s late |
+| d63afec | 704 | limits and disks, five replicas | 74 to 106 | 86,149 | 104 | kept | 66 singles and 9 swaps were late, 65 ordinary bundles were refused as overloaded, and a cut-off gateway was slow to let go, with the client up to 1.4 s late |
 
 In seed 701 the limits trial gave no record: the shell that had started it ended, and the hang-up signal killed the four nodes that were paused just then.
 
