@@ -259,6 +259,16 @@ fn every_kind_of_attack_is_made_and_costs_the_honest_nothing_but_time() {
         ("forged", "", "refused"),
         ("unfunded", "", "failed"),
         ("replayed", "", "applied"),
+        ("batches", "size = 10", "sent"),
+        ("small_calls", "", "sent"),
+        ("discoveries", "", "sent"),
+        ("cancellations", "", "sent"),
+        ("subscriptions", "", "sent"),
+        ("malformed", "until_s = 1", "sent"),
+        ("unread", "until_s = 1", "sent"),
+        ("sold_out", "", "failed"),
+        ("many_signers", "", "failed"),
+        ("dust_bundles", "", "applied"),
     ];
     let mut tables =
         "[[event]]\nname = 'arena'\nledger = 'ticketing-0'\nseats = 5000\nnumbered = true\nprice = 1\n"

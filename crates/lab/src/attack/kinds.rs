@@ -5,14 +5,22 @@ use futures_util::{FutureExt, future::BoxFuture};
 use rand::seq::IndexedRandom;
 use sb_client::{
     ApiError, CallError, Connection, Method,
-    api::{GetBlockBySlot, GetEvent, GetReceipt, Simulate},
+    api::{
+        Cancel, GetBlockBySlot, GetEvent, GetNetwork, GetReceipt, MAX_REQUEST_BYTES, SendBundle, Simulate,
+        SubscribeHeaders, Subscription,
+    },
 };
+use sb_node::rpc::Limits;
 use sb_protocol::{
     Address, BundleId, Genesis, MAX_STEPS, Name, SignedBundle, Step,
     action::{self, MAX_ADJACENT_SEATS, kind},
 };
+use serde_json::{Value, json};
 
-use super::stranger::{Key, Stranger};
+use super::{
+    bare::Message,
+    stranger::{Key, Stranger},
+};
 use crate::scenario::{Attack, AttackKind};
 
 /// What a funded key is given.
@@ -21,6 +29,8 @@ const FUNDS: u64 = 1_000_000_000;
 const REPLAYED: u64 = 4_000;
 /// The transactions that are sent to make a large block, unless the scenario says.
 const LARGE_BLOCK: u32 = 5_000;
+/// What nearly fills a request.
+const FILLING_BYTES: usize = MAX_REQUEST_BYTES as usize - 1_000;
 
 /// What the strangers do for each number.
 pub(super) enum Plan {
@@ -30,6 +40,8 @@ pub(super) enum Plan {
     SendAndWatch(ByNumber<SignedBundle>),
     /// They make this call.
     Call(Box<dyn Fn(Connection) -> BoxFuture<'static, Result<(), CallError>> + Send + Sync>),
+    /// They write this to a WebSocket, and make nothing of the answers.
+    Write(Message),
 }
 
 pub(super) type ByNumber<T> = Box<dyn Fn(&Stranger, u64) -> T + Send + Sync>;
@@ -96,6 +108,40 @@ pub(super) async fn plan(stranger: &Stranger) -> Result<Plan> {
             let (slot, _) = large_block(stranger, money).await?[0];
             calls(move || GetBlockBySlot { ledger: money, slot })
         }
+        AttackKind::Batches => {
+            let (slot, _) = large_block(stranger, money).await?[0];
+            let call = request(GetBlockBySlot::NAME, json!([money, slot]));
+            Plan::Write(Message::new(&vec![call; Limits::default().batch_calls as usize].into()))
+        }
+        AttackKind::SmallCalls => Plan::Write(Message::new(&request(GetNetwork::NAME, json!([])))),
+        AttackKind::Discoveries => Plan::Write(Message::new(&request("rpc.discover", json!([])))),
+        AttackKind::Cancellations => {
+            let cancellation = stranger.key(0).wallet.cancel(stranger.network.name, BundleId::default());
+            Plan::Write(Message::new(&request(Cancel::NAME, json!([cancellation]))))
+        }
+        AttackKind::Subscriptions => {
+            Plan::Write(Message::new(&request(SubscribeHeaders::NAME, json!({ "ledger": money }))))
+        }
+        AttackKind::Malformed => {
+            let names = vec!["a"; FILLING_BYTES / r#""a","#.len()];
+            let bundle = json!({ "bundle": { "steps": [{ "accepts": names }] } });
+            Plan::Write(Message::new(&request(SendBundle::NAME, json!([bundle]))))
+        }
+        AttackKind::Unread => Plan::Write(Message::new(&json!({ "id": "a".repeat(FILLING_BYTES) })).unread()),
+        AttackKind::SoldOut => {
+            let market = attack.marketplace(shape).expect("the scenario was checked");
+            Plan::Send(signed(move |_, from, _| purchase_of_nothing(market, money, from).into()))
+        }
+        AttackKind::ManySigners => many_signers(stranger, money),
+        AttackKind::DustBundles => {
+            stranger.fund(attack.keys, &ledgers, FUNDS).await?;
+            Plan::Send(signed(move |_, from, _| {
+                ledgers
+                    .iter()
+                    .map(|&ledger| Step::transfer(ledger, from, Address(rand::random()), 1))
+                    .collect()
+            }))
+        }
     })
 }
 
@@ -113,6 +159,33 @@ fn calls<M: Method>(call: impl Fn() -> M + Send + Sync + 'static) -> Plan {
     Plan::Call(Box::new(move |connection| {
         let call = call();
         async move { connection.call_unparsed(&call).await }.boxed()
+    }))
+}
+
+fn request(method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params })
+}
+
+/// The purchase comes before its payment, so that it is the first to fail.
+fn purchase_of_nothing(market: Name, money: Name, from: Address) -> [Step; 2] {
+    let buy = Step::new(market, action::BUY_ITEM, from);
+    [Step { to: from, asset: Name::new("nothing"), amount: 1, payment: 2, ..buy }, payment(money, from)]
+}
+
+/// Each ledger of a bundle checks all its signatures, so the work is the product of the two.
+fn many_signers(stranger: &Stranger, money: Name) -> Plan {
+    let market = stranger.attack.marketplace(&stranger.scenario.network).expect("the scenario was checked");
+    let count = stranger.attack.size.map_or(MAX_STEPS, |size| size as usize).max(2);
+    let keys: Vec<_> = (0..count as u64).map(|number| stranger.key(number)).collect();
+    let others = stranger.network.ledgers.iter().filter(|it| ![market, money].contains(&it.name));
+    let others = others.chain(&stranger.network.ledgers).cycle();
+    let mut steps = Vec::from(purchase_of_nothing(market, money, keys[0].address));
+    steps[1].from = keys[1].address;
+    // Every kind of ledger has this action.
+    let revoke = |ledger, from| Step { to: from, ..Step::new(ledger, action::REVOKE, from) };
+    steps.extend(others.zip(&keys[2..]).map(|(ledger, key)| revoke(ledger.name, key.address)));
+    Plan::Send(Box::new(move |stranger, _| {
+        stranger.sign_jointly(&keys, stranger.bundle(steps.clone())).signed
     }))
 }
 

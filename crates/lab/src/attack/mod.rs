@@ -6,6 +6,7 @@
 //! The strangers have threads of their own, so that the honest driver keeps its pace. Every transaction
 //! that they send is in the record, so the check makes no allowance for them.
 
+mod bare;
 mod kinds;
 mod stranger;
 mod strike;

@@ -9,8 +9,10 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sb_audit::{Flaw, Sent};
 use sb_client::{Client, Connection};
-use sb_protocol::{Address, Bundle, BundleId, Name, Network, Salt, Status, Step, Wallet, action};
-use tokio::net::TcpSocket;
+use sb_protocol::{
+    Address, Bundle, BundleId, Name, Network, Salt, SignedBundle, Status, Step, Wallet, action, eip712,
+};
+use tokio::net::{TcpSocket, TcpStream};
 
 use super::tally::Tally;
 use crate::{
@@ -93,15 +95,20 @@ impl Stranger {
 
     /// Opens the attack's connection `number`. They take turns at the gateways and at the addresses.
     pub(super) async fn connect(&self, number: u16) -> Result<Connection> {
+        let stream = self.dial(number).await?;
+        stream.set_nodelay(true)?;
+        Ok(Connection::over(&stream.peer_addr()?.to_string(), stream).await?)
+    }
+
+    /// The same, with nothing said on it yet.
+    pub(super) async fn dial(&self, number: u16) -> Result<TcpStream> {
         let url = &self.gateway_urls[usize::from(number) % self.gateway_urls.len()];
-        let Some(own) = number.checked_rem(self.attack.addresses) else {
-            return Ok(Connection::open(url).await?);
-        };
-        let [high, low] = own.to_be_bytes();
         let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::new(127, 1 + (self.place % 250) as u8, high, low), 0).into())?;
+        if let Some([high, low]) = number.checked_rem(self.attack.addresses).map(u16::to_be_bytes) {
+            socket.bind((Ipv4Addr::new(127, 1 + (self.place % 250) as u8, high, low), 0).into())?;
+        }
         let gateway: SocketAddr = url.rsplit('/').next().unwrap_or(url).parse()?;
-        Ok(Connection::over(url, socket.connect(gateway).await?).await?)
+        Ok(socket.connect(gateway).await?)
     }
 
     /// A bundle that is unlike any other.
@@ -112,12 +119,19 @@ impl Stranger {
 
     /// Signs a bundle, and puts it in the record.
     pub(super) fn sign(&self, signer: &Key, bundle: Bundle) -> Sent {
-        let is_forged = bundle.steps.iter().any(|step| step.from != signer.address);
+        self.sign_jointly(std::slice::from_ref(signer), bundle)
+    }
+
+    /// The same with several `signers`, in the order of their steps.
+    pub(super) fn sign_jointly(&self, signers: &[Key], bundle: Bundle) -> Sent {
+        let is_forged = !bundle.signers().into_iter().eq(signers.iter().map(|signer| signer.address));
+        let digest = eip712::bundle_digest(&bundle);
+        let signatures = signers.iter().map(|signer| signer.wallet.sign_digest(&digest)).collect();
         let sent = Sent {
             id: Sent::id_of(&bundle, &self.network),
             sent_ms: now_us() / 1000,
             flaw: is_forged.then_some(Flaw::BadSignature),
-            signed: signer.wallet.sign(bundle),
+            signed: SignedBundle { bundle, signatures },
         };
         self.tally().record.sent(&sent);
         sent

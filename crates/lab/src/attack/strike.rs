@@ -14,10 +14,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{kinds::Plan, stranger::Stranger};
+use super::{bare, kinds::Plan, stranger::Stranger};
 use crate::clock::{Schedule, now_us, sleep_until};
 
-const TICK: Duration = Duration::from_millis(20);
+pub(super) const TICK: Duration = Duration::from_millis(20);
 const MAX_BUNDLES_IN_A_CALL: usize = 250;
 /// With this many calls of one connection unanswered, what falls due is left out.
 const MAX_UNANSWERED: usize = 1_024;
@@ -34,7 +34,12 @@ pub(super) async fn run(stranger: Arc<Stranger>, plan: Arc<Plan>, schedule: Sche
     stranger.tally().figures.due = (span_us[1].saturating_sub(span_us[0]) as f64 / 1e6 * attack.rate) as u64;
     let mut tasks = JoinSet::new();
     for connection in 0..attack.connections {
-        tasks.spawn(pour(stranger.clone(), plan.clone(), connection, span_us));
+        match &*plan {
+            Plan::Write(message) => {
+                tasks.spawn(bare::pour(stranger.clone(), message.clone(), connection, span_us))
+            }
+            _ => tasks.spawn(pour(stranger.clone(), plan.clone(), connection, span_us)),
+        };
         if matches!(*plan, Plan::SendAndWatch(_)) {
             tasks.spawn(watch(stranger.clone(), connection, span_us[1]));
         }
@@ -70,6 +75,7 @@ async fn pour(stranger: Arc<Stranger>, plan: Arc<Plan>, number: u16, [from_us, u
                     yield_now().await;
                 }
             }
+            Plan::Write(_) => unreachable!("it needs no client"),
             Plan::Call(call) => {
                 for _ in due.iter().take(room) {
                     calls.spawn(count(stranger.clone(), call(connection.clone())));

@@ -41,6 +41,26 @@ pub enum AttackKind {
     Receipts,
     /// `sb_getBlock` for such a block.
     Blocks,
+    /// JSON-RPC batches of those.
+    Batches,
+    /// `sb_getNetwork`, whose answer is far longer than the call.
+    SmallCalls,
+    /// The same with `rpc.discover`.
+    Discoveries,
+    /// Cancellations of a bundle that does not exist.
+    Cancellations,
+    /// Subscriptions to a ledger's headers.
+    Subscriptions,
+    /// Transactions that are as long as a request may be, and malformed at their very end.
+    Malformed,
+    /// Calls with ids as long as that, whose answers are hardly read.
+    Unread,
+    /// Bundles from empty keys that buy what is not listed, and so fail as `sold_out`.
+    SoldOut,
+    /// The same with a step on every ledger, each signed by another key.
+    ManySigners,
+    /// Bundles that pay a fresh address on each of two ledgers.
+    DustBundles,
 }
 
 /// Strangers who try to harm the other clients, through the public API alone.
@@ -73,7 +93,7 @@ pub struct Attack {
     pub on: Vec<Name>,
     /// The numbered event whose seats a heavy single or simulation hands on.
     pub event: Option<Name>,
-    /// The seats in a heavy transaction, or the transactions in a large block.
+    /// The seats in a heavy transaction, the transactions in a large block, or the signers of a bundle.
     pub size: Option<u32>,
     /// For how long its transactions live.
     #[serde(default = "Attack::default_expires_s")]
@@ -106,9 +126,19 @@ impl Attack {
         scenario.events.iter().find(|event| Some(event.name) == self.event)
     }
 
-    /// The ledgers with balances that it aims at: up to three if its bundles conflict, and else one.
+    /// The ledgers with balances that it aims at: up to three if its bundles conflict, and else as many as it needs.
     pub fn money_ledgers(&self, shape: &Shape) -> Vec<Name> {
-        self.aimed_at(shape, &[kind::PAYMENTS, kind::LOYALTY], if self.conflicts() { 3 } else { 1 })
+        let count = if self.conflicts() { 3 } else { self.least_money_ledgers() };
+        self.aimed_at(shape, &[kind::PAYMENTS, kind::LOYALTY], count)
+    }
+
+    fn least_money_ledgers(&self) -> usize {
+        if self.conflicts() || self.kind == AttackKind::DustBundles { 2 } else { 1 }
+    }
+
+    /// The marketplace that it aims at.
+    pub fn marketplace(&self, shape: &Shape) -> Option<Name> {
+        self.aimed_at(shape, &[kind::MARKETPLACE], 1).first().copied()
     }
 
     /// The ticketing ledger that it aims at.
@@ -129,7 +159,10 @@ impl Attack {
 
     /// `place` is its own among the scenario's attacks.
     pub(super) fn check(&self, scenario: &Scenario, place: usize) -> Result<(), BadScenario> {
-        use AttackKind::{Blocks, HeavyBundles, HeavySimulations, HeavySingles, NewEvents, Receipts};
+        use AttackKind::{
+            Batches, Blocks, HeavyBundles, HeavySimulations, HeavySingles, ManySigners, NewEvents, Receipts,
+            SoldOut,
+        };
         let shape = &scenario.network;
         require(!self.name.is_empty(), "name", "is empty")?;
         require(self.rate > 0.0 && self.rate <= MAX_RATE, "rate", "must be a number above 0")?;
@@ -146,15 +179,19 @@ impl Attack {
             (HeavyBundles | HeavySingles | HeavySimulations, Some(size)) => {
                 within("size", size, Self::MAX_SEATS)?
             }
-            (Receipts | Blocks, Some(size)) => within("size", size, 1_000_000)?,
+            (Receipts | Blocks | Batches, Some(size)) => within("size", size, 1_000_000)?,
+            (ManySigners, Some(size)) => within("size", size, MAX_STEPS as u32)?,
             _ => require(false, "size", "this kind of attack has none")?,
         }
         require(self.on.iter().all(|&name| shape.has_ledger(name)), "on", "names no ledger of this network")?;
-        let least = if self.conflicts() { 2 } else { 1 };
+        let least = self.least_money_ledgers();
         let has_money = self.money_ledgers(shape).len() >= least;
         require(has_money, "on", format!("it needs {least} of the payments and loyalty ledgers"))?;
         if matches!(self.kind, HeavyBundles | NewEvents) {
             require(self.ticketing_ledger(shape).is_some(), "do", "it needs a ticketing ledger")?;
+        }
+        if matches!(self.kind, SoldOut | ManySigners) {
+            require(self.marketplace(shape).is_some(), "do", "it needs a marketplace")?;
         }
         if matches!(self.kind, HeavySingles | HeavySimulations) {
             // Each attack buys seats of its own, by its place.
