@@ -2,9 +2,9 @@
 //! bounded by it.
 //!
 //! An ordinary step weighs 1. A unit of weight touches at most [`KEYS_PER_WEIGHT`] keys, is encoded in
-//! at most [`BYTES_PER_WEIGHT`], and needs at most one signature checked.
+//! at most [`BYTES_PER_WEIGHT`], and needs at most one signature checked by any group, and two by all together.
 
-use crate::{Bundle, Name, Step};
+use crate::{Bundle, MAX_STEPS, Name, Step};
 
 /// The most that one bundle may weigh.
 pub const MAX_WEIGHT: usize = 200;
@@ -23,9 +23,18 @@ impl Step {
 }
 
 impl Bundle {
-    /// The weight of all its steps. Even a bundle with none costs something to turn down.
+    /// The weight of all its steps and signatures. Even a bundle with none costs something to turn down.
     pub fn weight(&self) -> usize {
-        self.steps.iter().map(Step::weight).sum::<usize>().max(1)
+        (self.steps.iter().map(Step::weight).sum::<usize>() + self.weight_of_signatures()).max(1)
+    }
+
+    /// Each ledger checks every signature, so each further signer weighs one for each further ledger.
+    fn weight_of_signatures(&self) -> usize {
+        // A bundle is weighed before it is checked, and with too many steps these searches would be slow.
+        if self.steps.len() > MAX_STEPS || self.steps.iter().all(|step| step.from == self.steps[0].from) {
+            return 0;
+        }
+        (self.signers().len() - 1) * (self.ledgers().len() - 1)
     }
 
     /// The weight of its steps on `ledger`.

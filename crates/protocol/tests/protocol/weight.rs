@@ -37,6 +37,20 @@ fn weight_bounds_the_longest_encoding() {
 }
 
 #[test]
+fn weight_bounds_the_signatures_that_the_whole_network_checks() {
+    for (signers, ledgers) in (1..=16).flat_map(|signers| (1..=16).map(move |ledgers| (signers, ledgers))) {
+        let step = |at: u8| {
+            let ledger = Name::new(&format!("payments-{}", at % ledgers));
+            Step::transfer(ledger, Address([at % signers; 20]), Address([7; 20]), 1)
+        };
+        let bundle = Bundle { steps: (0..signers.max(ledgers)).map(step).collect(), ..single() };
+        // Each of its ledgers checks them all, and so does its builder.
+        let checks = usize::from(signers) * usize::from(ledgers + u8::from(ledgers > 1));
+        assert!(checks <= 2 * bundle.weight(), "{signers} signers on {ledgers} ledgers");
+    }
+}
+
+#[test]
 fn no_mix_of_heavy_transactions_fills_a_queue_for_ordinary_ones() {
     let (bound, mut load) = (100_000, Load::<4>::default());
     for weight in (5..=MAX_WEIGHT).rev() {
