@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Timing, sabotage::Bug};
+use sb_protocol::{BundleId, Name, Timing, Veto, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, CallId, Core, Request, Response};
 
 use super::{
@@ -351,7 +351,8 @@ impl Round {
             return;
         };
         self.caps.kept_up(ledger);
-        self.admission.left_over(ledger, vote.vetoes().len());
+        // Any other veto fails its bundle, which then takes no room from new ones.
+        self.admission.left_over(ledger, vote.vetoes().iter().filter(|it| it.1 == Veto::NotNow).count());
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.take_blocked_on(ledger);
         for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {

@@ -26,6 +26,8 @@ pub(crate) struct Ledger {
     pub(crate) cut_ms: u64,
     /// Whether another group's open link holds all its money.
     pub(crate) is_held: bool,
+    /// Whether its state is at its cap, and every part would add to it.
+    pub(crate) is_full: bool,
     /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
     /// The offset of its slot numbers, as its pulses give it, and as it is in the present slot.
@@ -52,6 +54,7 @@ impl Ledger {
             is_up: true,
             cut_ms: 0,
             is_held: false,
+            is_full: false,
             ahead_ms: 0,
             slot_offsets: (0, 0),
             vote_ms: 0,
@@ -158,6 +161,11 @@ impl Ledger {
                 };
                 let views = keys.iter().map(view).collect();
                 Response::Base { base: Base { slot, ..Base::default() }, views }
+            }
+            Request::Offer { base, ref parts } if self.is_full => {
+                let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
+                let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
+                Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
             }
             Request::Offer { base, ref parts } => {
                 let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));

@@ -131,3 +131,15 @@ fn a_ledger_whose_time_is_ahead_does_not_fill_the_line() {
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
 }
+
+#[test]
+fn bundles_that_fail_at_a_ledgers_cap_do_not_close_it_to_the_rest() {
+    let ([full, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(full).is_full = true;
+    for _ in 0..5 {
+        stage.wait_until(500);
+        assert_eq!(stage.pending(), 0);
+        assert!(stage.save_many([full, b], 4_200).iter().all(Result::is_ok));
+        stage.wait_until(0);
+    }
+}
