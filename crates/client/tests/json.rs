@@ -62,3 +62,13 @@ fn an_overlong_array_is_kept_only_as_far_as_it_takes_to_refuse_it() {
     let call: GetStatuses = from_str(&json!([vec![ID; 3 * MAX_ITEMS]]).to_string()).unwrap();
     assert_eq!(call.ids.len(), MAX_ITEMS + 1);
 }
+
+#[test]
+fn of_a_malformed_bundle_only_the_complaint_is_kept() {
+    let long = json!({ "bundle": { "steps": [{ "accepts": vec!["a"; 100_000] }] } }).to_string();
+    let kept: sb_client::Submission = from_str(&long).unwrap();
+    assert!(to_value(&kept).unwrap().to_string().len() < 300);
+    assert!(
+        matches!(kept.parse(), Err(sb_protocol::Refusal::Malformed { detail }) if detail.contains("ledger"))
+    );
+}

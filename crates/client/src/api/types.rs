@@ -17,9 +17,10 @@ use super::complaint;
 pub enum Submission {
     /// One that has the right shape.
     Signed(SignedBundle),
-    /// Any JSON. A client may write its bundles out beforehand. A server keeps as this what it cannot
-    /// parse, so that one malformed bundle does not fail its neighbours.
+    /// Any JSON. A client may write its bundles out beforehand.
     Json(Box<RawValue>),
+    /// What was wrong with one that a server could not parse. It does not fail its neighbours.
+    Malformed(String),
 }
 
 impl Submission {
@@ -27,9 +28,13 @@ impl Submission {
     pub fn parse(self) -> Result<SignedBundle, Refusal> {
         match self {
             Self::Signed(bundle) => Ok(bundle),
-            Self::Json(json) => serde_json::from_str(json.get())
-                .map_err(|error| Refusal::Malformed { detail: complaint(&error) }),
+            Self::Json(json) => Self::parsed(&json).parse(),
+            Self::Malformed(detail) => Err(Refusal::Malformed { detail }),
         }
+    }
+
+    fn parsed(json: &RawValue) -> Self {
+        serde_json::from_str(json.get()).map_or_else(|error| Self::Malformed(complaint(&error)), Self::Signed)
     }
 }
 
@@ -41,8 +46,7 @@ impl From<SignedBundle> for Submission {
 
 impl<'de> Deserialize<'de> for Submission {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let json = Box::<RawValue>::deserialize(deserializer)?;
-        Ok(serde_json::from_str(json.get()).map_or(Self::Json(json), Self::Signed))
+        Ok(Self::parsed(&Box::<RawValue>::deserialize(deserializer)?))
     }
 }
 

@@ -12,7 +12,7 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use jsonrpsee::{
     Methods,
-    core::BoxError,
+    core::{BoxError, middleware::RpcServiceBuilder},
     server::{
         BatchRequestConfig, HttpBody, HttpRequest, HttpResponse, PingConfig, ServerConfig, ServerHandle,
         StopHandle, TowerServiceBuilder, stop_channel, ws::is_upgrade_request,
@@ -30,6 +30,7 @@ use tower::{Service, layer::util::Identity};
 
 use super::{
     Limits, RpcConfig,
+    batches::BoundedBatches,
     desk::{Counter, Desk},
     methods,
     seats::{Seat, Seats},
@@ -163,8 +164,10 @@ impl Server {
                 self.page(request.uri().path()).await?
             }
             _ => {
-                request.extensions_mut().insert(session);
-                let json_rpc = self.json_rpc.clone();
+                request.extensions_mut().insert(session.clone());
+                let batches = move |service| BoundedBatches { service, session: session.clone() };
+                let json_rpc =
+                    self.json_rpc.clone().set_rpc_middleware(RpcServiceBuilder::new().layer_fn(batches));
                 json_rpc.build(self.methods.clone(), self.running.0.clone()).call(request).await?
             }
         };

@@ -9,6 +9,7 @@
 //!                  └── pages
 //! ```
 
+mod batches;
 mod config;
 mod desk;
 mod door;

@@ -27,6 +27,8 @@ use super::{
 
 /// What even the smallest call holds: its task, and its entries in the gateway.
 pub(super) const LEAST_CALL_BYTES: u32 = 4 << 10;
+/// The JSON-RPC batches of one connection that run at a time.
+const MAX_BATCHES: usize = 4;
 
 /// What a connection's socket, calls and subscriptions share.
 pub(super) struct Session {
@@ -37,6 +39,8 @@ pub(super) struct Session {
     /// Whether the socket is full because the client does not read.
     pub(super) stalled: watch::Sender<bool>,
     unanswered_bytes: Semaphore,
+    /// Room for the batches that are under way.
+    pub(super) batches: Semaphore,
     room: Room,
     /// A connection counts until its calls have ended too, or a client could leave any number behind.
     seat: Seat,
@@ -50,6 +54,7 @@ impl Session {
             uncharged_bytes: AtomicUsize::new(0),
             stalled: watch::Sender::new(false),
             unanswered_bytes: Semaphore::new(limits.unanswered_bytes as usize),
+            batches: Semaphore::new(MAX_BATCHES),
             room: Room::of_connection(),
             seat,
         }
@@ -88,11 +93,20 @@ impl Session {
         {
             return self.call(call).await.map(|output| json(&output));
         }
+        self.long_json(async { self.counter.call(self.origin, call.into(), Vec::new()).await.map(M::output) })
+            .await
+    }
+
+    /// Takes turns to get something that is far longer than the call for it, and to write it as JSON.
+    pub(super) async fn long_json<T: Serialize + Send + 'static>(
+        &self,
+        getting: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<Box<RawValue>, ApiError> {
         let _connection = turns::for_block([&self.room]).await;
         // A client that does not read must hold nothing of its address's.
         self.until_flowing().await;
         let _address = turns::for_block([&self.seat.room]).await;
-        let output = self.counter.call(self.origin, call.into(), Vec::new()).await.map(M::output)?;
+        let output = getting.await?;
         let _gateway = turns::for_block([&self.counter.room]).await;
         spawn_blocking(move || json(&output)).await.or(Err(ApiError::Unavailable))
     }

@@ -4,7 +4,7 @@ use std::{
     io,
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -17,11 +17,15 @@ use tokio::{
 use super::{Limits, session::Session};
 
 /// A TCP stream that tells its [`Session`] what it reads, and when it is full.
+///
+/// While it is full it reads nothing, since even a message that is no call gets an answer.
 pub(super) struct Socket {
     stream: TcpStream,
     session: Arc<Session>,
     silence: Patience,
     stall: Patience,
+    /// Who waits for the stall to end, to read again.
+    reader: Option<Waker>,
 }
 
 /// Runs out once an operation has been pending for too long.
@@ -46,6 +50,7 @@ impl Patience {
             self.timer.as_mut().reset(Instant::now() + self.limit);
         }
         ready!(self.timer.as_mut().poll(context));
+        self.is_running = false;
         Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
     }
 }
@@ -53,7 +58,7 @@ impl Patience {
 impl Socket {
     pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits) -> Self {
         let (silence, stall) = (Patience::new(limits.silence_ms), Patience::new(limits.stall_ms));
-        Self { stream, session, silence, stall }
+        Self { stream, session, silence, stall, reader: None }
     }
 }
 
@@ -70,6 +75,10 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.stall.is_running {
+            self.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
         let filled = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.session.uncharged_bytes.fetch_add(buffer.filled().len() - filled, Relaxed);
@@ -80,14 +89,18 @@ impl AsyncRead for Socket {
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
-        if poll.is_pending() != self.stall.is_running {
+        let was_stalled = self.stall.is_running;
+        let poll = self.stall.bound(context, poll);
+        if poll.is_pending() != was_stalled {
             self.session.stalled.send_replace(poll.is_pending());
         }
-        let poll = self.stall.bound(context, poll);
         if let Poll::Ready(Err(_)) = poll {
             // The reader has to end too, and the kernel to drop what the client never took.
             let _ = self.stream.set_zero_linger();
             let _ = rustix::net::shutdown(&self.stream, rustix::net::Shutdown::Both);
+        }
+        if let Some(reader) = self.reader.take_if(|_| poll.is_ready()) {
+            reader.wake();
         }
         poll
     }

@@ -47,6 +47,8 @@ fn add<S: Subscription, Serving>(
             let (session, subscriber) = (Session::of(&it).clone(), Subscriber(pending));
             async move {
                 let call = session.admit().and_then(|_| parse(&params));
+                // They may be padded to the longest request, and a subscription lasts.
+                drop(params);
                 let Some((call, subscriber)) = subscriber.unless_failed(call).await else { return Ok(()) };
                 serve(session, call, subscriber)
                     .await

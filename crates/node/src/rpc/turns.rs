@@ -1,4 +1,4 @@
-//! Makes costly calls take turns, so that no client can keep the gateway's threads to itself.
+//! Makes calls take turns, so that no client can keep the gateway's threads to itself.
 //!
 //! A call needs room from its connection, then from its address, then from the gateway. Each is
 //! first come, first served, so the connections of an address take turns, and so do the addresses.
@@ -7,30 +7,32 @@ use sb_client::api::{MAX_ITEMS, Request};
 use sb_protocol::KEYS_PER_WEIGHT;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A call with no more items than this costs the gateway's thread less than it cost to parse.
+/// A call with no more items than this is *small*, and does not wait behind those with many.
 const FEW_ITEMS: usize = 16;
 
 /// The room of one connection, of one address, or of the whole gateway.
 pub(super) struct Room {
     /// For the ids and keys of calls that the gateway's thread has yet to take.
     items: Semaphore,
+    /// For the small calls that it has yet to take.
+    calls: Semaphore,
     /// For whole blocks and certificates, which are large though the requests for them are small.
     blocks: Semaphore,
 }
 
 impl Room {
     pub(super) fn of_connection() -> Self {
-        Self { items: Semaphore::new(MAX_ITEMS), blocks: Semaphore::new(4) }
+        Self { items: Semaphore::new(MAX_ITEMS), calls: Semaphore::new(32), blocks: Semaphore::new(4) }
     }
 
     pub(super) fn of_address() -> Self {
-        Self { items: Semaphore::new(2 * MAX_ITEMS), blocks: Semaphore::new(32) }
+        Self { items: Semaphore::new(2 * MAX_ITEMS), calls: Semaphore::new(128), blocks: Semaphore::new(32) }
     }
 
     /// Its blocks are those being written as JSON. The reads are bounded for each group instead, so
     /// that one that is down holds up no others.
     pub(super) fn of_gateway() -> Self {
-        Self { items: Semaphore::new(4 * MAX_ITEMS), blocks: Semaphore::new(2) }
+        Self { items: Semaphore::new(4 * MAX_ITEMS), calls: Semaphore::new(256), blocks: Semaphore::new(2) }
     }
 }
 
@@ -40,6 +42,7 @@ pub(super) type Held<'a> = Vec<SemaphorePermit<'a>>;
 /// Waits for room for the items of `request`. Sends need none: the door turns them away instead.
 pub(super) async fn for_items<'a>(rooms: [&'a Room; 3], request: &Request) -> Held<'a> {
     let items = match request {
+        Request::SendBundle(_) | Request::SendBundles(_) => return Held::new(),
         Request::GetStatuses(it) => it.ids.len(),
         Request::WatchOutcomes(it) => it.ids.len(),
         Request::GetValues(it) => it.keys.len(),
@@ -47,7 +50,7 @@ pub(super) async fn for_items<'a>(rooms: [&'a Room; 3], request: &Request) -> He
         _ => 0,
     };
     if items <= FEW_ITEMS {
-        return Held::new();
+        return hold(rooms.map(|room| &room.calls), 1).await;
     }
     hold(rooms.map(|room| &room.items), items.min(MAX_ITEMS) as u32).await
 }

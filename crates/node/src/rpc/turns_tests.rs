@@ -3,7 +3,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use sb_client::api::GetStatuses;
+use sb_client::api::{GetNetwork, GetStatuses};
 
 use super::*;
 
@@ -33,4 +33,15 @@ fn a_connection_leaves_room_to_its_address_and_an_address_to_the_others() {
     assert!(enter(&third, &other_address, &full).is_some());
     drop(held);
     assert!(enter(&third, &address, &full).is_some());
+}
+
+#[test]
+fn the_smallest_calls_take_turns_too() {
+    let (flood, other) = (Room::of_connection(), Room::of_connection());
+    let (address, gateway, call) = (Room::of_address(), Room::of_gateway(), GetNetwork {}.into());
+    let enter = |connection| at_once(for_items([connection, &address, &gateway], &call));
+
+    let held: Vec<_> = (0..1_000).map_while(|_| enter(&flood)).collect();
+    assert!((1..200).contains(&held.len()), "{} are ahead of everyone else's", held.len());
+    assert!(enter(&other).is_some());
 }

@@ -129,6 +129,26 @@ async fn a_client_that_does_not_read_is_cut_off() {
 }
 
 #[tokio::test]
+async fn a_client_that_does_not_read_is_not_read_either() {
+    let port = Port::with_limits(Limits { stall_ms: 3_000, ..Limits::default() }).await;
+    // Its answer repeats its id, and it is no call, so it counts against no bound on those.
+    let megabyte = frame(&json!({ "id": "a".repeat(1 << 20) }).to_string());
+    let (mut deaf, mut taken) = (port.bare_websocket().await, 0);
+    while at_last(deaf.write_all(&megabyte)).await.is_ok() {
+        taken += 1;
+        assert!(taken < 256, "the gateway keeps an answer to each");
+    }
+}
+
+#[tokio::test]
+async fn the_answer_to_a_batch_is_no_longer_than_a_request() {
+    let port = Port::with_limits(Limits { batch_calls: 1_000, ..Limits::default() }).await;
+    let batch = |count| format!("[{}]", vec![call("rpc.discover", json!([])); count].join(","));
+    assert_eq!(port.post(&batch(2)).await.as_array().unwrap().len(), 2);
+    assert_eq!(port.post(&batch(200)).await["error"]["code"], -32011);
+}
+
+#[tokio::test]
 async fn a_client_that_was_cut_off_with_calls_under_way_frees_its_place() {
     let port = Port::with_limits(Limits { stall_ms: 200, connections: 1, ..Limits::default() }).await;
     let (mut deaf, calls) = (port.bare_websocket().await, frame(&call("rpc.discover", json!([]))).repeat(20));

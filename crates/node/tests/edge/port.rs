@@ -135,8 +135,7 @@ pub(crate) fn call(method: &str, params: Value) -> String {
     json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
 }
 
-/// A short text frame, with a mask of zeros.
+/// A text frame, with a mask of zeros.
 pub(crate) fn frame(text: &str) -> Vec<u8> {
-    assert!(text.len() < 126);
-    [&[0x81, 0x80 | text.len() as u8, 0, 0, 0, 0], text.as_bytes()].concat()
+    [&[0x81, 0xff][..], &(text.len() as u64).to_be_bytes(), &[0; 4], text.as_bytes()].concat()
 }

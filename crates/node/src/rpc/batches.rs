@@ -1,0 +1,76 @@
+//! Bounds what JSON-RPC batches hold.
+//!
+//! A batch keeps its answers until it has them all. Nothing is written meanwhile, so a full socket
+//! cannot slow it down, as it does single calls.
+
+use std::sync::Arc;
+
+use jsonrpsee::{
+    BatchResponseBuilder, MethodResponse,
+    core::middleware::{Batch, BatchEntry, Notification, Request, RpcServiceT},
+    types::Id,
+};
+use sb_client::api::MAX_REQUEST_BYTES;
+
+use super::session::Session;
+
+/// Runs a few of one connection's batches at a time, and ends one whose answer grows longer than a request may be.
+#[derive(Clone)]
+pub(super) struct BoundedBatches<S> {
+    pub(super) service: S,
+    pub(super) session: Arc<Session>,
+}
+
+impl<S> RpcServiceT for BoundedBatches<S>
+where
+    S: RpcServiceT<MethodResponse = MethodResponse> + Clone + Send + Sync + 'static,
+{
+    type BatchResponse = MethodResponse;
+    type MethodResponse = MethodResponse;
+    type NotificationResponse = S::NotificationResponse;
+
+    fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        self.service.call(request)
+    }
+
+    fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
+        let Self { service, session } = self.clone();
+        async move {
+            let _charge = match session.admit() {
+                Ok(charge) => charge,
+                Err(error) => return MethodResponse::error(Id::Null, error),
+            };
+            let _turn = session.batches.acquire().await.expect("it is never closed");
+            let mut answers = BatchResponseBuilder::new_with_limit(MAX_REQUEST_BYTES as usize);
+            let mut has_notification = false;
+            for entry in batch {
+                let answer = match entry {
+                    Ok(BatchEntry::Call(request)) => service.call(request).await,
+                    // No method takes notifications.
+                    Ok(BatchEntry::Notification(_)) => {
+                        has_notification = true;
+                        continue;
+                    }
+                    Err(invalid) => {
+                        let (error, id) = invalid.into_parts();
+                        MethodResponse::error(id, error)
+                    }
+                };
+                if let Err(too_long) = answers.append(answer) {
+                    return too_long;
+                }
+            }
+            if answers.is_empty() && has_notification {
+                return MethodResponse::notification();
+            }
+            MethodResponse::from_batch(answers.finish())
+        }
+    }
+
+    fn notification<'a>(
+        &self,
+        it: Notification<'a>,
+    ) -> impl Future<Output = S::NotificationResponse> + Send + 'a {
+        self.service.notification(it)
+    }
+}
