@@ -58,7 +58,11 @@ fn superbuilder(command: &str, more_tables: &str, arguments: &[&str]) -> (Output
 
 /// The report of a run that kept every promise, lost nothing, and got some of each kind through.
 fn passing_run(duration_s: u32, more_tables: &str) -> Value {
-    let (output, report) = superbuilder("run", more_tables, &["--set", &format!("duration_s={duration_s}")]);
+    passing_run_with(more_tables, &["--set", &format!("duration_s={duration_s}")])
+}
+
+fn passing_run_with(more_tables: &str, arguments: &[&str]) -> Value {
+    let (output, report) = superbuilder("run", more_tables, arguments);
     assert_eq!(output.status.code(), Some(0));
     assert_eq!((&report["ok"], &report["violations"]), (&true.into(), &Value::Array(Vec::new())));
     assert_eq!(report["warnings"], Value::Array(Vec::new()), "each fault struck, and each node recovered");
@@ -277,7 +281,7 @@ fn every_kind_of_attack_is_made_and_costs_the_honest_nothing_but_time() {
         tables +=
             &format!("[[attack]]\nname = '{kind}'\ndo = '{kind}'\nrate = 20\nconnections = 2\n{more}\n");
     }
-    let report = passing_run(5, &tables);
+    let report = passing_run_with(&tables, &["--set", "duration_s=5", "--set", "network.marketplace=1"]);
     for (kind, _, figure) in attacks {
         assert!(count(&report["attacks"][kind][figure]) > 0, "{kind}: {}", report["attacks"][kind]);
     }
