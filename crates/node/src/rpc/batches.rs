@@ -40,7 +40,7 @@ where
                 Ok(charge) => charge,
                 Err(error) => return MethodResponse::error(Id::Null, error),
             };
-            let _turn = session.batches.acquire().await.expect("it is never closed");
+            let _turn = session.line.wait(session.batches.acquire()).await.expect("it is never closed");
             let mut answers = BatchResponseBuilder::new_with_limit(MAX_REQUEST_BYTES as usize);
             let mut has_notification = false;
             for entry in batch {

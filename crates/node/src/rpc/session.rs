@@ -22,7 +22,7 @@ use super::{
     Limits,
     desk::Counter,
     seats::Seat,
-    turns::{self, Room},
+    turns::{self, Line, Room},
 };
 
 /// What even the smallest call holds: its task, and its entries in the gateway.
@@ -41,6 +41,7 @@ pub(super) struct Session {
     unanswered_bytes: Semaphore,
     /// Room for the batches that are under way.
     pub(super) batches: Semaphore,
+    pub(super) line: Line,
     room: Room,
     /// A connection counts until its calls have ended too, or a client could leave any number behind.
     seat: Seat,
@@ -55,6 +56,7 @@ impl Session {
             stalled: watch::Sender::new(false),
             unanswered_bytes: Semaphore::new(limits.unanswered_bytes as usize),
             batches: Semaphore::new(MAX_BATCHES),
+            line: Line::default(),
             room: Room::of_connection(),
             seat,
         }
@@ -82,7 +84,8 @@ impl Session {
     pub(super) async fn call<M: Method>(&self, call: M) -> Result<M::Output, ApiError> {
         let request = call.into();
         self.until_flowing().await;
-        let held = turns::for_items([&self.room, &self.seat.room, &self.counter.room], &request).await;
+        let rooms = [&self.room, &self.seat.room, &self.counter.room];
+        let held = self.line.wait(turns::for_items(rooms, &request)).await;
         self.counter.call(self.origin, request, held).await.map(M::output)
     }
 
@@ -102,7 +105,7 @@ impl Session {
         &self,
         getting: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<Box<RawValue>, ApiError> {
-        let _connection = turns::for_block([&self.room]).await;
+        let _connection = self.line.wait(turns::for_block([&self.room])).await;
         // A client that does not read must hold nothing of its address's.
         self.until_flowing().await;
         let _address = turns::for_block([&self.seat.room]).await;

@@ -18,7 +18,8 @@ use super::{Limits, session::Session};
 
 /// A TCP stream that tells its [`Session`] what it reads, and when it is full.
 ///
-/// While it is full it reads nothing, since even a message that is no call gets an answer.
+/// While it is full it reads nothing, since even a message that is no call gets an answer. Nor does it
+/// while many calls wait for their turns.
 pub(super) struct Socket {
     stream: TcpStream,
     session: Arc<Session>,
@@ -79,6 +80,7 @@ impl AsyncRead for Socket {
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
+        ready!(self.session.line.poll_room(context));
         let filled = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.session.uncharged_bytes.fetch_add(buffer.filled().len() - filled, Relaxed);

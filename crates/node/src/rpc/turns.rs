@@ -3,12 +3,19 @@
 //! A call needs room from its connection, then from its address, then from the gateway. Each is
 //! first come, first served, so the connections of an address take turns, and so do the addresses.
 
+use std::{
+    sync::{Mutex, MutexGuard},
+    task::{Context, Poll, Waker},
+};
+
 use sb_client::api::{MAX_ITEMS, Request};
 use sb_protocol::KEYS_PER_WEIGHT;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A call with no more items than this is *small*, and does not wait behind those with many.
 const FEW_ITEMS: usize = 16;
+/// A connection with this many calls waiting for their turns is not read. Each holds far more memory than it took to send.
+const MAX_WAITING: usize = 1_024;
 
 /// The room of one connection, of one address, or of the whole gateway.
 pub(super) struct Room {
@@ -66,6 +73,54 @@ async fn hold<const N: usize>(semaphores: [&Semaphore; N], count: u32) -> Held<'
         held.push(semaphore.acquire_many(count).await.expect("it is never closed"));
     }
     held
+}
+
+/// One connection's calls that wait for their turns.
+#[derive(Default)]
+pub(super) struct Line(Mutex<Waiting>);
+
+#[derive(Default)]
+struct Waiting {
+    calls: usize,
+    reader: Option<Waker>,
+}
+
+/// A call's place in a [`Line`], which it leaves when this is dropped.
+struct Place<'a>(&'a Line);
+
+impl Line {
+    /// Counts a call for as long as it waits for its `turn`.
+    pub(super) async fn wait<T>(&self, turn: impl Future<Output = T>) -> T {
+        self.waiting().calls += 1;
+        let _place = Place(self);
+        turn.await
+    }
+
+    /// Ready once there is room for more calls.
+    pub(super) fn poll_room(&self, context: &Context) -> Poll<()> {
+        let mut waiting = self.waiting();
+        if waiting.calls < MAX_WAITING {
+            return Poll::Ready(());
+        }
+        waiting.reader = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Waiting> {
+        self.0.lock().expect("a panic stops the process")
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut waiting = self.0.waiting();
+        waiting.calls -= 1;
+        if waiting.calls < MAX_WAITING
+            && let Some(reader) = waiting.reader.take()
+        {
+            reader.wake();
+        }
+    }
 }
 
 #[cfg(test)]

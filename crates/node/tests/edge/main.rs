@@ -141,6 +141,17 @@ async fn a_client_that_does_not_read_is_not_read_either() {
 }
 
 #[tokio::test]
+async fn a_client_with_a_long_line_of_calls_is_not_read() {
+    let port = Port::at_distance(RpcConfig::default(), 60_000).await;
+    let padded = call("sb_getBlock", json!([LEDGER, 1])) + &" ".repeat(4_000);
+    let (mut greedy, hundred, mut taken) = (port.bare_websocket().await, frame(&padded).repeat(100), 0);
+    while tokio::time::timeout(Duration::from_secs(1), greedy.write_all(&hundred)).await.is_ok() {
+        taken += 100;
+        assert!(taken < 25_000, "the gateway keeps them all");
+    }
+}
+
+#[tokio::test]
 async fn the_answer_to_a_batch_is_no_longer_than_a_request() {
     let port = Port::with_limits(Limits { batch_calls: 1_000, ..Limits::default() }).await;
     let batch = |count| format!("[{}]", vec![call("rpc.discover", json!([])); count].join(","));
