@@ -104,10 +104,11 @@ impl Gateway {
                     sending.missing += 1;
                     ApiError::OutcomeUnknown
                 }
-                Err(refusal) => {
+                Err(ApiError::Refused(refusal)) => {
                     self.counts.refuse(&refusal);
                     refusal.into()
                 }
+                Err(error) => error,
             };
             sending.items.push(Item(Err(error)));
         }
@@ -123,9 +124,13 @@ impl Gateway {
         host: &mut dyn Host,
         submission: Submission,
         mut slip: Slip,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), ApiError> {
         let signed = submission.parse()?;
         let home = self.check(&signed)?;
+        // Clients retry this quickly, which must not use up the credit that they need for other groups.
+        if self.groups[&home].reach.is_lost() {
+            return Err(ApiError::Unavailable);
+        }
         slip.weight = signed.bundle.weight();
         let max_wait_ms = max_wait_ms(&self.config.network, home, host.wall_ms());
         let has_room = self.has_room(home, &slip, max_wait_ms);

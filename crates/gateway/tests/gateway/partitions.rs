@@ -2,6 +2,7 @@ use sb_client::{
     ApiError,
     api::{GetHead, Ping, WaitForHeight, WaitForOutcome},
 };
+use sb_protocol::Refusal;
 
 use crate::stage::*;
 
@@ -75,5 +76,21 @@ fn a_ping_fails_and_subscribers_are_let_go_only_when_no_group_is_left() {
         let ping = stage.call(Ping {});
         assert_eq!(stage.answer(&ping).unwrap().err(), is_last.then_some(ApiError::Unavailable));
         assert_eq!(stage.gateway.stranded_feeds(), Vec::from_iter(is_last.then_some(waiting)));
+    }
+}
+
+#[test]
+fn what_is_sent_for_a_group_that_is_lost_costs_its_sender_no_credit() {
+    let mut stage = Stage::new();
+    // Enough bad signatures to make it suspect, so that it depends on the suspects' allowance.
+    stage.send((0..100).map(payment), None);
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Err(Refusal::BadSignature));
+    stage.cut_off(MONEY, ALL);
+    stage.pass(LETS_GO_MS);
+    for _ in 0..10 {
+        let sent = stage.send((0..1000).map(payment), None);
+        stage.pass(2);
+        assert!(stage.items(&sent).iter().all(|item| *item == Err(ApiError::Unavailable)));
     }
 }
