@@ -26,7 +26,7 @@ pub trait Leader: Sized {
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
 
-    /// Whether there is room for `bundle`, which has not been checked yet.
+    /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
 
     /// How much of the next slot is spoken for, with the weight that it is still `saving`. Near 100

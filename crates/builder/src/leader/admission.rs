@@ -42,13 +42,14 @@ impl Admission {
         }
     }
 
-    /// Whether heavy bundles have had their share of this slot, as far as one of this `weight` goes.
-    pub(super) fn is_too_heavy(&self, weight: usize) -> bool {
-        self.taken.is_too_heavy(weight, self.quota)
-    }
-
-    pub(super) fn take(&mut self, weight: usize) {
-        self.taken.insert(weight);
+    /// Takes a bundle of this `weight`, unless it is heavy and such bundles have had their share of this slot.
+    /// That is before they are checked, or a burst of them would make the line look full to ordinary ones.
+    pub(super) fn take(&mut self, weight: usize) -> bool {
+        let is_taken = !self.taken.is_too_heavy(weight, self.quota);
+        if is_taken {
+            self.taken.insert(weight);
+        }
+        is_taken
     }
 
     /// With so much `in_line`, and a `cap` on the next link.

@@ -83,8 +83,8 @@ impl Leader for BuilderLeader {
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
         let has_room = |ledger| self.staging.has_room(cx, ledger) && self.round.admission.has_room(ledger);
         cx.core().weight() < MAX_PENDING_WEIGHT
-            && !self.round.admission.is_too_heavy(bundle.weight())
             && bundle.ledgers().into_iter().all(has_room)
+            && self.round.admission.take(bundle.weight())
     }
 
     fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
@@ -92,12 +92,7 @@ impl Leader for BuilderLeader {
     }
 
     fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
-        cx.settings.check(cx.network, &bundle.bundle)?;
-        if self.round.admission.is_too_heavy(bundle.bundle.weight()) {
-            return Err(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms });
-        }
-        self.round.admission.take(bundle.bundle.weight());
-        Ok(())
+        cx.settings.check(cx.network, &bundle.bundle)
     }
 
     fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {

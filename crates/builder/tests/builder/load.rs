@@ -1,8 +1,8 @@
 //! More load makes a slot take longer, and must not make it fail.
 
-use sb_protocol::{Address, Step, Wallet};
+use sb_protocol::{Address, Step, Wallet, action};
 
-use crate::stage::{LEDGERS, Stage};
+use crate::stage::{LEDGERS, Stage, network};
 
 /// Has `count` bundles wait for the next slot behind a late link, on a builder with few turns to draft
 /// them in. Returns how many that slot leaves pending.
@@ -113,4 +113,18 @@ fn nobody_is_taken_for_a_heavy_sender_for_what_others_forge_or_send_again() {
         stage.save_signed(&bundles);
         assert!(stage.save_signed(&own)[0].is_ok());
     }
+}
+
+#[test]
+fn a_burst_of_heavy_bundles_does_not_make_a_small_quota_look_full() {
+    let ([a, b, _], mut stage) = (LEDGERS, after_a_stall());
+    let mut bundles = stage.sign(&Wallet::derive(0, "heavy", 0), 1500, |owner, amount| {
+        let programme = |ledger| Step::new(ledger, action::RUN_PROGRAMME, owner);
+        [a, b].map(|ledger| Step { amount, price: 1, accepts: vec![a; 8], ..programme(ledger) })
+    });
+    let payments = |payer, _| [a, b].map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1));
+    bundles.extend(stage.sign(&Wallet::derive(0, "user", 0), 1, payments));
+    // The ordinary one is the last to be answered, if it is taken.
+    let taken = stage.save_at_once(&bundles).pop().unwrap();
+    assert_eq!(taken.ok(), bundles[1500].bundle.id(&network()));
 }

@@ -230,7 +230,22 @@ impl Stage {
             let request = Request::Save { bundles: batch.to_vec(), watch: false }.into();
             self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
         }
-        while self.verdicts.len() < bundles.len() {
+        self.await_verdicts(bundles.len())
+    }
+
+    /// Sends each bundle in a call of its own, all before the builder has checked any.
+    pub(crate) fn save_at_once(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
+        for bundle in bundles {
+            self.serial += 1;
+            let request = Request::Save { bundles: vec![bundle.clone()], watch: false }.into();
+            let call = wire::encode(&Message::Call { serial: self.serial, request });
+            self.builder.receive(&mut self.machine, NodeId::gateway(0), Channel::Service, call.into());
+        }
+        self.await_verdicts(bundles.len())
+    }
+
+    fn await_verdicts(&mut self, count: usize) -> Vec<Result<BundleId, Refusal>> {
+        while self.verdicts.len() < count {
             self.wait_ms(TICK_MS);
         }
         std::mem::take(&mut self.verdicts)
@@ -275,7 +290,7 @@ pub(crate) fn key() -> GroupKey {
     GroupKey::from_secret([1; 32])
 }
 
-fn network() -> Network {
+pub(crate) fn network() -> Network {
     let ledger =
         |name| LedgerInfo { name, kind: kind::PAYMENTS, key: key().public(), members: vec![0, 1, 2] };
     Network {
