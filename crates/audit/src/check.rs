@@ -8,7 +8,7 @@ use crate::{
     Call, Chains, Record, Setting, Verdict,
     findings::Findings,
     index::{self, Index},
-    judge::Judge,
+    judge::{Crowds, Judge},
     model::Opening,
     parallel, progress, replay,
 };
@@ -62,7 +62,7 @@ pub fn check(
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
     let progress = progress::of_ledgers(&audit, &watches, &traces)?;
-    Judge { audit: &audit, traces: &traces, progress: &progress }.judge_all()?;
+    Judge { audit: &audit, traces: &traces, progress: &progress, crowds: Crowds::of(&audit)? }.judge_all()?;
     Ok(audit.findings.verdict())
 }
 

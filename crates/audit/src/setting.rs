@@ -33,9 +33,6 @@ pub struct Allowances {
     pub group_clocks_ms: u64,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
-    /// So many bundles may have waited for each other that a builder failed some as `held`.
-    #[serde(default)]
-    pub crowded_builders: bool,
     /// Clients that kept no record used the network too.
     pub other_clients: bool,
 }

@@ -210,7 +210,6 @@ impl Run {
         let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks } = self;
         let plan = &world.plan;
         let allowances = Allowances {
-            crowded_builders: false,
             group_clocks_ms: CLOCK_SLACK_MS
                 + plan.episode.map_or(0, Episode::error_ms)
                 + u64::from(plan.faults.contains(&FaultKind::ClockJump)) * MAX_SKEW_MS,

@@ -59,6 +59,7 @@ impl Indexer<'_> {
         let fingerprint = fingerprint(bundle, &sent.signed.signatures);
         self.audit.index.with(sent.id, |known| {
             let is_new = known.body.is_none();
+            known.weight = sent.signed.bundle.weight() as u16;
             known.sent_ms = if is_new { sent.sent_ms } else { known.sent_ms.min(sent.sent_ms) };
             known.is_refusable |= is_invalid || sent.flaw.is_some();
             // A forgery shares its id with the real thing, which is the one that counts.

@@ -25,6 +25,7 @@ pub(crate) struct Transaction {
     pub(crate) body: Option<Location>,
     pub(crate) fingerprint: u64,
     pub(crate) sent_ms: u64,
+    pub(crate) weight: u16,
     pub(crate) flaw: Option<Flaw>,
     /// It must be refused, whatever the state and the time.
     pub(crate) is_invalid: bool,
@@ -56,6 +57,7 @@ impl Default for Transaction {
             body: None,
             fingerprint: 0,
             sent_ms: 0,
+            weight: 0,
             flaw: None,
             is_invalid: false,
             is_refusable: false,

@@ -128,7 +128,8 @@ impl Judge<'_> {
     /// Whether a part may have been open in the window that touches one of its keys on the blamed ledger,
     /// or that could decide whether there is room for a single.
     fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
-        let crowded_on = failure.ledger.filter(|_| self.audit.setting.allowances.crowded_builders);
+        let is_crowded = self.audit.setting.allowances.other_clients || self.crowds.was_crowded_out(known);
+        let crowded_on = failure.ledger.filter(|_| is_crowded);
         let Some(ledger) = bundle.only_ledger().or(crowded_on) else { return Some(false) };
         let window = self.window(known, ledger)?;
         let (trace, opens) = (&self.traces[window.place], window.opens);

@@ -1,12 +1,14 @@
 //! Holds the record against the replayed chains.
 
 mod calls;
+mod crowds;
 mod failures;
 mod outcomes;
 mod reads;
 
 use std::io;
 
+pub(crate) use crowds::Crowds;
 use sb_protocol::{AsOf, BundleId, Name};
 
 use crate::{
@@ -28,6 +30,7 @@ pub(crate) struct Judge<'a> {
     pub(crate) audit: &'a Audit<'a>,
     pub(crate) traces: &'a [Trace],
     pub(crate) progress: &'a [Progress],
+    pub(crate) crowds: Crowds,
 }
 
 impl Judge<'_> {

@@ -180,7 +180,7 @@ fn what_cannot_be_checked_for_any_other_reason_is_no_pass() {
 fn a_crowded_builder_may_fail_a_bundle_as_held_only_if_it_was() {
     for (slot, payer, is_ok) in [(5, Cat, true), (1, Cat, false), (5, Ann, false)] {
         let (mut story, _) = history();
-        story.setting.allowances.crowded_builders = true;
+        story.setting.allowances.other_clients = true;
         story.fails(slot, [vec![pay(payer, Issuer, 1)], checkout(Cat, 1)[1..].to_vec()].concat(), held());
         assert_eq!(story.verdict().is_ok(), is_ok, "slot {slot}: {}", story.verdict());
     }

@@ -142,7 +142,6 @@ async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<
 /// What the check of the records of all who drive such a share needs to know.
 fn setting(network: Arc<Network>, genesis: Arc<Genesis>, share: Share, clock_error_ms: u64) -> Setting {
     let allowances = Allowances {
-        crowded_builders: true,
         client_clocks_ms: if share.count > 1 { clock_error_ms } else { 0 },
         group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
         ..Allowances::default()

@@ -180,7 +180,6 @@ impl Run<'_> {
             .filter(|(replicas, _)| 2 * replicas.len() >= self.scenario.network.replicas.into());
         let skew_ms = moved.map(|&(_, most_ms)| most_ms).max().unwrap_or(0);
         Allowances {
-            crowded_builders: true,
             group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms + skew_ms,
             ..Allowances::default()
         }
