@@ -184,7 +184,15 @@ impl History {
         let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
         match Marketplace::counter_of(key).filter(|counter| self.now.counter(counter).low == 0) {
             // A listing that may be empty is read together with its counter.
-            Some(counter) => assert!(agreed || !self.now.view(&counter).is_certain(), "{view:?}"),
+            Some(counter) => {
+                assert!(agreed || !self.now.view(&counter).is_certain(), "{view:?}");
+                let View::Cell(cell) = &view else { unreachable!() };
+                let mut live = self.futures.iter().filter(|it| it.counter(&counter).low > 0);
+                assert!(
+                    cell.certain().is_none_or(|value| live.all(|it| it.cells.get(key) == Some(value))),
+                    "{view:?}"
+                );
+            }
             None => assert_eq!(view.is_certain(), agreed, "{view:?}"),
         }
         if let View::Counter(range) = view {
