@@ -9,7 +9,7 @@ would be five times its whole budget, and would not catch the unfunded.
 
 ## Measured
 
-`cargo bench -p superbuilder --bench flood`, which has since become three of the [attacks](attacks.md): two ledgers and a builder group of 3 replicas each, one gateway. Eight honest
+`cargo bench -p superbuilder --bench flood`: two ledgers and a builder group of 3 replicas each, one gateway. Eight honest
 connections send 1,000 tx/s, a fifth of them bundles, and retry when refused. Sixteen more **from the same address** offer
 200,000 a second for 10 s, from a slot's start, and heed no refusal. The 32-core machine was busy with other work throughout (load average 80 to 110),
 so there were far fewer free cores than that. Each cell gives each run; a run has 14,000 honest transactions.
