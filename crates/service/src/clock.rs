@@ -11,8 +11,8 @@ use crate::{Context, Leader};
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
 const MAX_SLOWED_MS: u64 = 400;
-/// Another group's offset is followed up to this many slots for each millisecond since 1970. So a liar
-/// cannot use the numbers up: they stay below 2^53, and each second frees days of them for honest use.
+/// Another group's offset is followed up to this many slots for each millisecond since 1970. So numbers
+/// stay below 2^53. Builders keep a lying ledger far from it.
 const MAX_OFFSET_PER_MS: u64 = 500;
 
 /// What a leader keeps of the time.

@@ -123,3 +123,9 @@ fn service_is_normal_within_30_s_of_any_wrong_clocks() {
     pass(0..40, &Focus { wrong_clocks: true, faults: Some(Vec::new()), ..Focus::default() });
     pass(40..60, &Focus { wrong_clocks: true, ..Focus::default() });
 }
+
+#[test]
+fn a_ledger_that_renumbers_the_slots_does_not_close_the_way_back_from_wrong_clocks() {
+    let (liar, lies) = (Some(LiarRole::Ledger), Some(vec![Lie::Renumber]));
+    pass(0..24, &Focus { wrong_clocks: true, faults: Some(Vec::new()), liar, lies, ..Focus::default() });
+}

@@ -195,11 +195,12 @@ impl BuilderLeader {
         }
     }
 
-    fn note_pulse(&mut self, cx: &Context, ledger: Name) {
+    fn note_pulse(&mut self, cx: &mut Context, ledger: Name) {
         if let Some((leader, pulse)) = self.ledgers.leader(cx.host, ledger).zip(self.ledgers.pulse(ledger)) {
             self.round.lookout.hear(cx, leader);
             self.pace.hear(cx, ledger, pulse.time_ms);
         }
+        self.numbering.note_pulse(cx, &mut self.ledgers, ledger);
         self.certificates.note_pulse(cx, &self.ledgers, ledger);
     }
 

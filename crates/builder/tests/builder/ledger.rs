@@ -177,7 +177,9 @@ impl Ledger {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
             }
             Request::Renumber { slot_offset } => {
-                self.slot_offsets.0 = slot_offset;
+                if slot_offset <= sb_service::Context::<sb_builder::BuilderLeader>::max_slot_offset(time_ms) {
+                    self.slot_offsets.0 = self.slot_offsets.0.max(slot_offset);
+                }
                 Response::Done
             }
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),

@@ -6,5 +6,6 @@ mod faulty_ledgers;
 mod faulty_votes;
 mod ledger;
 mod load;
+mod renumbering;
 mod stage;
 mod starvation;

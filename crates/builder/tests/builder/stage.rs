@@ -95,6 +95,10 @@ impl Stage {
         self.ledgers.get_mut(&name).unwrap()
     }
 
+    pub(crate) fn true_time_ms(&self) -> u64 {
+        START_MS + self.machine.uptime_ms
+    }
+
     /// Puts the builder's wall clock forward, and no other.
     pub(crate) fn jump_ms(&mut self, ahead_ms: u64) {
         self.machine.wall_ahead_ms += ahead_ms;

@@ -257,6 +257,7 @@ impl Liar {
             }
             Lie::ClaimSuccess => self.scripts.claim_success(to, &mut message),
             Lie::Stall => scripts::stall(&mut message),
+            Lie::Renumber if !to.is_gateway() => scripts::renumber(to, &mut message, habit),
             Lie::FalsifyState => scripts::falsify_state(&self.forger, &mut message, habit),
             Lie::VoteAtRandom => self.scripts.vote_at_random(network, to, &mut message, &mut self.dice),
             Lie::DecideBothWays => self.scripts.decide_both_ways(network, to, &mut message, &mut self.dice),

@@ -46,6 +46,8 @@ pub enum Lie {
     DecideBothWays,
     /// A builder group asks each ledger for the longest grace, and then offers nothing.
     Stall,
+    /// A ledger keeps showing builder groups slot offsets of its choice, up to the highest that they take.
+    Renumber,
 }
 
 impl Lie {

@@ -184,6 +184,15 @@ pub(super) fn stall(message: &mut Message) {
     }
 }
 
+/// Shows each builder group another offset: none, a higher one, or the most that they might take.
+pub(super) fn renumber(to: NodeId, message: &mut Message, habit: u64) {
+    let Message::Pong { pulse, .. } = message else { return };
+    let dice = &mut Dice::new(habit, &to.group.to_string());
+    let higher = pulse.slot_offset.saturating_add(1 << dice.below(46));
+    let by_the_clock = pulse.time_ms.saturating_sub(61_000).saturating_mul(500);
+    pulse.slot_offset = dice.pick(&[0, higher, higher, 1 << 44, by_the_clock]);
+}
+
 /// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
 /// would seldom be hit.
 pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) {
