@@ -31,13 +31,12 @@ impl Chain {
         };
         let slot_offset = unsealed.slot_offset;
         let start_ms = slot_start_ms(slot, slot_offset, self.slot_ms);
-        let mut room = Room {
-            parts: max_parts as usize,
-            weight: MAX_LINKED_WEIGHT,
-            state: size::Room::for_links(&self.state),
-        };
-        let mut sections = Vec::new();
+        let mut room =
+            Room { parts: max_parts as usize, weight: 0, state: size::Room::for_links(&self.state) };
+        // Each candidate has an equal share of the weight, and what those before it have left.
+        let (mut sections, share) = (Vec::new(), MAX_LINKED_WEIGHT / candidates.len().max(1));
         for Candidate { group, parts: offered, mut vetoes, order } in candidates {
+            room.weight += share;
             let link = LinkId { slot, group };
             let mut parts = Vec::with_capacity(order.len());
             for batch in order.chunks(WARM_BATCH) {

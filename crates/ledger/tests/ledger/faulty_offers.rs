@@ -274,3 +274,17 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     assert_eq!(net.picture(), before);
     lands(&mut net, &sale);
 }
+
+#[test]
+fn one_groups_failing_parts_do_not_take_all_the_room_from_the_group_after_it() {
+    let mut net = Net::start();
+    let (sale, unfunded) =
+        (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign_for(RIVAL.group, 20, &BOB, checkout(&BOB, 9)));
+    net.stage_everywhere(&sale);
+    net.ask(RIVAL, CASH, Request::Stage { bundles: vec![unfunded.to_signed()], forget: Vec::new() });
+    // The rival comes first in odd slots.
+    while net.next_slot().is_multiple_of(2) {}
+    let (base, parts) = (net.base(CASH), vec![unfunded.id; Request::MAX_LINK_WEIGHT / CHECKOUT_WEIGHT]);
+    net.send(RIVAL, CASH, Request::Offer { base, parts });
+    assert_eq!(net.offer(CASH, base, &[sale.id]).unwrap().vetoes, []);
+}
