@@ -22,7 +22,7 @@ They rise, name one block each, and are common to the ledgers of a link.
 
 The offset is in each header, so that expiry can still be audited. It changes at a slot's start, or a ledger could be made to cut twice in one. The builder passes it on in the middle of a slot, so that all
 ledgers change at the same cut. A wrong or lying ledger can thus move everyone's slot *numbers*, and nobody's time. They are bounded by 500 for each millisecond since 1970: a fixed bound, once reached, would close the way back for good.
-After a lie that reaches the bound, it takes a minute to free room for a year of one-second slots.
+That bound alone let a lying ledger close it all the same, so builders now give each ledger [an allowance](a-ledgers-lies.md).
 
 A builder does not raise the offset when its own time goes back, unless its last link is ahead. Its numbers need only fit the ledgers'.
 
