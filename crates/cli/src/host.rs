@@ -65,7 +65,10 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
     let mut replicas = Vec::new();
     for &id in nodes.iter().filter(|id| !id.is_gateway()) {
         let node = Node::open(&folder.config_file(id))?;
-        ensure!(node.is_blank()?, "{id} has data already: --found is for a network's very first start");
+        ensure!(
+            node.is_blank()?,
+            "{id} has data already: --found is for a network's very first start. If that was made without it, or the data is an earlier network's, move the data directories away first"
+        );
         replicas.push(node);
     }
     Ok(replicas.iter().try_for_each(Node::found)?)

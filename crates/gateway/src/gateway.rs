@@ -267,7 +267,9 @@ impl Process for Gateway {
         {
             match (message, self.groups.get_mut(&route.peer.group)) {
                 (Message::NotLeading, Some(group)) => group.reach.hear(route.peer.number, host.uptime_ms()),
-                (Message::Testimony(testimony), _) => self.witness.receive(host, route.peer, &testimony),
+                (Message::Testimony(testimony), _) => {
+                    self.witness.receive(host, &self.config.network, route.peer, &testimony)
+                }
                 (message, _) => self.caller.receive(host, route, message),
             }
         }

@@ -160,6 +160,9 @@ impl NetworkFile {
         if !(1..=Network::LONGEST_LIFETIME_S).contains(&network.max_lifetime_s) {
             return Err(format!("`network.maxLifetimeS` must be from 1 to {}", Network::LONGEST_LIFETIME_S));
         }
+        if network.retention_s == Some(0) {
+            return Err("`network.retentionS` of 0 would erase all history: leave it out to keep all".into());
+        }
         if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
             return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
         }

@@ -148,7 +148,8 @@ impl Node {
     pub(crate) fn replica_config(&self) -> Result<ReplicaConfig, SetupError> {
         let (id, network) = (self.config.id, &self.file.network);
         let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
-        Ok(ReplicaConfig::new(id, network.members(id.group).ok_or_else(unknown)?.to_vec(), network.name))
+        let members = network.members(id.group).ok_or_else(unknown)?.to_vec();
+        Ok(ReplicaConfig { key: network.key(id.group), ..ReplicaConfig::new(id, members, network.name) })
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

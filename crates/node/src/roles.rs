@@ -146,6 +146,11 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
         .collect();
     if replica.lacks_history {
         troubles.push("it is still fetching history, so it is not yet a full copy".into());
+    } else if replica.bytes_to_fetch > 0 {
+        troubles.push(format!(
+            "it waits for peers to mend {} bytes of its store. If none has them, they are lost but for backups",
+            replica.bytes_to_fetch
+        ));
     }
     if replica.group_ahead_of_wall_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS {
         troubles

@@ -75,6 +75,7 @@ fn a_bad_description_is_refused_with_its_key() {
         (hosts(3) + &hosts(1), "`host.name`"),
         (format!("network.slots_ms = 5\n{}", hosts(3)), "slots_ms"),
         (format!("network.max_lifetime_s = 601\n{}", hosts(3)), "maxLifetimeS"),
+        (format!("network.retention_s = 0\n{}", hosts(3)), "retentionS"),
         (format!("hosts.base_port = 65530\n{}", hosts(3)), "`hosts.base_port`"),
         (format!("placement.payments-9 = ['h0']\n{}", hosts(3)), "`placement`"),
         (format!("placement.payments-0 = ['h0', 'h1', 'h0']\n{}", hosts(3)), "cannot share the host h0"),
@@ -94,6 +95,7 @@ fn no_revision_may_change_the_meaning_of_an_id_or_a_vote() {
         old.allows(&new).is_ok()
     };
     assert!(revised(|new| new.network.retention_s = Some(3600)));
+    assert!(!revised(|new| new.network.retention_s = Some(0)));
     assert!(!revised(|new| new.network.revision = 0));
     assert!(!revised(|new| new.network.slot_ms = 500));
     assert!(!revised(|new| new.genesis = Default::default()));

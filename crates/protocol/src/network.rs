@@ -115,6 +115,11 @@ impl Network {
         numbers.is_some_and(|numbers| numbers.contains(&node.number))
     }
 
+    /// The key of a ledger or builder group.
+    pub fn key(&self, group: Name) -> Option<PublicKey> {
+        self.ledger(group).map(|it| it.key).or(self.builder(group).map(|it| it.key))
+    }
+
     /// The names of all ledgers, then of all builder groups.
     pub fn groups(&self) -> impl Iterator<Item = Name> {
         self.ledgers.iter().map(|ledger| ledger.name).chain(self.builders.iter().map(|builder| builder.name))

@@ -1,6 +1,6 @@
 //! What a replica is told when it starts.
 
-use sb_protocol::{Name, NodeId};
+use sb_protocol::{Name, NodeId, PublicKey};
 use sb_store::StoreConfig;
 
 /// A replica's place in the network, and its sizes.
@@ -13,6 +13,8 @@ pub struct ReplicaConfig {
     pub members: Vec<u16>,
     /// Names the network, so that another network's data directory is refused.
     pub network: Name,
+    /// The group's, if it has one. It tells apart networks of one name, such as a rehearsal and the real one.
+    pub key: Option<PublicKey>,
     /// A checkpoint is due when this much log has been applied since the last one.
     pub checkpoint_after_bytes: u64,
     /// A checkpoint is also due when the last one is this old and anything has been applied since.
@@ -39,6 +41,7 @@ impl ReplicaConfig {
             id,
             members,
             network,
+            key: None,
             checkpoint_after_bytes: 96 << 20,
             checkpoint_after_ms: 30_000,
             retained_log_bytes: 128 << 20,

@@ -45,6 +45,11 @@ impl Lineage {
         self.0.back().map(|&(lead, position)| Mark { progress: Progress { epoch, position }, lead })
     }
 
+    /// Whether the log of `earlier` is the beginning of this one, or is too old to tell.
+    pub(crate) fn continues(&self, earlier: &Self) -> bool {
+        earlier.mark(0).is_none_or(|mark| self.accounts_for(&mark, 0))
+    }
+
     /// Whether `mark` is of this log's past, or was given up by an override, or is too old to tell.
     pub(crate) fn accounts_for(&self, mark: &Mark, epoch: u64) -> bool {
         mark.progress.epoch < epoch

@@ -47,6 +47,8 @@ pub struct Answer {
     pub held: Progress,
     /// The most that each peer has said it `held`, since this replica started.
     pub seen: BTreeMap<u16, Progress>,
+    /// Whether it is a founder that has never taken part.
+    pub is_unused: bool,
     /// What it has found out.
     pub evidence: Evidence,
     /// The last membership that it knows to be committed.
@@ -162,7 +164,11 @@ impl<'a> Probe<'a> {
         let members = self.members();
         // With no members known, every disk is empty.
         let voters = if members.voters.is_empty() { self.awaited() } else { members.voters.clone() };
-        let replicas: Vec<u16> = voters.iter().copied().filter(|&voter| self.has_forgotten(voter)).collect();
+        let mut replicas: Vec<u16> =
+            voters.iter().copied().filter(|&voter| self.has_forgotten(voter)).collect();
+        replicas.extend(self.founded_again(&voters));
+        replicas.sort_unstable();
+        replicas.dedup();
         let needed = (voters.len() / 2 + 1).saturating_sub(voters.len() - replicas.len());
         if needed > 0 {
             return Verdict::Stop(Loss::Forgotten { replicas, needed });
@@ -211,6 +217,14 @@ impl<'a> Probe<'a> {
         let (answer, epoch) = (self.answers[&number], self.members().epoch);
         let mut seen = self.counted().filter_map(|witness| witness.seen.get(&number));
         answer.evidence.has_forgotten || seen.any(|&seen| seen.epoch >= epoch && answer.falls_short_of(seen))
+    }
+
+    /// A founder's empty log is no sign of a loss. But whoever wrote an entry was elected by a majority, so
+    /// if there is one and half of the voters have never taken part, an operator has founded those a second time.
+    fn founded_again(&self, voters: &BTreeSet<u16>) -> Vec<u16> {
+        let unused: Vec<u16> = voters.iter().copied().filter(|voter| self.answers[voter].is_unused).collect();
+        let has_been_led = self.greatest(|answer| answer.last.term) > Position::FOUNDED.term;
+        if has_been_led && 2 * unused.len() >= voters.len() { unused } else { Vec::new() }
     }
 
     /// The answers of those that are awaited. Anyone else may be of a history that was given up.

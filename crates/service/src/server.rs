@@ -241,7 +241,7 @@ impl<L: Leader> Server<L> {
             (&Testimony::Show(shown), ..) => {
                 self.marking.check(host, &self.network, &mut self.replica, (from, shown))
             }
-            (_, Some((lead, _)), _) => lead.witness.receive(host, from, testimony),
+            (_, Some((lead, _)), _) => lead.witness.receive(host, &self.network, from, testimony),
             (Testimony::Ask, None, Some((machine, _))) => witness::show(host, &machine.marks, from),
             _ => {}
         }

@@ -76,10 +76,11 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// Keeps or shows a mark of the sender's group.
-    pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, testimony: &Testimony) {
+    /// Keeps or shows a mark of the sender's group. A ledger that is not in `network` yet may still be
+    /// withdrawn, and a later one of its name could never replace its mark.
+    pub fn receive(&mut self, host: &mut dyn Host, network: &Network, from: NodeId, testimony: &Testimony) {
         match *testimony {
-            Testimony::Keep { signed, replaces } if !from.is_gateway() => {
+            Testimony::Keep { signed, replaces } if network.members(from.group).is_some() => {
                 let held = self.marks.entry(from.group).or_insert(signed);
                 if held.mark.lead == signed.mark.lead {
                     *held = std::cmp::max_by_key(*held, signed, |it| it.mark.progress);
@@ -161,7 +162,7 @@ impl Marking {
         if self.ignored_until_ms.get(&witness).is_some_and(|&until_ms| now_ms < until_ms) {
             return;
         }
-        let key = network.ledger(group).map(|it| it.key).or(network.builder(group).map(|it| it.key));
+        let key = network.key(group);
         if key.is_some_and(|key| key.signed(&digest(network, group, shown.mark), &shown.signature)) {
             replica.hear_mark(host, shown.mark);
         } else {

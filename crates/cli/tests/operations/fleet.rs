@@ -52,7 +52,12 @@ impl Fleet {
 
     /// Lays out a payments ledger, a ticketing ledger, a builder group and two gateways on `hosts` hosts.
     pub(crate) async fn init(hosts: u8) -> Self {
-        let fleet = Self::describe(hosts, "");
+        Self::init_with(hosts, "").await
+    }
+
+    /// The same, with these `settings` in its description.
+    pub(crate) async fn init_with(hosts: u8, settings: &str) -> Self {
+        let fleet = Self::describe(hosts, settings);
         let network = format!("payments = 1, ticketing = 1, gateways = 2, accounts = 20000, users = {USERS}");
         fs::write(
             fleet.path("scenario.toml"),

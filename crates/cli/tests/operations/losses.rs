@@ -12,6 +12,8 @@ use crate::load::{Load, transaction};
 use crate::{PAYMENTS, eventually};
 
 const STOPPED: &str = "is down: its group has stopped, because acknowledged data may be gone";
+/// The first file of a ledger's headers.
+const HEADERS: &str = "store-016-00000000";
 
 fn replica(number: u16) -> NodeId {
     NodeId { group: PAYMENTS, number }
@@ -141,4 +143,38 @@ async fn disks_from_before_a_group_grew_wait_for_its_newer_replicas() {
     start(&mut fleet, 3..5);
     fleet.all_is_well().await;
     Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
+}
+
+#[tokio::test]
+async fn the_data_of_an_earlier_network_of_the_same_name_is_refused() {
+    let (mut rehearsal, mut fleet) = (Fleet::found(3).await, Fleet::init(3).await);
+    stop(&mut rehearsal, [0]).await;
+    fleet.ship(fleet.host_of(replica(0)));
+    fs::rename(data(&rehearsal, 0), data(&fleet, 0)).unwrap();
+    start(&mut fleet, [0]);
+    let log = data(&fleet, 0).with_file_name("node.log");
+    eventually("it says why it does not start", async || {
+        fs::read_to_string(&log).ok()?.contains("the data directory belongs to").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn history_that_no_replica_has_any_more_is_not_called_well() {
+    let mut fleet = Fleet::found(3).await;
+    Load::start(fleet.client()).await.check().await;
+    let has_history = |number| fs::metadata(data(&fleet, number).join(HEADERS)).is_ok();
+    eventually("a checkpoint names the blocks", async || {
+        let mut replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
+        (replicas.all(|it| it.checkpoint_index > 1) && (0..3).all(has_history)).then_some(())
+    })
+    .await;
+    stop(&mut fleet, 0..3).await;
+    (0..3).for_each(|number| fs::remove_file(data(&fleet, number).join(HEADERS)).unwrap());
+    start(&mut fleet, 0..3);
+    eventually("status says so of all three", async || {
+        let said = fleet.run("status").await.err()?;
+        (said.matches("it waits for peers to mend").count() == 3).then_some(())
+    })
+    .await;
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 
 use sb_client::api;
-use sb_node::NetworkFile;
 use sb_node::admin::Standing;
+use sb_node::{NetworkFile, Switches};
 use sb_protocol::{Name, NodeId};
 
 use crate::fleet::Fleet;
@@ -228,4 +229,61 @@ async fn an_override_is_refused_while_a_replica_with_a_longer_log_answers() {
     let output = complaint(&fleet, &format!("override {behind} --accept-data-loss")).await;
     assert!(output.contains(&format!("{ahead} holds more of the log")), "{output}");
     assert_eq!(fleet.file(), before);
+}
+
+#[tokio::test]
+async fn a_wrong_clock_does_not_put_a_new_builder_groups_share_off_for_good() {
+    let mut fleet = Fleet::init_with(3, "hosts.lab = true").await;
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    let (gateway, before) = (NodeId::gateway(0), fleet.file());
+    let a_year_ahead = Switches { skew_ms: 365 * 86_400_000, ..Switches::default() };
+    fleet.admin().switch(gateway, a_year_ahead).await.unwrap();
+    let output = complaint(&fleet, "add-builder-group builder-1").await;
+    assert!(output.contains("the time of gateway/0 is"), "{output}");
+    assert_eq!(fleet.file(), before);
+
+    fleet.admin().switch(gateway, Switches::default()).await.unwrap();
+    fleet.change("add-builder-group builder-1").await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_takes_a_withdrawn_ones_name_is_witnessed() {
+    let mut fleet = Fleet::found(3).await;
+    let name = Name::new("cash-0");
+    complaint(&fleet, "add-ledger cash-0 --kind ticketing").await;
+    (0..3).for_each(|host| fleet.ship(host));
+    let has_sealed = async |fleet: &Fleet, more: f64| {
+        let height = async || fleet.leader(name).await.role.gauges["height"];
+        let enough = height().await + more;
+        eventually("it has sealed some blocks", async || (height().await >= enough).then_some(())).await;
+    };
+    has_sealed(&fleet, 2.0).await;
+    fleet.run_admin("withdraw-ledger cash-0").await.unwrap();
+    fleet.change("add-ledger cash-0 --kind payments").await;
+
+    let replicas = fleet.file().group(name);
+    let data = |fleet: &Fleet, id: NodeId| {
+        fleet.path(&format!("machine-{}/nodes/{name}.{}/data", fleet.host_of(id), id.number))
+    };
+    let copy = |from: &Path, to: &Path| {
+        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    let restart_after = async |fleet: &mut Fleet, act: &dyn Fn(&Path, &Path)| {
+        for host in 0..3 {
+            fleet.stop(host).await;
+        }
+        replicas.iter().for_each(|&id| act(&data(fleet, id), &data(fleet, id).with_extension("backup")));
+        (0..3).for_each(|host| fleet.start(host, ""));
+    };
+    restart_after(&mut fleet, &copy).await;
+    fleet.all_is_well().await;
+    has_sealed(&fleet, 4.0).await;
+    let restore = |data: &Path, backup: &Path| {
+        fs::remove_dir_all(data).unwrap();
+        copy(backup, data);
+    };
+    restart_after(&mut fleet, &restore).await;
+    let has_stopped = async || fleet.admin().status(replicas[0]).await.ok()?.role.replica?.stoppage;
+    eventually("a witness stops it", has_stopped).await;
 }

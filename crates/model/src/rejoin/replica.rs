@@ -182,6 +182,8 @@ impl Replica {
             heard_commit: self.commit.min(claimed.length).into(),
             held: progress(self.held()),
             seen: seen.map(|(number, seen)| (number, progress(seen))).collect(),
+            // The model begins once the founders have their floors, and founds nothing again.
+            is_unused: false,
             evidence: Evidence {
                 has_forgotten: self.has_forgotten
                     && has(Weakness::EmptyDisksCount)
@@ -195,6 +197,7 @@ impl Replica {
                 voters: as_numbers(members.voters),
                 learners: BTreeSet::new(),
                 retired: as_numbers(members.retired),
+                ..Membership::default()
             },
             deserted: as_numbers(if has(Weakness::RetiredLeadersIgnored) {
                 members.retired | self.deserted

@@ -16,6 +16,8 @@ use crate::{Announcement, OperatorFolder};
 
 /// The share of a group that nobody is waiting for any more.
 const NEVER_S: u32 = u32::MAX;
+/// The share begins after the latest of all clocks, and once it is confirmed it can never be brought forward.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 impl Deployment {
     /// Announces a builder group, whose share begins with the bundles that can be sent `notice_s`
@@ -94,6 +96,14 @@ impl Deployment {
     /// No bundle that these nodes have saved so far expires later.
     fn latest_expiry_s(&self, answers: &[NodeStatus]) -> Result<u32> {
         let own_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        for NodeStatus { id, time_ms, .. } in answers {
+            let off_ms = time_ms.abs_diff(own_ms);
+            ensure!(
+                off_ms <= MAX_CLOCK_ERROR_MS,
+                "the time of {id} is {} s from this machine's: mend the wrong clock first",
+                off_ms / 1000
+            );
+        }
         let now_ms = answers.iter().map(|status| status.time_ms).fold(own_ms, u64::max);
         Ok((now_ms.div_ceil(1000) + u64::from(self.file.network.max_lifetime_s)).try_into()?)
     }

@@ -97,6 +97,14 @@ impl Consensus {
 
     pub(super) fn hear_pong(&mut self, host: &mut dyn Host, from: u16, pong: &Pong) {
         let now_ms = host.uptime_ms();
+        // The two histories use the same positions for other entries, so nothing may pass between them.
+        let theirs = &pong.report.answer.members;
+        let is_colleague =
+            pong.ping.from == self.incarnation && theirs.contains(from) && theirs.contains(self.me());
+        self.is_given_up |= is_colleague && theirs.has_given_up(&self.members, self.commit());
+        if self.is_given_up || self.members.has_given_up(theirs, pong.report.commit.index) {
+            return;
+        }
         let peer = self.peers.get_mut(&from).filter(|_| pong.ping.from == self.incarnation);
         match peer.map_or(News::Stale, |peer| peer.hear(pong, now_ms, self.clock.offset_ms(now_ms))) {
             News::Stale => return,

@@ -177,6 +177,7 @@ impl Consensus {
         let known = known.flat_map(|members| members.all().chain(members.retired.iter().copied()));
         let members = Membership {
             epoch: self.with_probe(|peer| peer.report.as_ref(), |probe| probe.next_epoch()),
+            overridden_at: position.index,
             index: position.index,
             voters: [self.me()].into(),
             learners: BTreeSet::new(),

@@ -83,6 +83,8 @@ pub(crate) struct Consensus {
     has_caught_up: bool,
     /// Whether a peer has said that this replica was removed.
     is_retired: bool,
+    /// Whether a peer has shown that an override gave up part of this log.
+    pub(crate) is_given_up: bool,
     /// Entries up to this index are no longer to be had from the log of those who would send them.
     dropped_up_to: u64,
     ping_at_ms: u64,
@@ -141,6 +143,7 @@ impl Consensus {
             lead: None,
             has_caught_up: false,
             is_retired: false,
+            is_given_up: false,
             dropped_up_to: 0,
             ping_at_ms: 0,
             turn_at_ms: host.uptime_ms(),

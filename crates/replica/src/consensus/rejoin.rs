@@ -140,6 +140,10 @@ impl Consensus {
             heard_commit: self.heard_commit(),
             held: Progress { epoch: self.members.epoch, position: held.unwrap_or_default() },
             seen: self.peers.iter().map(|(&number, peer)| (number, peer.held)).collect(),
+            // Whoever gets a floor acts as if it had voted.
+            is_unused: (self.raft.term, self.raft.vote) == (Position::FOUNDED.term, raft::INVALID_ID)
+                && self.claimed_last() == Position::FOUNDED
+                && !self.evidence.has_forgotten,
             evidence: self.evidence,
             members: self.members.clone(),
             nominees: self.nominees(),

@@ -136,8 +136,15 @@ impl<M: Machine> Keeper<M> {
     }
 
     pub(super) fn consider_offer(&mut self, host: &mut dyn Host, consensus: &Consensus, offered: Target) {
-        if self.least_useful_index(consensus).is_some_and(|least| offered.checkpoint.index() >= least) {
+        if self.least_useful_index(consensus).is_none_or(|least| offered.checkpoint.index() < least) {
+            return;
+        }
+        // A fetch keeps the disk's own frames, and takes the peer's digest for them.
+        let lineage = &offered.checkpoint.anchor.lineage;
+        if self.checkpoint.as_ref().is_none_or(|own| lineage.continues(&own.anchor.lineage)) {
             self.survey(host, offered);
+        } else {
+            self.give_up_state(host);
         }
     }
 

@@ -136,6 +136,13 @@ impl<M: Machine> Replica<M> {
         if !self.has_started {
             return Ok(None);
         }
+        if self.consensus.is_given_up {
+            return Err(Fatal::Mismatch(format!(
+                "the data directory of {} holds a history that an override gave up: move it away, and the \
+                 replica is filled by its peers",
+                self.config.id
+            )));
+        }
         for error in mem::take(&mut self.reported) {
             match error {
                 StoreError::Damaged { range } => self.keeper.mend(host, range),

@@ -31,7 +31,9 @@ pub(super) struct Owner {
 
 impl Owner {
     pub(super) fn of(config: &ReplicaConfig) -> Self {
-        Self { version: FORMAT_VERSION, network: config.network.to_string(), node: config.id.to_string() }
+        let key = config.key.map(|key| format!(" in which its group has the key {key}")).unwrap_or_default();
+        let network = format!("{}{key}", config.network);
+        Self { version: FORMAT_VERSION, network, node: config.id.to_string() }
     }
 
     /// Refuses a file that was written by `found` instead of by this owner.

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Restarts a replica on `disk`, and returns the one that it had.
-fn swap_disk(world: &mut World, number: u16, disk: &MemoryDisk) -> MemoryDisk {
+pub(crate) fn swap_disk(world: &mut World, number: u16, disk: &MemoryDisk) -> MemoryDisk {
     world.kill(number);
     let had = world.node(number).disk.copy();
     world.node(number).disk.roll_back_to(disk);
@@ -21,23 +21,23 @@ fn swap_disk(world: &mut World, number: u16, disk: &MemoryDisk) -> MemoryDisk {
     had
 }
 
-fn swap_disks(world: &mut World, disks: &[MemoryDisk]) -> Vec<MemoryDisk> {
+pub(crate) fn swap_disks(world: &mut World, disks: &[MemoryDisk]) -> Vec<MemoryDisk> {
     (0..disks.len() as u16).for_each(|number| world.kill(number));
     (0..).zip(disks).map(|(number, disk)| swap_disk(world, number, disk)).collect()
 }
 
-fn copies(world: &World) -> Vec<MemoryDisk> {
+pub(crate) fn copies(world: &World) -> Vec<MemoryDisk> {
     world.nodes.iter().map(|node| node.disk.copy()).collect()
 }
 
-fn restart_all(world: &mut World) {
+pub(crate) fn restart_all(world: &mut World) {
     world.numbers().for_each(|number| world.cut_power(number));
     world.numbers().for_each(|number| world.start(number));
 }
 
 /// Asserts that nobody leads for a long while, and that every replica gives the same reason.
 #[track_caller]
-fn stoppage(world: &mut World) -> Stoppage {
+pub(crate) fn stoppage(world: &mut World) -> Stoppage {
     let elections = world.reached(Point::Elected);
     assert_eq!((world.time_to_commit_ms(8_000), world.reached(Point::Elected)), (None, elections));
     let mut said: Vec<_> = world.numbers().map(|number| world.status(number).stoppage).collect();

@@ -12,6 +12,7 @@ mod members;
 mod node;
 mod rejoining;
 mod storm;
+mod strange_disks;
 mod tally;
 mod time;
 mod unreadable;
