@@ -22,7 +22,7 @@ use super::{
     Limits,
     desk::Counter,
     seats::Seat,
-    turns::{self, Line, Room},
+    turns::{self, Held, Line, Room},
 };
 
 /// What even the smallest call holds: its task, and its entries in the gateway.
@@ -72,6 +72,12 @@ impl Session {
         let bytes = u32::try_from(self.uncharged_bytes.swap(0, Relaxed)).unwrap_or(u32::MAX);
         let permit = self.unanswered_bytes.try_acquire_many(bytes.max(LEAST_CALL_BYTES));
         permit.map_err(|_| ApiError::OverLimit("too many unanswered calls on this connection".into()))
+    }
+
+    /// Takes room for a subscription to blocks or headers.
+    pub(super) fn admit_follower(&self) -> Result<Held<'_>, ApiError> {
+        let held = turns::for_follower([&self.room, &self.seat.room, &self.counter.room]);
+        held.ok_or_else(|| ApiError::OverLimit("too many subscriptions to blocks and headers".into()))
     }
 
     /// Waits until the client reads again, so that no more answers pile up for one that does not.

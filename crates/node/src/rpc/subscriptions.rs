@@ -108,6 +108,9 @@ async fn follow<M: Method>(
     from_height: Option<u64>,
     read: impl Fn(u64) -> M,
 ) -> Result<(), ApiError> {
+    let Some((_room, subscriber)) = subscriber.unless_failed(session.admit_follower()).await else {
+        return Ok(());
+    };
     let first = match from_height {
         Some(0) => Err(ApiError::InvalidRequest("heights count from 1".into())),
         Some(height) => session.call(WaitForHeight { ledger, height: 0 }).await.map(|_| height),

@@ -25,21 +25,38 @@ pub(super) struct Room {
     calls: Semaphore,
     /// For whole blocks and certificates, which are large though the requests for them are small.
     blocks: Semaphore,
+    /// For subscriptions to blocks or headers, each of which costs a read in every slot.
+    followers: Semaphore,
 }
 
 impl Room {
     pub(super) fn of_connection() -> Self {
-        Self { items: Semaphore::new(MAX_ITEMS), calls: Semaphore::new(32), blocks: Semaphore::new(4) }
+        Self {
+            items: Semaphore::new(MAX_ITEMS),
+            calls: Semaphore::new(32),
+            blocks: Semaphore::new(4),
+            followers: Semaphore::new(256),
+        }
     }
 
     pub(super) fn of_address() -> Self {
-        Self { items: Semaphore::new(2 * MAX_ITEMS), calls: Semaphore::new(128), blocks: Semaphore::new(32) }
+        Self {
+            items: Semaphore::new(2 * MAX_ITEMS),
+            calls: Semaphore::new(128),
+            blocks: Semaphore::new(32),
+            followers: Semaphore::new(512),
+        }
     }
 
     /// Its blocks are those being written as JSON. The reads are bounded for each group instead, so
     /// that one that is down holds up no others.
     pub(super) fn of_gateway() -> Self {
-        Self { items: Semaphore::new(4 * MAX_ITEMS), calls: Semaphore::new(256), blocks: Semaphore::new(2) }
+        Self {
+            items: Semaphore::new(4 * MAX_ITEMS),
+            calls: Semaphore::new(256),
+            blocks: Semaphore::new(2),
+            followers: Semaphore::new(16_384),
+        }
     }
 }
 
@@ -65,6 +82,11 @@ pub(super) async fn for_items<'a>(rooms: [&'a Room; 3], request: &Request) -> He
 /// Waits for room for one block.
 pub(super) async fn for_block<const N: usize>(rooms: [&Room; N]) -> Held<'_> {
     hold(rooms.map(|room| &room.blocks), 1).await
+}
+
+/// Takes room for a subscription to a chain, if there is any now.
+pub(super) fn for_follower(rooms: [&Room; 3]) -> Option<Held<'_>> {
+    rooms.into_iter().map(|room| room.followers.try_acquire().ok()).collect()
 }
 
 async fn hold<const N: usize>(semaphores: [&Semaphore; N], count: u32) -> Held<'_> {

@@ -45,3 +45,16 @@ fn the_smallest_calls_take_turns_too() {
     assert!((1..200).contains(&held.len()), "{} are ahead of everyone else's", held.len());
     assert!(enter(&other).is_some());
 }
+
+#[test]
+fn one_address_has_only_so_many_subscriptions_to_chains_however_many_connections_it_opens() {
+    let connections = [(); 4].map(|()| Room::of_connection());
+    let (address, other_address, gateway) = (Room::of_address(), Room::of_address(), Room::of_gateway());
+    let attempts = connections[..3].iter().flat_map(|connection| [connection; 256]);
+    let held: Vec<_> =
+        attempts.filter_map(|connection| for_follower([connection, &address, &gateway])).collect();
+    assert_eq!(held.len(), 512);
+    assert!(for_follower([&connections[3], &other_address, &gateway]).is_some());
+    drop(held);
+    assert!(for_follower([&connections[2], &address, &gateway]).is_some());
+}
