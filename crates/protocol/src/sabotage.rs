@@ -27,6 +27,8 @@ pub enum Bug {
     AcknowledgeBeforeFsync,
     /// A restarted replica trusts its disk and votes at once.
     VoteOnOldDisk,
+    /// A group goes on from the newest log that is left, though a majority has lost its disks.
+    IgnoreLostDisks,
     /// One payment may pay for two purchases.
     PaymentBuysTwice,
     /// A plain shared sequencer: every bundle is included everywhere, with no simulation or votes.
@@ -45,7 +47,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -55,6 +57,7 @@ impl Bug {
         Self::AbsentForOpenPart,
         Self::AcknowledgeBeforeFsync,
         Self::VoteOnOldDisk,
+        Self::IgnoreLostDisks,
         Self::PaymentBuysTwice,
         Self::InclusionOnly,
         Self::LedgerWaitsForBuilder,

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sb_protocol::sabotage::Bug;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{log::Position, membership::Membership};
@@ -170,7 +171,7 @@ impl<'a> Probe<'a> {
         replicas.sort_unstable();
         replicas.dedup();
         let needed = (voters.len() / 2 + 1).saturating_sub(voters.len() - replicas.len());
-        if needed > 0 {
+        if needed > 0 && !Bug::IgnoreLostDisks.is_planted() {
             return Verdict::Stop(Loss::Forgotten { replicas, needed });
         }
         let (last, witnessed) = (self.greatest(|answer| answer.last), self.witnessed());
