@@ -233,14 +233,14 @@ impl<'a> Disaster<'a> {
         None
     }
 
-    /// Whether it says that it waits for what is gone: state of which every copy is damaged, or a machine
-    /// that was replaced after its backups were made.
+    /// Whether it names the override as it waits for what is gone: state of which every copy is damaged,
+    /// or a machine that was replaced after its backups were made.
     fn awaits_the_dead(&self) -> bool {
         let listed = self.world.network.members(self.group).unwrap_or_default();
         let knows_the_dead = |it: &ReplicaStatus| it.members.iter().any(|it| !listed.contains(&it.number));
-        self.replicas().iter().any(|it| match it.standing {
+        self.replicas().iter().filter(|it| says(it, "override")).any(|it| match it.standing {
             Standing::Probing => knows_the_dead(it),
-            Standing::Fetching | Standing::Loading => self.is_any_damaged,
+            Standing::Fetching => self.is_any_damaged,
             _ => false,
         })
     }
@@ -359,4 +359,8 @@ impl<'a> Disaster<'a> {
         self.world.news.clear();
         self.operator.tick(self.world);
     }
+}
+
+fn says(replica: &ReplicaStatus, remedy: &str) -> bool {
+    replica.waiting_for.as_ref().is_some_and(|awaited| awaited.contains(remedy))
 }
