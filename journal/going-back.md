@@ -82,6 +82,12 @@ model, over an uncommitted entry that had vanished. An entry now counts as missi
 It found that a group whose only copy of some state is damaged said merely that it waited for bytes. It now says what to do if no peer has them, but raises no
 alarm of its own, since it cannot tell that from a slow repair.
 
+Three of 16,000 ordinary seeds failed in one way. Old disks took a group back to just before it grew, which no witness could yet show. It went on with its
+former members, rightly. The new replicas said for ever that they waited for a majority, which was false, and fetched a checkpoint every few seconds: each mark
+was newer than their last answers, so they probed again, and then made for the new floor. A replica that is no member now fetches no log, and names
+`admin finish`. The simulator's operator runs that only if a replica says so. Having the leader add whatever its network file lists was rejected (reasoned): after an
+override, an old file can list a replica of the history that was given up.
+
 ## What is left
 
 - Old disks on half of a group or more lose what no witness has seen: the last moments, or anything if the whole network goes back together.

@@ -136,6 +136,9 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
         ),
         Standing::Good if consensus.leader().is_some() => return None,
         _ if consensus.stoppage().is_some() => "a disk that it has lost, or an operator's override".into(),
+        _ if consensus.is_left_out() => {
+            "its group to add it: run `superbuilder admin finish`, unless a command still runs".into()
+        }
         Standing::Good => "a leader, which takes a majority in good standing".into(),
         Standing::Retired => "nothing: it has been removed from its group".into(),
         Standing::Loading => "its state to load".into(),

@@ -110,6 +110,7 @@ impl<'a> Disaster<'a> {
         };
         if ending == Ending::Unknowable {
             self.answer_open_links();
+            self.answer_lost_members();
         }
         self.recover().then_some(ending)
     }
@@ -121,6 +122,13 @@ impl<'a> Disaster<'a> {
         let is_stuck = self.open_links().any(|slot| Some(slot) <= from_slot);
         if let Some(leader) = self.world.leader(self.group).filter(|_| is_stuck) {
             self.operator.accept_loss(self.world, leader);
+        }
+    }
+
+    /// A group may have lost, unnoticed, the entries that added a replica. That one must say so.
+    fn answer_lost_members(&mut self) {
+        if self.replicas().iter().any(|it| says(it, "superbuilder admin finish")) {
+            self.operator.finish(self.group);
         }
     }
 

@@ -106,6 +106,11 @@ impl Operator {
         self.tasks = [Task::Publish, Task::Override(survivor), Task::Reconcile(survivor.group)].into();
     }
 
+    /// Does to `group` what `superbuilder admin finish` would.
+    pub(crate) fn finish(&mut self, group: Name) {
+        self.tasks.push_back(Task::Reconcile(group));
+    }
+
     /// Says whether it could begin.
     pub(crate) fn begin_on(&mut self, world: &mut World, change: Change, group: Name) -> bool {
         let members = world.members(group);

@@ -73,6 +73,13 @@ impl Consensus {
             && self.newest_members().retired.iter().any(|&number| raft_id(number) == message.from)
     }
 
+    /// Whether its group is in good standing without this replica, which it has yet to add, or has forgotten.
+    pub(crate) fn is_left_out(&self) -> bool {
+        let members = self.newest_members();
+        let is_healthy = |voter| self.peers.get(voter).is_some_and(|peer| peer.is_healthy(self.turn_at_ms));
+        !self.is_retired && !members.contains(self.me()) && members.voters.iter().any(is_healthy)
+    }
+
     /// Takes the members that a newer network file lists.
     pub(crate) fn set_listed(&mut self, members: &[u16]) {
         self.config.members = members.to_vec();

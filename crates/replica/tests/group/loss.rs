@@ -226,3 +226,29 @@ fn a_deposed_leader_is_not_stopped_by_its_successors_mark() {
     world.assert_recovers();
     assert_eq!(world.reached(Point::StoppedForLoss), 0);
 }
+
+#[test]
+fn a_replica_whose_admission_was_lost_unnoticed_asks_to_be_added_again_and_fetches_nothing_meanwhile() {
+    let mut world = World::running(1, 3);
+    let (mut disks, kept) = (copies(&world), world.history.applied.len());
+    world.listed = 4;
+    grow(&mut world);
+    disks.push(MemoryDisk::new());
+    swap_disks(&mut world, &disks);
+    world.history.applied.truncate(kept);
+    world.run(3_000);
+
+    let fetched = world.reached(Point::CheckpointFetched);
+    for _ in 0..40 {
+        let mark = mark(&world);
+        show(&mut world, 3, mark);
+        world.run(500);
+        let awaited = world.status(3).waiting_for.unwrap();
+        assert!(awaited.contains("superbuilder admin finish"), "{awaited}");
+    }
+    assert_eq!(world.reached(Point::CheckpointFetched), fetched);
+
+    world.operate(world.leader().unwrap(), Operation::AddMember(3)).unwrap();
+    world.assert_recovers();
+    assert_eq!(world.status(3).waiting_for, None);
+}
