@@ -45,11 +45,27 @@ things really happened. An id that expires in years would have pinned the journa
 Each housekeeping entry carries the leader's uptime since the last. The sum is never more than the true time. A group notes how far its history has come at up to 256 running times in a retention, and prunes to the note that is
 one retention old. No clock enters into that. A pending bundle keeps the running time at which its life will be over, and is not failed more than 10 s before.
 
+That life is the whole rule. After a step back, a bundle whose expiry is now further off than any lifetime can never land, and fails 10 s after its life.
+At first it was kept for another whole lifetime, which the independent check saw as ten bundles that never ended. One whose expiry is within reach is
+kept until then: a wallet with a right clock may have sent it, and `expired` would be false.
+
+The same check saw what a group saved while 400 s behind stay pending for 285 s past its expiry. That stays. These two histories are the same to the group,
+entry for entry: its clocks go back wrongly, it saves, and they are corrected; or they were ahead from its founding, are corrected, it saves, and they go wrong again.
+
+| option, reasoned | why not |
+| --- | --- |
+| Fail at once what has expired by the new time | Any wrong step forward fails all that is pending, falsely. |
+| Do so only if the step undoes an earlier one back | It does so in the second history, which a host with a bad clock battery would play out. |
+| Refuse, after a step back, what has expired by the earlier time | A group that was founded ahead would refuse everything. |
+| **Let it have its life** | Chosen. Promise 8 is kept; an outcome that is already certain is told late. |
+
 ## What was wrong at first
 
 - The first plan was a frontier of ids that follows the time as it was ten minutes ago. It closes the future as soon as a fault outlasts those minutes.
 - The builder took a ledger's time to fall by 10% at most, since a pulse may be held up. After a step back of 3 hours it would have been 30 hours behind.
 - Bundles that a step had left pending were still drafted and staged, and took the room of good ones.
+- A step was measured from the last housekeeping, so one before the first was believed (seed 70013487). Ids from both sides of it were retired together, which closed the five minutes between them.
+  It is now measured from the group's first entry.
 - Slewing alone cannot keep the 30 s even for 2 s of error, which takes 40 s. So every error that lasts ends in a step.
 
 ## Measured, in simulated time
@@ -61,5 +77,7 @@ and 69, where a change of grants cost the timed bundle a slot.
 ## What is left
 
 - A group whose clocks are mostly behind cannot know it, and lands singles that much after their expiry. A gateway could refuse them by its own clock, but then one wrong clock would do what now takes a majority.
+- The check of a record dates a hold by its ledger's time. One that was settled after that time went back (seed 70002319) is recognised if it is dated before its own seal.
+  After a step shorter than the hold, a true `held` may still be called false.
 - A group that is founded on clocks ahead has no earlier time to doubt them by. If it takes transactions meanwhile, their seconds are closed when the true time gets there.
 - A builder group that is added later may become the home of ids that were saved in a wrong future. The ledgers still refuse to land them twice, but their statuses are no longer found.

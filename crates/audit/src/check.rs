@@ -94,8 +94,24 @@ impl Audit<'_> {
         time_ms.saturating_add(self.setting.allowances.client_clocks_ms)
     }
 
-    /// How far a group's time may be from any client's.
-    pub(crate) fn clock_error_ms(&self) -> u64 {
-        self.setting.allowances.group_clocks_ms.saturating_add(self.setting.allowances.client_clocks_ms)
+    /// How far the time of the home of `id` may have been ahead of any client's, between two times.
+    pub(crate) fn ahead_ms(&self, id: &BundleId, from_ms: u64, to_ms: u64) -> u64 {
+        self.clock_error_ms(id, from_ms, to_ms, 1)
+    }
+
+    /// The same for behind.
+    pub(crate) fn behind_ms(&self, id: &BundleId, from_ms: u64, to_ms: u64) -> u64 {
+        self.clock_error_ms(id, from_ms, to_ms, -1)
+    }
+
+    fn clock_error_ms(&self, id: &BundleId, from_ms: u64, to_ms: u64, sign: i64) -> u64 {
+        let allowances = &self.setting.allowances;
+        let wrong = allowances.wrong_times.iter().filter(|it| {
+            self.network.home(id) == Some(it.group)
+                && it.during_ms.start <= to_ms
+                && from_ms < it.during_ms.end
+        });
+        let wrong_ms = wrong.map(|it| it.ahead_ms.saturating_mul(sign)).fold(0, i64::max).unsigned_abs();
+        allowances.group_clocks_ms.saturating_add(allowances.client_clocks_ms).saturating_add(wrong_ms)
     }
 }

@@ -33,7 +33,7 @@ mod verdict;
 pub use chains::{Blocks, Chains, SavedChains};
 pub use check::{Options, check};
 pub use record::{Answer, Call, Fact, Flaw, Record, Seen, Sent, Sighting};
-pub use setting::{Allowances, Setting};
+pub use setting::{Allowances, Setting, WrongTime};
 pub use verdict::{EventFigures, LedgerFigures, Promise, Verdict, Violation};
 
 /// Seeded alike in every process, so that a check on one thread always gives the same verdict.

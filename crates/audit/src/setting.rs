@@ -1,8 +1,8 @@
 //! The network on which a record was made, and what the check must allow for.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{fs, io, ops::Range, path::Path, sync::Arc};
 
-use sb_protocol::{Genesis, Network, wire};
+use sb_protocol::{Genesis, Name, Network, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{at, damaged};
@@ -24,17 +24,35 @@ pub struct Setting {
 }
 
 /// What is not a broken promise in a run. The default allows nothing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Allowances {
     /// How far two of the clients' clocks may differ. Zero if they are one clock.
     pub client_clocks_ms: u64,
     /// How far a group's time may differ from the clients'. It matters only for expiry.
     pub group_clocks_ms: u64,
+    /// The groups whose time may have been further off than that for a while.
+    #[serde(default)]
+    pub wrong_times: Vec<WrongTime>,
+    /// Wrong clocks or a lying group may have made slot numbers run ahead of the time.
+    #[serde(default)]
+    pub slot_offsets: bool,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.
     pub other_clients: bool,
+}
+
+/// A period in which one group's time may have been wrong.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WrongTime {
+    /// The group.
+    pub group: Name,
+    /// By the clients' clock.
+    pub during_ms: Range<u64>,
+    /// How far ahead at most, or if negative behind.
+    pub ahead_ms: i64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,8 +65,11 @@ struct SettingFile {
 impl Setting {
     /// Writes it into `directory`.
     pub fn save(&self, directory: &Path) -> io::Result<()> {
-        let file =
-            SettingFile { version: VERSION, allowances: self.allowances, network: self.network.clone() };
+        let file = SettingFile {
+            version: VERSION,
+            allowances: self.allowances.clone(),
+            network: self.network.clone(),
+        };
         fs::create_dir_all(directory)
             .and_then(|()| fs::write(directory.join(GENESIS_FILE), wire::encode(&self.genesis)))
             .and_then(|()| fs::write(directory.join(SETTING_FILE), serde_json::to_vec_pretty(&file)?))

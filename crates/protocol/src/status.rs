@@ -28,7 +28,7 @@ macro_rules! reasons {
 }
 
 reasons! {
-    /// Its expiry passed before it could land.
+    /// It did not land within the time that it had left when it was saved.
     Expired = "expired",
     /// It needed what an undecided bundle held, and could wait no longer: a single for its 2 s, a bundle
     /// because too many were waiting.

@@ -100,11 +100,9 @@ impl Change<'_> {
         self.running.deadline(id, self.time_ms)
     }
 
-    /// Whether to fail a pending bundle as expired at `time_ms`. A step of the time neither cuts its life
-    /// short nor, going back, keeps it pending for more than another lifetime.
+    /// Whether to fail a pending bundle as expired at `time_ms`.
     pub fn has_expired(&self, id: &BundleId, deadline: Deadline, time_ms: u64) -> bool {
-        id.is_expired_at(time_ms) && self.running.has_reached(deadline)
-            || self.running.is_a_lifetime_past(deadline)
+        self.running.has_expired(id, deadline, time_ms)
     }
 
     /// Whether `id` surely has no final status here.
@@ -174,6 +172,7 @@ impl<C: Core> GroupMachine<C> {
         command: Command<C::Command>,
     ) -> Applied<C::Event> {
         self.time_ms = time_ms;
+        self.running.begin_at(time_ms);
         let Self { core, statuses, running, .. } = self;
         let mut change = Change { time_ms, store, statuses, running, outcomes: Vec::new() };
         let (mut event, mut tidied) = (None, false);

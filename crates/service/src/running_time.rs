@@ -49,7 +49,7 @@ pub(crate) struct Horizon {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RunningTime {
     now_ms: u64,
-    /// The group's time at the last housekeeping.
+    /// The group's time at the last housekeeping, or until there is one at its first entry.
     tidied_at_ms: Option<u64>,
     max_lifetime_ms: u64,
     /// How much of the group's time has come in steps that are not yet believed.
@@ -61,6 +61,11 @@ pub(crate) struct RunningTime {
 }
 
 impl RunningTime {
+    /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
+    pub(crate) fn begin_at(&mut self, time_ms: u64) {
+        self.tidied_at_ms.get_or_insert(time_ms);
+    }
+
     /// Takes in housekeeping that was done at `time_ms`, and returns the time as far as it is believed.
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
         self.now_ms += tidy.ran_ms;
@@ -107,12 +112,15 @@ impl RunningTime {
         Deadline(self.now_ms + (u64::from(id.expiry_s()) * 1000).saturating_sub(time_ms))
     }
 
-    pub(crate) fn has_reached(&self, Deadline(deadline_ms): Deadline) -> bool {
-        self.now_ms + BELIEVED_STEP_MS >= deadline_ms
-    }
-
-    pub(crate) fn is_a_lifetime_past(&self, Deadline(deadline_ms): Deadline) -> bool {
-        self.now_ms >= deadline_ms + self.max_lifetime_ms + BELIEVED_STEP_MS
+    /// A bundle has the life that it had left when it was saved, whatever the time says later. It is kept
+    /// beyond that only while it could be saved anew, since then it may land, and its expiry may be true.
+    pub(crate) fn has_expired(&self, id: &BundleId, Deadline(deadline_ms): Deadline, time_ms: u64) -> bool {
+        if id.is_expired_at(time_ms) {
+            return self.now_ms + BELIEVED_STEP_MS >= deadline_ms;
+        }
+        let lives_too_long = u64::from(id.expiry_s()) * 1000 > time_ms + self.max_lifetime_ms;
+        let kept_ms = if lives_too_long { 0 } else { self.max_lifetime_ms };
+        self.now_ms >= deadline_ms + kept_ms + BELIEVED_STEP_MS
     }
 }
 
@@ -138,6 +146,14 @@ mod tests {
         assert_eq!(doubted_for_s(WEEK_MS, CONVINCING_IDS - 1), 86_400);
         assert_eq!(doubted_for_s(WEEK_MS, CONVINCING_IDS), 661);
         assert_eq!(doubted_for_s(300_000, CONVINCING_IDS), 86_400);
+    }
+
+    #[test]
+    fn a_step_before_the_first_housekeeping_is_doubted_like_any_other() {
+        let mut running = RunningTime::default();
+        running.begin_at(5000);
+        running.begin_at(5000 + WEEK_MS);
+        assert_eq!(running.advance(6000 + WEEK_MS, &SECOND, 0), 6000);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_audit::{Allowances, Options, Setting};
 use sb_ledger::BlockSize;
-use sb_protocol::{Block, Failure, Header, LedgerInfo, Reason, Status};
+use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Reason, Status};
 
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
@@ -29,6 +29,8 @@ const CLOCK_SLACK_MS: u64 = 1000;
 const UNTIL_PRUNED_MS: u64 = 4000;
 /// For how long service is watched once it must be normal again after wrong clocks.
 const NORMAL_FOR_MS: u64 = 6000;
+/// A transaction may stay pending for 10 s beyond its life (rule 8), and a reboot costs running time.
+const OUTLIVES_MS: u64 = 15_000;
 /// Between two transactions of wallets whose clocks are wrong.
 const WRONG_WALLET_GAP_MS: u64 = 311;
 
@@ -39,6 +41,8 @@ struct Run {
     monitor: Monitor,
     bundle_waits: BundleWaits,
     clocks: WrongClocks,
+    /// What wallets with wrong clocks have sent, and how far ahead they were.
+    by_wrong_clocks: Vec<(BundleId, i64)>,
 }
 
 /// Runs one seed on this thread. It logs what happens through `tracing`, and passes a panic on.
@@ -51,6 +55,7 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
         monitor: Monitor::default(),
         bundle_waits: BundleWaits::default(),
         clocks: WrongClocks::default(),
+        by_wrong_clocks: Vec::new(),
         world: World::new(plan),
     };
     run.storm();
@@ -64,9 +69,10 @@ pub fn run(seed: u64, focus: &Focus) -> Outcome {
 
 impl Run {
     fn tick(&mut self) {
-        let Self { world, clients, operator, monitor, bundle_waits, clocks } = self;
+        let Self { world, clients, operator, monitor, bundle_waits, clocks, .. } = self;
+        let skipped_ms = clocks.skipped_ms;
         clocks.tick(world);
-        if clocks.skipped_ms > 0 {
+        if clocks.skipped_ms > skipped_ms {
             clients.timed_probes.clear();
         }
         world.tick();
@@ -89,17 +95,20 @@ impl Run {
 
     fn tick_with_traffic(&mut self) {
         self.tick();
-        let sent = self.clients.send_traffic(&mut self.world);
-        if !self.clocks.has_begun() {
-            self.monitor.time(sent);
+        let mut sent = self.clients.send_traffic(&mut self.world);
+        if self.clocks.is_normal(&self.world) {
             self.clients.send_probe(&mut self.world);
+        } else {
+            sent.retain(|id| self.clocks.spares(&self.world, id));
         }
+        self.monitor.time(sent);
         self.clients.read_traffic(&mut self.world);
         if self.world.plan.episode.is_some() && self.world.now_ms.is_multiple_of(1000) {
             self.clients.ask_for_oldest_blocks(&self.world);
         }
         if self.clocks.wallets_ahead_ms != 0 && self.world.now_ms.is_multiple_of(WRONG_WALLET_GAP_MS) {
-            self.clients.send_by_wrong_clock(&mut self.world, self.clocks.wallets_ahead_ms);
+            let id = self.clients.send_by_wrong_clock(&mut self.world, self.clocks.wallets_ahead_ms);
+            self.by_wrong_clocks.push((id, self.clocks.wallets_ahead_ms));
         }
     }
 
@@ -109,6 +118,7 @@ impl Run {
         while !self.clocks.has_ended() {
             self.tick_with_traffic();
         }
+        let right_ms = self.world.now_ms;
         self.clients.recall_everything(&self.world);
         (0..NORMAL_WITHIN_MS).for_each(|_| self.tick_with_traffic());
         let (network, until_ms) = (self.world.network.clone(), self.world.now_ms + NORMAL_FOR_MS);
@@ -127,6 +137,30 @@ impl Run {
                     self.world
                         .breach(Check::Recovery, format!("the clocks are right, but {id} is {outcome:?}"));
                 }
+            }
+        }
+        self.outlast_wrong_wallets(right_ms);
+    }
+
+    /// What a wallet with a wrong clock sent must end with the life that it was given, counted from when
+    /// the faults were over, unless a wallet with a right clock could send it then.
+    fn outlast_wrong_wallets(&mut self, right_ms: u64) {
+        let longest_ms = u64::from(self.world.network.max_lifetime_s) * 1000;
+        for (id, ahead_ms) in mem::take(&mut self.by_wrong_clocks) {
+            let sent_ms = self.clients.transactions[&id].sent_ms;
+            let expiry_ms = u64::from(id.expiry_s()) * 1000;
+            let life_ms = expiry_ms.saturating_sub((EPOCH_MS + sent_ms).saturating_add_signed(ahead_ms));
+            let due_ms = right_ms + (life_ms + OUTLIVES_MS).max(NORMAL_WITHIN_MS);
+            let may_land = (right_ms..due_ms + longest_ms).contains(&expiry_ms.saturating_sub(EPOCH_MS));
+            if may_land || self.world.network.home(&id) == self.world.plan.lying_group() {
+                continue;
+            }
+            let answered_ms = |run: &Self| run.clients.transactions[&id].answered_ms;
+            while answered_ms(self).is_none() && self.world.now_ms < due_ms {
+                self.tick();
+            }
+            if answered_ms(self).is_none_or(|answered_ms| answered_ms > due_ms) {
+                self.world.breach(Check::Recovery, format!("{id} has outlived its {life_ms} ms"));
             }
         }
     }
@@ -207,12 +241,14 @@ impl Run {
     }
 
     fn check(self) -> Outcome {
-        let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks } = self;
+        let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks, .. } = self;
         let plan = &world.plan;
+        let (has_jumps, wrong_times) =
+            (plan.faults.contains(&FaultKind::ClockJump), clocks.wrong_times(&world));
         let allowances = Allowances {
-            group_clocks_ms: CLOCK_SLACK_MS
-                + plan.episode.map_or(0, Episode::error_ms)
-                + u64::from(plan.faults.contains(&FaultKind::ClockJump)) * MAX_SKEW_MS,
+            group_clocks_ms: CLOCK_SLACK_MS + u64::from(has_jumps) * MAX_SKEW_MS,
+            slot_offsets: has_jumps || !wrong_times.is_empty() || plan.lying_group().is_some(),
+            wrong_times,
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

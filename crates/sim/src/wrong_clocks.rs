@@ -1,11 +1,15 @@
 //! Clocks that are far off, and a network that is off for a week, which to its nodes looks the same.
 //!
-//! Some seeds have one such episode, on top of their other faults. Nothing is timed while it lasts. From
-//! [`NORMAL_WITHIN_MS`] after its end, everything is again.
+//! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
+//! only the singles whose ledger and gateways it spares are timed.
 
-use sb_protocol::{Name, NodeId};
+use sb_audit::WrongTime;
+use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::{dice::Dice, world::World};
+use crate::{
+    dice::Dice,
+    world::{EPOCH_MS, World},
+};
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
@@ -48,14 +52,6 @@ impl Episode {
             wallets_too: dice.percent(30),
         }
     }
-
-    /// The furthest that it takes a clock from the true time.
-    pub(crate) fn error_ms(self) -> u64 {
-        match self {
-            Self::WeekOff => 0,
-            Self::Wrong { error_ms, .. } => error_ms.unsigned_abs(),
-        }
-    }
 }
 
 /// Carries out a seed's episode, if it has one.
@@ -63,7 +59,7 @@ impl Episode {
 pub(crate) struct WrongClocks {
     nodes: Vec<NodeId>,
     has_begun: bool,
-    has_ended: bool,
+    ended_ms: Option<u64>,
     /// How far some wallets' clocks are ahead now.
     pub(crate) wallets_ahead_ms: i64,
     /// The time that passed with every machine off.
@@ -71,23 +67,39 @@ pub(crate) struct WrongClocks {
 }
 
 impl WrongClocks {
-    pub(crate) fn has_begun(&self) -> bool {
-        self.has_begun
+    pub(crate) fn has_ended(&self) -> bool {
+        self.ended_ms.is_some()
     }
 
-    pub(crate) fn has_ended(&self) -> bool {
-        self.has_ended
+    /// Whether the episode excuses nothing now.
+    pub(crate) fn is_normal(&self, world: &World) -> bool {
+        !self.has_begun || self.ended_ms.is_some_and(|ended_ms| world.now_ms >= ended_ms + NORMAL_WITHIN_MS)
+    }
+
+    /// Whether it leaves the home of `id` and all the gateways alone.
+    pub(crate) fn spares(&self, world: &World, id: &BundleId) -> bool {
+        self.nodes.iter().all(|node| !node.is_gateway() && world.network.home(id) != Some(node.group))
+    }
+
+    /// What the check of the record must allow for.
+    pub(crate) fn wrong_times(&self, world: &World) -> Vec<WrongTime> {
+        let Some(Episode::Wrong { from_ms, for_ms, error_ms, .. }) = world.plan.episode else {
+            return Vec::new();
+        };
+        let during_ms = EPOCH_MS + from_ms..EPOCH_MS + from_ms + for_ms + NORMAL_WITHIN_MS;
+        let groups = world.network.groups().filter(|&group| self.nodes.iter().any(|it| it.group == group));
+        groups.map(|group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms: error_ms }).collect()
     }
 
     /// Call it before each millisecond.
     pub(crate) fn tick(&mut self, world: &mut World) {
         match world.plan.episode {
             Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_begun => {
-                let nodes = world.ids();
-                nodes.iter().for_each(|&id| world.stop(id));
+                self.nodes = world.ids();
+                self.nodes.iter().for_each(|&id| world.stop(id));
                 world.now_ms += WEEK_MS;
-                reboot(world, &nodes);
-                (self.has_begun, self.has_ended, self.skipped_ms) = (true, true, WEEK_MS);
+                reboot(world, &self.nodes);
+                (self.has_begun, self.ended_ms, self.skipped_ms) = (true, Some(world.now_ms), WEEK_MS);
             }
             Some(Episode::Wrong { from_ms, error_ms, reboots, wallets_too, .. })
                 if world.now_ms == from_ms =>
@@ -102,7 +114,7 @@ impl WrongClocks {
             Some(Episode::Wrong { from_ms, for_ms, error_ms, reboots, .. })
                 if world.now_ms == from_ms + for_ms =>
             {
-                (self.wallets_ahead_ms, self.has_ended) = (0, true);
+                (self.wallets_ahead_ms, self.ended_ms) = (0, Some(world.now_ms));
                 self.move_clocks(world, -error_ms, reboots.1);
             }
             _ => {}

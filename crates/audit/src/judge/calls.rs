@@ -35,9 +35,13 @@ impl Judge<'_> {
         let is_true = match refusal {
             Refusal::Overloaded { .. } => true,
             Refusal::Denied => audit.setting.allowances.never_policy,
-            Refusal::Expired => id.is_expired_at(call.answered_ms.saturating_add(audit.clock_error_ms())),
+            Refusal::Expired => {
+                let ahead_ms = audit.ahead_ms(&id, call.asked_ms, call.answered_ms);
+                id.is_expired_at(call.answered_ms.saturating_add(ahead_ms))
+            }
             Refusal::LivesTooLong => {
-                expiry_ms.saturating_add(audit.clock_error_ms()) > call.asked_ms.saturating_add(lifetime_ms)
+                let behind_ms = audit.behind_ms(&id, call.asked_ms, call.answered_ms);
+                expiry_ms.saturating_add(behind_ms) > call.asked_ms.saturating_add(lifetime_ms)
             }
             Refusal::BadSignature => audit.record.sent.get(body)?.signed.check(audit.network).is_err(),
             Refusal::InvalidStep { .. } => {

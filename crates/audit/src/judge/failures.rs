@@ -17,6 +17,9 @@ use crate::{
     replay::Trace,
 };
 
+/// How much of a pending transaction's life a step of its home's time may take.
+const BELIEVED_STEP_MS: u64 = 10_000;
+
 struct Window {
     /// The ledger's place.
     place: usize,
@@ -26,12 +29,10 @@ struct Window {
 
 impl Judge<'_> {
     pub(super) fn failure(&self, id: BundleId, known: &Transaction, failure: Failure) -> io::Result<()> {
-        let (audit, allowances) = (self.audit, self.audit.setting.allowances);
+        let (audit, allowances) = (self.audit, &self.audit.setting.allowances);
         let is_true = match (failure.reason, known.body) {
             _ if failure.ledger.is_some() && failure.ledger == audit.options.liar => return Ok(()),
-            (Reason::Expired, _) => {
-                Some(id.is_expired_at(known.outcome_ms.saturating_add(audit.clock_error_ms())))
-            }
+            (Reason::Expired, _) => Some(self.had_expired(id, known)),
             (Reason::Vetoed, _) => Some(allowances.never_policy),
             (_, None) => None,
             (Reason::Cancelled, _) => {
@@ -63,6 +64,14 @@ impl Judge<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Its life is counted by its home's time when it was saved. A later step cuts little off it (rule 8).
+    fn had_expired(&self, id: BundleId, known: &Transaction) -> bool {
+        let ahead_until = |to_ms| self.audit.ahead_ms(&id, known.sent_ms, to_ms);
+        let when_saved_ms = ahead_until(known.saved_ms);
+        let early_ms = ahead_until(known.outcome_ms).min(when_saved_ms.saturating_add(BELIEVED_STEP_MS));
+        id.is_expired_at(known.outcome_ms.saturating_add(early_ms))
     }
 
     /// `None` if the states of that time are not known.
@@ -148,8 +157,12 @@ impl Judge<'_> {
                 .fold(last.sealed_at_ms, u64::min)
         });
         let was_open = |&at: &usize| {
-            trace.blocks[at].own_end <= *window.positions.end()
-                && trace.blocks[at].settled_at_ms >= opens_at_ms
+            let block = &trace.blocks[at];
+            // One that is dated before its own seal was settled after the time went back, however much later.
+            let outlasted_step = block.settled_at_ms < block.sealed_at_ms
+                && last_sealed.is_some_and(|last| block.slot_offset >= last.slot_offset)
+                && trace.blocks.last().is_some_and(|tip| tip.slot_offset > block.slot_offset);
+            block.own_end <= *window.positions.end() && (block.settled_at_ms >= opens_at_ms || outlasted_step)
         };
         let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));
         let lacks_room = || {

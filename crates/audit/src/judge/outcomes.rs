@@ -25,6 +25,7 @@ impl Judge<'_> {
     /// Whether something that was saved should have been.
     fn admission(&self, id: BundleId, known: &Transaction) {
         let has_landed = !known.landed_on.is_empty();
+        let behind_ms = self.audit.behind_ms(&id, known.sent_ms, known.saved_ms);
         let (promise, fault) = if known.body.is_none() {
             if self.audit.setting.allowances.other_clients {
                 return;
@@ -34,7 +35,7 @@ impl Judge<'_> {
             (Promise::Validity, "it is invalid whatever the state")
         } else if known.flaw == Some(Flaw::Underpaid) && has_landed {
             (Promise::Validity, "it is underpaid")
-        } else if id.is_expired_at(known.sent_ms.saturating_sub(self.audit.clock_error_ms())) {
+        } else if id.is_expired_at(known.sent_ms.saturating_sub(behind_ms)) {
             (Promise::Validity, "it had expired before it was sent")
         } else if known.was_refused && !known.may_be_saved {
             (Promise::HonestFailure, "every attempt to send it was refused")

@@ -72,7 +72,8 @@ impl<'a> Replay<'a> {
 
     fn block(&mut self, block: &Block) -> io::Result<()> {
         let header = &block.seal.header;
-        for fault in seal::faults(block, self.trace.blocks.last(), self.ledger, self.audit.network) {
+        let (network, allowances) = (self.audit.network, &self.audit.setting.allowances);
+        for fault in seal::faults(block, self.trace.blocks.last(), self.ledger, network, allowances) {
             let detail = format_args!("block {} of {} {fault}", header.height, self.ledger.name);
             self.audit.findings.broken(Promise::Sovereignty, None, detail);
         }

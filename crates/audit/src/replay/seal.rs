@@ -3,6 +3,7 @@
 use sb_protocol::{Block, Hash, LedgerInfo, Network, SignedHeader, root};
 
 use super::Mark;
+use crate::Allowances;
 
 /// All that is wrong with the seal of `block`.
 pub(super) fn faults(
@@ -10,6 +11,7 @@ pub(super) fn faults(
     previous: Option<&Mark>,
     ledger: &LedgerInfo,
     network: &Network,
+    allowances: &Allowances,
 ) -> impl Iterator<Item = &'static str> + use<> {
     let SignedHeader { header, hash, signature } = &block.seal;
     let may_start_here = header.height == 1 || header.height > 1 && network.retention_s.is_some();
@@ -29,6 +31,7 @@ pub(super) fn faults(
             previous.is_none_or(|previous| previous.slot < header.slot),
             "is not in a later slot than the one before",
         ),
+        (allowances.slot_offsets || header.slot_offset == 0, "has a slot offset, though no clock was wrong"),
         (
             // A ledger whose time goes back says so, by raising the offset.
             previous.is_none_or(|it| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_audit::{Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Seen, Sighting, check};
+use sb_audit::{Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Seen, Sighting, WrongTime, check};
 use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, WaitingFor};
 
 use crate::story::{Who::*, *};
@@ -114,6 +114,34 @@ fn expiry_cancellation_and_veto_pass_when_there_was_cause() {
     story.see(700, Seen::Cancellation(cancelled));
     story.expiry_s = 3;
     story.fails(1, checkout(Ann, 0), Failure::whole(Reason::Expired));
+    assert_clean(&story);
+}
+
+#[test]
+fn a_wrong_time_excuses_an_early_expiry_only_of_what_that_group_saved_while_it_was_ahead() {
+    let passes = |group, from_ms, until_ms, ahead_ms| {
+        let (mut story, during_ms) = (Story::new(), time_ms(from_ms)..time_ms(until_ms));
+        story.setting.allowances.wrong_times = vec![WrongTime { group, during_ms, ahead_ms }];
+        story.expiry_s = 60;
+        let id = story.send(2000, checkout(Ann, 0), Answer::Acknowledged);
+        story.see(5000, Seen::Status(id, Status::Failed(Failure::whole(Reason::Expired))));
+        story.verdict().is_ok()
+    };
+    assert!(passes(BUILDER, 1000, 3000, 60_000));
+    assert!(!passes(PAY, 1000, 3000, 60_000), "another group");
+    assert!(!passes(BUILDER, 1000, 3000, -60_000), "behind");
+    assert!(!passes(BUILDER, 0, 1000, 60_000), "over before it was sent");
+    assert!(!passes(BUILDER, 3000, 9000, 60_000), "while it was pending");
+}
+
+#[test]
+fn a_hold_that_was_settled_after_its_ledgers_time_went_back_was_still_a_hold() {
+    let (mut story, _) = history();
+    // This shows that the `held` came before the sixth block.
+    story.applies(6, vec![pay(Ann, Bob, 1)]);
+    story.setting.allowances.slot_offsets = true;
+    story.alter_header = |header| header.slot_offset = if header.height < 9 { 0 } else { 45 };
+    story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[3].linked[0].settled_at_ms -= 45_000;
     assert_clean(&story);
 }
 

@@ -106,6 +106,7 @@ fn forks_seals_and_pace() {
         (Sovereignty, "another network", |s, _| s.alter_header = |header| header.network = GIG),
         (Sovereignty, "later slot", |s, _| s.alter_header = |header| header.slot = header.slot.min(START_S + 11)),
         (Sovereignty, "sealed earlier", |s, _| s.alter_header = |header| header.sealed_at_ms -= header.height * 1001),
+        (Sovereignty, "a slot offset", |s, _| s.alter_header = |header| header.slot_offset = header.height),
         (Sovereignty, "two links", |s, _| s.alter_header = |header| header.links.extend_from_within(..)),
         (Sovereignty, "next height", |s, _| s.alter_chains = |c| drop(c.get_mut(&MARKET).unwrap().remove(8))),
         (Sovereignty, "next height", |s, _| s.alter_chains = |c| drop(c.get_mut(&MARKET).unwrap().remove(0))),

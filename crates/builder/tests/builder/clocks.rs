@@ -1,6 +1,6 @@
 //! Slots begin when most ledgers say so.
 
-use sb_protocol::Name;
+use sb_protocol::{BundleId, Name};
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -105,4 +105,38 @@ fn a_backlog_from_another_time_is_neither_failed_at_once_nor_put_to_the_ledgers(
         assert!(stage.waits_ms(id) < 1200);
         assert_eq!((stage.pending(), stage.ledger(a).checked), (100, 1));
     }
+}
+
+#[test]
+fn what_was_saved_on_a_wrong_clock_ends_with_the_life_that_it_had_then() {
+    const YEAR_MS: u64 = 365 * 86_400_000;
+    for (saved_ahead_ms, then_ahead_ms) in [(YEAR_MS, 0), (0, YEAR_MS)] {
+        let (mut stage, id) = pending_through_a_step(saved_ahead_ms, then_ahead_ms);
+        stage.wait_ms(480_000);
+        assert!(stage.is_pending(id));
+        stage.wait_ms(35_000);
+        assert!(!stage.is_pending(id), "saved {saved_ahead_ms} ms ahead");
+    }
+}
+
+#[test]
+fn a_bundle_that_can_still_land_after_a_step_back_is_kept_until_its_expiry() {
+    let (mut stage, id) = pending_through_a_step(300_000, 0);
+    stage.wait_ms(785_000);
+    assert!(stage.is_pending(id));
+    stage.wait_ms(15_000);
+    assert!(!stage.is_pending(id));
+}
+
+/// Saves a bundle with 500 s to live on a ledger that is down, and then boots the builder on another time.
+fn pending_through_a_step(saved_ahead_ms: u64, then_ahead_ms: u64) -> (Stage, BundleId) {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(a).is_up = false;
+    stage.jump_ms(saved_ahead_ms);
+    stage.replace_builder();
+    let id = stage.save([a, b]).unwrap();
+    stage.jump_back();
+    stage.jump_ms(then_ahead_ms);
+    stage.replace_builder();
+    (stage, id)
 }

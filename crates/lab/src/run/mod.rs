@@ -181,6 +181,7 @@ impl Run<'_> {
         let skew_ms = moved.map(|&(_, most_ms)| most_ms).max().unwrap_or(0);
         Allowances {
             group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms + skew_ms,
+            slot_offsets: !skewed.is_empty(),
             ..Allowances::default()
         }
     }

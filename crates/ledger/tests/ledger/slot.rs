@@ -167,7 +167,7 @@ fn a_ledger_whose_clocks_went_back_says_how_far_its_time_is_ahead_until_they_cat
     net.restart(CASH);
     let ahead_ms = |net: &mut Net| net.node(CASH).ledger.status().replica.group_ahead_of_wall_ms;
     net.wait_ms(2000);
-    assert!((1..350).contains(&ahead_ms(&mut net)));
+    assert!((233..350).contains(&ahead_ms(&mut net)));
     net.wait_ms(8000);
     assert_eq!((ahead_ms(&mut net), net.chain(CASH).tip().unwrap().header.slot_offset), (0, 0));
 }

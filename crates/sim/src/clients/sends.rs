@@ -61,13 +61,14 @@ impl Clients {
     }
 
     /// Sends a transaction from a wallet whose clock is so far ahead, and sends it again later.
-    pub(crate) fn send_by_wrong_clock(&mut self, world: &mut World, ahead_ms: i64) {
+    pub(crate) fn send_by_wrong_clock(&mut self, world: &mut World, ahead_ms: i64) -> BundleId {
         let wall_ms = (EPOCH_MS + world.now_ms).saturating_add_signed(ahead_ms);
         let (signed, flaw) = self.workload.next(known_network(world), wall_ms);
         let id = self.send(world, signed, flaw);
         // If the run gets that far, when the true time is what this wallet took it for.
         let again_ms = world.now_ms + ahead_ms.clamp(1000, 60_000) as u64;
         self.put_off(again_ms, Errand::Send { id, notify: false });
+        id
     }
 
     /// Sends a bundle that nothing but a fault can keep from landing.
