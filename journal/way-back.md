@@ -74,6 +74,10 @@ entry for entry: its clocks go back wrongly, it saves, and they are corrected; o
 Four seeds with clocks wrong for an hour pass (3000 to 3003). Two seeds failed through the simulator's own fault: 3001, which could not fetch 14,000 blocks in its two minutes at the end,
 and 69, where a change of grants cost the timed bundle a slot.
 
+With the singles that an episode spares timed, and `expired` excused only where a group was ahead, seeds 0 to 199 pass with all their other faults.
+Before a bundle ended with its life, one of 260 seeds with no other fault showed that it did not (258). On real processes, the independent check's
+seed 703 then kept every safety promise, and still found five transactions pending that had been saved 400 s behind.
+
 ## What is left
 
 - A group whose clocks are mostly behind cannot know it, and lands singles that much after their expiry. A gateway could refuse them by its own clock, but then one wrong clock would do what now takes a majority.

@@ -120,7 +120,8 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn service_is_normal_within_30_s_of_any_wrong_clocks() {
-    pass(0..40, &Focus { wrong_clocks: true, faults: Some(Vec::new()), ..Focus::default() });
+    // In seed 258 a builder group that is ahead saves bundles from wallets as wrong, and cannot land them.
+    pass((0..40).chain([258]), &Focus { wrong_clocks: true, faults: Some(Vec::new()), ..Focus::default() });
     pass(40..60, &Focus { wrong_clocks: true, ..Focus::default() });
 }
 
