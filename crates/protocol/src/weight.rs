@@ -56,9 +56,19 @@ pub struct Load<const ORDINARY: usize = 4> {
 }
 
 impl<const ORDINARY: usize> Load<ORDINARY> {
+    /// That of so many transactions that weigh 1.
+    pub fn ordinary(count: usize) -> Self {
+        Self { total: count, heavy: 0 }
+    }
+
     /// All the weight in the queue.
     pub fn total(&self) -> usize {
         self.total
+    }
+
+    /// The weight that stands in the way of a transaction of this `weight`: heavy ones are not in an ordinary one's.
+    pub fn against(&self, weight: usize) -> usize {
+        if weight > ORDINARY { self.total } else { self.total - self.heavy }
     }
 
     /// Whether a queue with this `bound` takes a transaction of this `weight`.

@@ -26,7 +26,7 @@ pub(super) struct Admission {
     /// If the last link was late, how much would have been in time.
     would_have_fit: Option<usize>,
     /// How much each ledger kept from landing, in this slot and in those before.
-    left_over: HashMap<Name, [usize; STANDING_SLOTS]>,
+    left_over: HashMap<Name, [Load; STANDING_SLOTS]>,
     /// How many bundles each ledger has declined to stage in this slot, and so keeps from landing in the next.
     declined: HashMap<Name, usize>,
 }
@@ -59,27 +59,30 @@ impl Admission {
         (in_line * 100 / self.quota.min(cap)) as u64
     }
 
-    pub(super) fn has_room(&self, ledger: Name) -> bool {
-        let slots = self.left_over.get(&ledger).copied().unwrap_or_default();
-        slots[0] < MAX_LEFT_OVER && slots.iter().any(|&count| count < MAX_STANDING_LEFT_OVER)
+    pub(super) fn has_room(&self, ledger: Name, weight: usize) -> bool {
+        let slots = self.left_over.get(&ledger).copied().unwrap_or_default().map(|load| load.against(weight));
+        slots[0] < MAX_LEFT_OVER && slots.iter().any(|&left| left < MAX_STANDING_LEFT_OVER)
     }
 
     pub(super) fn begin_slot(&mut self) {
         self.taken = Load::default();
         for slots in self.left_over.values_mut() {
             slots.rotate_right(1);
-            slots[0] = 0;
+            slots[0] = Load::default();
         }
-        mem::take(&mut self.declined).into_iter().for_each(|(ledger, count)| self.left_over(ledger, count));
+        mem::take(&mut self.declined)
+            .into_iter()
+            .for_each(|(ledger, count)| self.left_over(ledger, Load::ordinary(count)));
     }
 
     pub(super) fn declined(&mut self, ledger: Name, bundles: usize) {
         *self.declined.entry(ledger).or_default() += bundles;
     }
 
-    /// `ledger` has kept parts of this `weight` from landing in this slot.
-    pub(super) fn left_over(&mut self, ledger: Name, weight: usize) {
-        self.left_over.entry(ledger).or_default()[0] += weight;
+    /// `ledger` has kept these `parts` from landing in this slot.
+    pub(super) fn left_over(&mut self, ledger: Name, parts: Load) {
+        let [now, ..] = self.left_over.entry(ledger).or_default();
+        *now = *now + parts;
     }
 
     /// A slot was read in time, and has no link. Only links would otherwise raise the quota, and

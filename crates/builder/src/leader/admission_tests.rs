@@ -35,9 +35,9 @@ fn a_ledger_that_keeps_bundles_waiting_slot_after_slot_gets_no_more_until_it_sto
     let ([behind, other], mut admission) = (["behind", "other"].map(Name::new), Admission::new());
     let rooms = [10_000, 10_000, 10_000, 100].map(|left_over| {
         admission.begin_slot();
-        admission.left_over(behind, left_over);
-        assert!(admission.has_room(other));
-        admission.has_room(behind)
+        admission.left_over(behind, Load::ordinary(left_over));
+        assert!(admission.has_room(other, 2));
+        admission.has_room(behind, 2)
     });
     assert_eq!(rooms, [true, true, false, true]);
 }

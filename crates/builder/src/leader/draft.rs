@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_execution::{Footprint, PartKeys, Rules};
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Network};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Name, Network};
 use smallvec::SmallVec;
 
 use super::{
@@ -23,10 +23,10 @@ pub(super) struct Sheet {
     pub(super) rules: Arc<dyn Rules>,
     pub(super) footprint: Footprint,
     /// The weight of its parts, but for those that are tried again.
-    pub(super) weight: usize,
+    pub(super) load: Load,
     cap: usize,
     /// The weight of the parts that were left out because this candidate was full.
-    pub(super) left_over: usize,
+    pub(super) left_over: Load,
 }
 
 pub(super) struct Drafted {
@@ -116,7 +116,14 @@ impl Draft {
         }
         let (rules, place) = (cx.settings.of(cx.network, ledger)?.clone(), self.sheets.len() as u16);
         let (footprint, cap) = (Footprint::default(), caps.of(ledger));
-        self.sheets.push(Sheet { ledger, rules, footprint, weight: 0, cap, left_over: 0 });
+        self.sheets.push(Sheet {
+            ledger,
+            rules,
+            footprint,
+            load: Load::default(),
+            cap,
+            left_over: Load::default(),
+        });
         self.places.insert(ledger, place);
         Some(place)
     }
@@ -124,11 +131,15 @@ impl Draft {
     /// Counts the bundle against the caps, unless one of its ledgers' candidates is full.
     fn take_room(&mut self, bundle: &Bundle, places: &[u16]) -> bool {
         let places = || places.iter().map(|&place| usize::from(place));
-        if let Some(full) = places().find(|&at| self.sheets[at].weight >= self.sheets[at].cap) {
-            self.sheets[full].left_over += bundle.weight_on(self.sheets[full].ledger);
+        if let Some(full) = places().find(|&at| self.sheets[at].load.total() >= self.sheets[at].cap) {
+            let Sheet { left_over, ledger, .. } = &mut self.sheets[full];
+            left_over.insert(bundle.weight_on(*ledger));
             return false;
         }
-        places().for_each(|at| self.sheets[at].weight += bundle.weight_on(self.sheets[at].ledger));
+        for at in places() {
+            let Sheet { load, ledger, .. } = &mut self.sheets[at];
+            load.insert(bundle.weight_on(*ledger));
+        }
         self.weight += bundle.weight();
         true
     }

@@ -81,10 +81,12 @@ impl Leader for BuilderLeader {
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        let has_room = |ledger| self.staging.has_room(cx, ledger) && self.round.admission.has_room(ledger);
+        let weight = bundle.weight();
+        let has_room =
+            |ledger| self.staging.has_room(cx, ledger) && self.round.admission.has_room(ledger, weight);
         cx.core().weight() < MAX_PENDING_WEIGHT
             && bundle.ledgers().into_iter().all(has_room)
-            && self.round.admission.take(bundle.weight())
+            && self.round.admission.take(weight)
     }
 
     fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Timing, Veto, sabotage::Bug};
+use sb_protocol::{BundleId, Load, Name, Timing, Veto, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, CallId, Core, Request, Response};
 
 use super::{
@@ -118,7 +118,7 @@ impl Round {
         if !mem::take(&mut self.was_missed) && !self.bundles.is_empty() {
             self.admission.decided(self.weight, percent, self.in_line(cx));
         }
-        if self.next.sheets.iter().any(|sheet| sheet.left_over > 0) {
+        if self.next.sheets.iter().any(|sheet| sheet.left_over.total() > 0) {
             // The votes have raised the ledgers' caps.
             self.next = Draft::default();
         }
@@ -255,7 +255,7 @@ impl Round {
             self.lookout.read_in_time(ledger);
         }
         let Some(reading) = &mut self.reading else { return };
-        let Some(Sheet { rules, footprint, weight, .. }) = reading.awaited.remove(&place) else { return };
+        let Some(Sheet { rules, footprint, load, .. }) = reading.awaited.remove(&place) else { return };
         if let Response::Base { base, views } = response
             && base.slot == self.slot
             && let Some(state) = footprint.fill(views)
@@ -263,17 +263,17 @@ impl Round {
             reading.copies[place] = Some(LedgerCopy { ledger, rules, base, state });
         } else {
             // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
-            self.caps.missed(ledger, weight);
-            self.admission.left_over(ledger, weight);
+            self.caps.missed(ledger, load.total());
+            self.admission.left_over(ledger, load);
         }
     }
 
     fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
         let Reading { awaited, mut copies, asked, .. } = reading;
         for late in awaited.values() {
-            self.caps.missed(late.ledger, late.weight);
+            self.caps.missed(late.ledger, late.load.total());
             self.lookout.left_out(late.ledger);
-            self.admission.left_over(late.ledger, late.weight);
+            self.admission.left_over(late.ledger, late.load);
         }
         let (slot, read_ms, now_ms) = (self.slot, cx.since_ms(self.slot), cx.host.uptime_ms());
         self.allowance.note_reads(read_ms);
@@ -352,7 +352,8 @@ impl Round {
         };
         self.caps.kept_up(ledger);
         // Any other veto fails its bundle, which then takes no room from new ones.
-        self.admission.left_over(ledger, vote.vetoes().iter().filter(|it| it.1 == Veto::NotNow).count());
+        let put_off = vote.vetoes().iter().filter(|it| it.1 == Veto::NotNow).count();
+        self.admission.left_over(ledger, Load::ordinary(put_off));
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.take_blocked_on(ledger);
         for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {

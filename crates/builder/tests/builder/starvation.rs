@@ -143,3 +143,18 @@ fn bundles_that_fail_at_a_ledgers_cap_do_not_close_it_to_the_rest() {
         stage.wait_until(0);
     }
 }
+
+#[test]
+fn heavy_bundles_that_a_ledger_leaves_over_close_it_only_to_heavy_ones() {
+    let ([a, b, slow], mut stage) = (LEDGERS, Stage::start());
+    let heavy = |owner, amount| {
+        let programme = |ledger| Step::new(ledger, action::RUN_PROGRAMME, owner);
+        [a, slow].map(|ledger| Step { amount, price: 1, accepts: vec![a; 8], ..programme(ledger) })
+    };
+    stage.ledger(slow).ahead_ms = 600;
+    stage.wait_ms(2000);
+    assert!(stage.save_steps(2_000, heavy).iter().all(Result::is_ok));
+    stage.wait_ms(4000);
+    assert!(stage.save_steps(1, heavy)[0].is_err());
+    assert!(stage.save([b, slow]).is_ok());
+}
