@@ -161,7 +161,7 @@ impl Judge<'_> {
             // One that is dated before its own seal was settled after the time went back, however much later.
             let outlasted_step = block.settled_at_ms < block.sealed_at_ms
                 && last_sealed.is_some_and(|last| block.slot_offset >= last.slot_offset)
-                && trace.blocks.last().is_some_and(|tip| tip.slot_offset > block.slot_offset);
+                && trace.blocks[at..].windows(2).any(|pair| pair[1].sealed_at_ms < pair[0].sealed_at_ms);
             block.own_end <= *window.positions.end() && (block.settled_at_ms >= opens_at_ms || outlasted_step)
         };
         let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));

@@ -99,7 +99,9 @@ impl Judge<'_> {
         };
         let Some(body) = known.body else { return Ok((0..self.traces.len()).filter_map(gap_at).min()) };
         let ledgers = self.audit.record.sent.get(body)?.signed.bundle.ledgers();
-        let places = ledgers.into_iter().filter_map(|ledger| self.place(ledger));
+        // A liar's own part of a bundle may be missing whatever became of the others.
+        let must_be_there = |ledger: &&_| ledgers.len() == 1 || Some(**ledger) != self.audit.options.liar;
+        let places = ledgers.iter().filter(must_be_there).filter_map(|&ledger| self.place(ledger));
         let mut missing = places.filter(|&place| !known.landed_on.contains(&(place as u16)));
         Ok(missing.try_fold(Gap::Pruned, |worst, place| Some(worst.max(gap_at(place)?))))
     }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use sb_audit::{Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Seen, Sighting, WrongTime, check};
-use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, WaitingFor};
+use sb_audit::{
+    Answer, EventFigures, Fact, Flaw, LedgerFigures, Options, Promise, Seen, Sighting, WrongTime, check,
+};
+use sb_protocol::{AsOf, BundleId, Failure, PartStatus, Reason, Refusal, Status, Step, WaitingFor, action};
 
 use crate::story::{Who::*, *};
 
@@ -142,6 +144,12 @@ fn a_hold_that_was_settled_after_its_ledgers_time_went_back_was_still_a_hold() {
     story.setting.allowances.slot_offsets = true;
     story.alter_header = |header| header.slot_offset = if header.height < 9 { 0 } else { 45 };
     story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[3].linked[0].settled_at_ms -= 45_000;
+    assert!(!story.verdict().is_ok(), "slots can be renumbered while no time goes back");
+    story.alter_header = |header| {
+        if header.height >= 9 {
+            (header.slot_offset, header.sealed_at_ms) = (45, header.sealed_at_ms - 45_000);
+        }
+    };
     assert_clean(&story);
 }
 
@@ -206,10 +214,21 @@ fn what_cannot_be_checked_for_any_other_reason_is_no_pass() {
 
 #[test]
 fn a_crowded_builder_may_fail_a_bundle_as_held_only_if_it_was() {
-    for (slot, payer, is_ok) in [(5, Cat, true), (1, Cat, false), (5, Ann, false)] {
+    // Seven of these weigh enough to leave no room for one more, and six do not.
+    for (count, slot, payer, is_ok) in
+        [(7, 5, Cat, true), (6, 5, Cat, false), (7, 1, Cat, false), (7, 5, Ann, false)]
+    {
         let (mut story, _) = history();
-        story.setting.allowances.other_clients = true;
-        story.fails(slot, [vec![pay(payer, Issuer, 1)], checkout(Cat, 1)[1..].to_vec()].concat(), held());
-        assert_eq!(story.verdict().is_ok(), is_ok, "slot {slot}: {}", story.verdict());
+        let gift = Step::new(TICKETS, action::GIVE_TICKET, payer.address());
+        let gift = Step { to: Issuer.address(), asset: OPERA, seat: 1, amount: 64, ..gift };
+        for _ in 0..count {
+            story.fails(slot, [vec![pay(payer, Issuer, 1)], vec![gift.clone(); 3]].concat(), held());
+        }
+        let broken: Vec<_> = story.verdict().violations.iter().map(|it| it.promise).collect();
+        assert_eq!(
+            broken,
+            vec![Promise::HonestFailure; if is_ok { 0 } else { count }],
+            "{count} in slot {slot}"
+        );
     }
 }

@@ -85,9 +85,13 @@ impl LiarPlan {
             Gateway => (NodeId::GATEWAYS, Some(network.gateways.len() as u16)),
         };
         network.gateways.extend(gateway);
-        let mut lies =
-            dice.some_of(Lie::value_variants().iter().copied().filter(|&it| it != Lie::Inflate), 60);
+        let mut lies = dice.some_of(
+            Lie::value_variants().iter().copied().filter(|it| ![Lie::Inflate, Lie::Renumber].contains(it)),
+            60,
+        );
         lies.extend([Lie::Alter; 4].into_iter().chain(dice.some_of([Lie::Inflate], 10)));
+        // Dice of its own, so that the seeds kept from before this lie keep their plans.
+        lies.extend(Dice::new(seed, "renumbering").some_of([Lie::Renumber], 60));
         Some(Self {
             role,
             group,
