@@ -34,7 +34,7 @@ Options that were not taken (reasoned):
 | --- | --- | --- |
 | `conflicting_transfers`, 5,000 keys, 15,000 a second, four builder groups | 450 of 5,928 bundles refused; none without the attack | Each group links one bundle of every key, and the ledger vetoes all but the first. 4,096 vetoes in each of three slots close it. They should come under the bound on held bundles, but a veto does not say whether a hold or a policy caused it. |
 | `sold_out`, 8,000 a second, on a marketplace that is paused for 15 s | 299 bundles refused, 127 of them on healthy ledgers | A bundle with a ledger down is not simulated, so an empty key fills that ledger's backlog. When it is back, all 100,000 come at once. |
-| `subscriptions`, 500 connections | singles 2.4 to 5.5 s, 2 GB | 128,000 subscriptions wake for each block, and each reads it for itself. Since then an address may have 512 and a gateway 16,384, and the scenario makes this attack from 32 addresses. One read for all of them would allow more. |
+| `subscriptions`, 500 connections | singles 2.4 to 5.5 s, 2 GB | 128,000 subscriptions wake for each block, and each reads it for itself. Since then an address may have 512 and a gateway 16,384, and the scenario also makes this attack from 64 addresses. One read for all of them would allow more. |
 | `many_signers` of 6, and `heavy_bundles` of 30 seats, 2,000 a second each | 68 of 98 purchases of 50 seats refused; at a load of 87 also 259 ordinary transactions | Lighter heavy bundles crowd out heavier ones, by design. |
 | `cancellations`, 20,000 a second, from the honest address, beside a twentieth of Tidewell's traffic | 21 of 2,986 refused, in a new connection's first second | The address is suspect, and the flood takes the suspects' rate. With a quarter of the traffic the address stayed good, under this flood and under `forged`. |
 

@@ -150,6 +150,7 @@ class History:
 
     def has_life_left(self, id):
         """Whether, in the end, it still has life by the time of a home that was behind when it was sent."""
+        if self.bundles[id]["bundle"]["expiresAt"] + 30 >= self.statuses[id][-1].start: return False
         return any(self.bundles[id]["bundle"]["expiresAt"] - self.offset_s(self.home(id), send.start) > self.statuses[id][-1].start
                    for send in self.sends[id] if send.code in (0, 2001) and self.offset_s(self.home(id), send.start) < 0)
 
