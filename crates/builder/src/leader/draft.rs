@@ -131,7 +131,8 @@ impl Draft {
     /// Counts the bundle against the caps, unless one of its ledgers' candidates is full.
     fn take_room(&mut self, bundle: &Bundle, places: &[u16]) -> bool {
         let places = || places.iter().map(|&place| usize::from(place));
-        if let Some(full) = places().find(|&at| self.sheets[at].load.total() >= self.sheets[at].cap) {
+        let is_full = |sheet: &Sheet| sheet.load.against(bundle.weight_on(sheet.ledger)) >= sheet.cap;
+        if let Some(full) = places().find(|&at| is_full(&self.sheets[at])) {
             let Sheet { left_over, ledger, .. } = &mut self.sheets[full];
             left_over.insert(bundle.weight_on(*ledger));
             return false;

@@ -158,3 +158,20 @@ fn heavy_bundles_that_a_ledger_leaves_over_close_it_only_to_heavy_ones() {
     assert!(stage.save_steps(1, heavy)[0].is_err());
     assert!(stage.save([b, slow]).is_ok());
 }
+
+#[test]
+fn a_backlog_of_heavy_bundles_does_not_fill_a_small_cap_for_ordinary_ones() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    // One miss of a small link brings the cap down to the least.
+    stage.ledger(a).cut_ms = 450;
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(1000);
+    stage.ledger(a).cut_ms = 0;
+    let heavy = stage.save_steps(2_000, |owner, amount| {
+        let programme = |ledger| Step::new(ledger, action::RUN_PROGRAMME, owner);
+        [a, b].map(|ledger| Step { amount, price: 1, accepts: vec![a; 8], ..programme(ledger) })
+    });
+    assert!(heavy.iter().all(Result::is_ok));
+    let id = stage.save([a, b]).unwrap();
+    assert!(stage.waits_ms(id) < 1200);
+}
