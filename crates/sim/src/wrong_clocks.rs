@@ -7,6 +7,7 @@ use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::{
+    FaultKind,
     dice::Dice,
     world::{EPOCH_MS, World},
 };
@@ -86,7 +87,11 @@ impl WrongClocks {
         let Some(Episode::Wrong { from_ms, for_ms, error_ms, .. }) = world.plan.episode else {
             return Vec::new();
         };
-        let during_ms = EPOCH_MS + from_ms..EPOCH_MS + from_ms + for_ms + NORMAL_WITHIN_MS;
+        // Clocks that other faults keep setting are not right, or steady, until the storm is over.
+        let jumps_until_ms =
+            if world.plan.faults.contains(&FaultKind::ClockJump) { world.plan.storm_ms } else { 0 };
+        let during_ms =
+            EPOCH_MS + from_ms..EPOCH_MS + jumps_until_ms.max(from_ms + for_ms) + NORMAL_WITHIN_MS;
         let groups = world.network.groups().filter(|&group| self.nodes.iter().any(|it| it.group == group));
         groups.map(|group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms: error_ms }).collect()
     }

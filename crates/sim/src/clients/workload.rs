@@ -67,7 +67,8 @@ impl Workload {
         let flaw = self.dice.percent(4).then(|| self.spoil(&mut bundle)).flatten();
         let mut signed = self.sign(bundle);
         if flaw == Some(Flaw::BadSignature) {
-            signed.signatures[0].0[7] ^= 1;
+            // Many bits, or a lying gateway that flips one at random would sometimes mend it.
+            signed.signatures[0].0[7..15].iter_mut().for_each(|byte| *byte ^= 0x55);
         }
         (signed, flaw)
     }
