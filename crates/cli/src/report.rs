@@ -32,6 +32,9 @@ pub(crate) struct Arguments {
     /// Others have used the network too, or an earlier run has.
     #[arg(long)]
     other_clients: bool,
+    /// Some group's clocks have been wrong since the network was founded, so slots may have been renumbered.
+    #[arg(long)]
+    renumbered: bool,
     /// A time in which a ledger had no sound majority, which `healthy_*` then leaves out.
     #[arg(long = "outage", value_name = "LEDGER:FROM_S:UNTIL_S")]
     outages: Vec<Outage>,
@@ -51,6 +54,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         operator,
         clock_error_ms,
         other_clients,
+        renumbered,
         outages,
         output,
         keep,
@@ -65,6 +69,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         operator,
         clock_error_ms,
         other_clients,
+        renumbered,
         outages,
         keep,
     };
