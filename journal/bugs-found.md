@@ -1,5 +1,7 @@
 # Bugs that tests and simulations found
 
+Those that a hostile look found are in [`a-hostile-look.md`](a-hostile-look.md).
+
 ## A leader that committed its own removal panicked
 
 - **Symptom:** a panic inside `raft` at the leader's next fsync.

@@ -63,6 +63,8 @@ before the ordinary single was lowered to 1. [`docs/performance.md`](../docs/per
 
 Of 9,983 heavy bundles 280 were taken. Of 133,694 conflicting ones that were taken, 122,409 failed as `held`.
 
+At full size on 32 cores the whole scenario meets its bounds. Heavy bundles also had to be kept from closing a ledger, and from filling its candidate: see [what the fixes broke](a-hostile-look.md#what-the-fixes-broke).
+
 ## What is left
 
 - A slot's steps are still each one turn of a thread, of about a microsecond for each unit. Only ordinary transactions can fill them, at over 100,000 a second on one ledger; a turn can then pass 200 ms.

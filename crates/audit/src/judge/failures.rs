@@ -14,7 +14,7 @@ use crate::{
     findings::Gap,
     index::Transaction,
     model::{self, Key, Run, Use},
-    replay::Trace,
+    replay::{Mark, Trace},
 };
 
 /// How much of a pending transaction's life a step of its home's time may take.
@@ -158,10 +158,15 @@ impl Judge<'_> {
         });
         let was_open = |&at: &usize| {
             let block = &trace.blocks[at];
-            // One that is dated before its own seal was settled after the time went back, however much later.
-            let outlasted_step = block.settled_at_ms < block.sealed_at_ms
-                && last_sealed.is_some_and(|last| block.slot_offset >= last.slot_offset)
-                && trace.blocks[at..].windows(2).any(|pair| pair[1].sealed_at_ms < pair[0].sealed_at_ms);
+            // If the time later went back to before the date of its settling, that may have been after the step.
+            let stepped_back_before = |pair: &[Mark]| {
+                let resumed_ms =
+                    slot_start_ms(pair[1].slot, pair[1].slot_offset, self.audit.setting.network.slot_ms);
+                pair[1].sealed_at_ms < pair[0].sealed_at_ms
+                    && (block.settled_at_ms < block.sealed_at_ms || resumed_ms <= block.settled_at_ms)
+            };
+            let outlasted_step = last_sealed.is_some_and(|last| block.slot_offset >= last.slot_offset)
+                && trace.blocks[at..].windows(2).any(stepped_back_before);
             block.own_end <= *window.positions.end() && (block.settled_at_ms >= opens_at_ms || outlasted_step)
         };
         let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));
