@@ -36,9 +36,9 @@ impl Clock {
         }
     }
 
-    /// The steady clock's offset at `now_ms`.
+    /// The steady clock's offset at `now_ms`. That may be the start of a turn in which it was since adjusted.
     pub(crate) fn offset_ms(&self, now_ms: u64) -> i64 {
-        let reach_ms = (now_ms / SLEW_PERIOD_MS - self.adjusted_at_ms / SLEW_PERIOD_MS) as i64;
+        let reach_ms = (now_ms / SLEW_PERIOD_MS).saturating_sub(self.adjusted_at_ms / SLEW_PERIOD_MS) as i64;
         self.steady_offset_ms + (self.wall_offset_ms - self.steady_offset_ms).clamp(-reach_ms, reach_ms)
     }
 
@@ -72,4 +72,15 @@ pub(crate) fn median(mut offsets_ms: Vec<i64>) -> Option<i64> {
 
 fn wall_offset_ms(host: &dyn Host) -> i64 {
     host.wall_ms() as i64 - host.uptime_ms() as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_can_be_read_as_of_a_moment_just_before_it_was_adjusted() {
+        let clock = Clock { adjusted_at_ms: 40, steady_offset_ms: 7, wall_offset_ms: 9, wall_set_at_ms: 0 };
+        assert_eq!([39, 40, 60].map(|now_ms| clock.offset_ms(now_ms)), [7, 7, 8]);
+    }
 }
