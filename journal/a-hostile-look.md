@@ -79,4 +79,5 @@ The mends of two false alarms excuse more than they should. No seed is known to 
 - **Seed 100005569** (`audit/src/judge/failures.rs`). After a step back of a ledger's time, a `held` is excused by any hold that is dated after the point that the time went back to.
   The time should also have to reach that date again, and a test should show a false `held` being caught.
 
-The review also noted that `more-attacks.toml` no longer has its 500 connections from 32 addresses, and that adding `Renumber` to the liar's plans changed how about 60% of the kept liar seeds replay.
+The review also noted that adding `Renumber` to the liar's plans changed how about 60% of the kept liar seeds replay, and that `more-attacks.toml` had lost its 500 connections from 32 addresses.
+Those are back. With all three floods of subscriptions the scenario **fails** `driver.receipts_failed`, with 97; every wait holds. That the floods take a gateway's connections is a guess.
