@@ -17,6 +17,7 @@
 //! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |
 //! | `disaster` | after the check, on some seeds: most of a group's disks are lost, and it must not go back in silence |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
+//! | `story` | the same world with no dice for faults or traffic, for a test that sets one story up by hand |
 //!
 //! Outside a disaster, no more disks are harmed at once than a group can do without. Nothing else is held back: any
 //! number of nodes may be down, frozen or cut off. A process takes no simulated time over its own
@@ -34,6 +35,7 @@ mod operator;
 mod outcome;
 mod plan;
 mod run;
+mod story;
 mod waits;
 mod world;
 mod wrong_clocks;
@@ -52,6 +54,7 @@ pub use outcome::{Breach, Check, Outcome, Tally};
 pub use plan::Focus;
 use plan::Plan;
 pub use run::run;
+pub use story::Story;
 use tracing::subscriber::{self, NoSubscriber};
 pub use waits::Waits;
 

@@ -148,6 +148,29 @@ impl Plan {
         .with_episode(focus)
     }
 
+    /// A network in which nothing happens by itself.
+    pub(crate) fn calm(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self {
+            seed,
+            network: Arc::new(network),
+            genesis: Arc::new(genesis),
+            wallets: Vec::new(),
+            policies: BTreeMap::new(),
+            has_tiny_files: false,
+            disk_ms: 2,
+            storm_ms: 0,
+            transactions_per_s: 0,
+            singles_percent: 0,
+            faults: Vec::new(),
+            fault_gap_ms: 0,
+            changes: Vec::new(),
+            has_hang_ups: true,
+            episode: None,
+            liar: None,
+            has_disaster: false,
+        }
+    }
+
     /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.
     fn with_episode(mut self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "wrong clocks");

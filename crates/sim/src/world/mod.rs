@@ -17,6 +17,7 @@ use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
 use sb_protocol::{Name, Network, NodeId, wire};
+use sb_service::Message;
 
 use self::turn::{Effects, Turn};
 use crate::{
@@ -54,6 +55,9 @@ pub(crate) enum News {
     HungUp,
 }
 
+/// Picks the messages to lose, by the time, the sender, the receiver, and the message unless it is Raft's.
+type Loses = Box<dyn FnMut(u64, NodeId, NodeId, Option<&Message>) -> bool>;
+
 pub(crate) struct World {
     pub(crate) plan: Arc<Plan>,
     /// The time since [`EPOCH_MS`].
@@ -71,6 +75,7 @@ pub(crate) struct World {
     /// The groups whose members are changing, and so cannot count on surviving the loss of a disk.
     pub(crate) changing: BTreeSet<Name>,
     pub(crate) liar: Option<Liar>,
+    pub(crate) loses: Option<Loses>,
     pub(crate) reached: BTreeMap<Point, u64>,
     pub(crate) breaches: Vec<Breach>,
     /// Covers every message delivered: when, to whom, and its bytes.
@@ -95,6 +100,7 @@ impl World {
             spared: BTreeSet::new(),
             changing: BTreeSet::new(),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
+            loses: None,
             reached: BTreeMap::new(),
             breaches: Vec::new(),
             trace: crc32fast::Hasher::new(),
@@ -282,6 +288,12 @@ impl World {
         let Some(&place) = self.places.get(&to).filter(|_| !conditions.cut_from.contains(&to)) else {
             return;
         };
+        if let Some(loses) = &mut self.loses {
+            let decoded = wire::decode(&message).ok().filter(|_| channel == Channel::Service);
+            if loses(self.now_ms, id, to, decoded.as_ref()) {
+                return;
+            }
+        }
         let &Conditions { loss_percent, repeat_percent, delay_ms, jitter_ms, .. } = conditions;
         for _ in 0..=u8::from(self.dice.percent(repeat_percent)) {
             if !self.dice.percent(loss_percent) {
@@ -294,7 +306,7 @@ impl World {
 }
 
 fn describe(channel: Channel, message: &[u8]) -> String {
-    match wire::decode::<sb_service::Message>(message) {
+    match wire::decode::<Message>(message) {
         Ok(message) if channel == Channel::Service => format!("{message:?}").chars().take(300).collect(),
         _ => format!("{} bytes of replication", message.len()),
     }

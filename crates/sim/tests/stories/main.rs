@@ -1,0 +1,35 @@
+//! Bugs that were found once, each kept as the story that brings it out.
+
+mod failover;
+
+use sb_protocol::{
+    Address, Genesis, Name, ScarceEvent, Step,
+    action::kind::{PAYMENTS, TICKETING},
+};
+use sb_sim::Story;
+
+const CASH: Name = Name::new("payments-0");
+const TICKETS: Name = Name::new("ticketing-0");
+const BUILDER: Name = Name::new("builder-0");
+const CASH_AND_TICKETS: [(Name, usize); 2] = [(PAYMENTS, 0), (TICKETING, 0)];
+const SHOP: Address = Address([7; 20]);
+/// Has a million numbered seats, which the shop sells for 1 each.
+const GIG: Name = Name::new("gig");
+
+fn genesis(users: u64, balance: u64) -> Genesis {
+    let gig = ScarceEvent {
+        name: GIG,
+        ledger: TICKETS,
+        organizer: SHOP,
+        seats: 1_000_000,
+        numbered: true,
+        price: 1,
+    };
+    Genesis { events: vec![gig], ..Story::genesis(users, balance) }
+}
+
+/// `buyer` pays on the ledger `money` for `count` seats from `first` on.
+fn buy_seats(buyer: Address, money: Name, first: u32, count: u64) -> Vec<Step> {
+    let seats = Step { seat: first, ..Step::buy_ticket(TICKETS, buyer, GIG, count, 1) };
+    vec![Step::transfer(money, buyer, SHOP, count), seats]
+}
