@@ -67,3 +67,6 @@ The other mistakes found, each on real processes unless marked:
 - When `add-builder-group` ran out of patience, the old groups went on to refuse the new group's share. It is now put off for as long as nobody waits for it.
 
 Requiring each ledger to be named after its kind would have been the simplest rule for names. It would forbid a second currency that is *not* in the family `payments`.
+
+Moving a replica under its old number later forked a ledger, and the count of builder groups in the log became the whole file: see
+[configuration in the log](configuration-in-the-log.md).

@@ -1,10 +1,12 @@
 /** The codes that a client acts on. docs/api.md has them all. */
 export const Code = {
+  unknownLedger: 1004,
   expired: 1010,
   overloaded: 1013,
   outcomeUnknown: 2001,
   unavailable: 2002,
   inDoubt: 2003,
+  unknownHome: 2007,
 } as const
 
 /** Why a call has no result. A bundle that fails is an outcome, and not one of these. */
@@ -21,12 +23,12 @@ export class ApiError extends Error {
 
   /** Whether the same call may well succeed in a moment. */
   get isTransient(): boolean {
-    return this.code >= Code.overloaded && this.code <= Code.inDoubt
+    return (this.code >= Code.overloaded && this.code <= Code.inDoubt) || this.code === Code.unknownHome
   }
 
-  /** Whether the same call would have been turned down at any other time too. */
+  /** Whether every gateway would have turned the same call down at any other time too. */
   get isTimeless(): boolean {
-    return this.code < Code.expired && this.code !== INTERNAL_ERROR
+    return this.code < Code.expired && this.code !== Code.unknownLedger && this.code !== INTERNAL_ERROR
   }
 
   /** The pause that an overloaded network asks for. */

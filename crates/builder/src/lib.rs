@@ -27,9 +27,9 @@ pub use link::{CheckedVote, Link};
 pub use queue::{Archive, Queue, QueueCommand, QueueEvent, QueueSetup};
 use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};
-use sb_protocol::{GroupKey, Network};
+use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
-use sb_service::Server;
+use sb_service::{Configuration, Server};
 
 /// One replica of a builder group.
 pub type Builder = Server<BuilderLeader>;
@@ -38,8 +38,8 @@ pub type Builder = Server<BuilderLeader>;
 pub struct BuilderConfig {
     /// Which replica it is.
     pub replica: ReplicaConfig,
-    /// The network.
-    pub network: Arc<Network>,
+    /// The node's own copy of the network file.
+    pub file: Configuration,
     /// The group's key.
     pub key: GroupKey,
     /// The rules of every kind of ledger.
@@ -48,7 +48,7 @@ pub struct BuilderConfig {
 
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
-    let BuilderConfig { replica, network, key, rulebook } = config;
-    let setup = QueueSetup { network: network.name, group: replica.id.group, key };
-    Server::new(host, disk, (replica, network), (setup, rulebook))
+    let BuilderConfig { replica, file, key, rulebook } = config;
+    let setup = QueueSetup { network: file.network.name, group: replica.id.group, key };
+    Server::new(host, disk, (replica, file), (setup, rulebook))
 }

@@ -79,7 +79,7 @@ enum Change {
         /// Its name.
         name: Name,
     },
-    /// Add a builder group. It takes its share once every builder replica has heard of it.
+    /// Add a builder group. It takes its share once every builder group has committed that.
     AddBuilderGroup {
         /// Its name.
         name: Name,
@@ -88,6 +88,11 @@ enum Change {
         /// The group gets no bundle for this long, or for longer if its nodes are slow to be started.
         #[arg(long, default_value_t = 600, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(8..=86_400))]
         notice_s: u32,
+    },
+    /// Take back a builder group that is still being added.
+    WithdrawBuilderGroup {
+        /// Its name.
+        name: Name,
     },
     /// Have one replica trust its disk and become its whole group. This can lose acknowledged bundles.
     Override {
@@ -161,11 +166,14 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         }
         Change::Grow { group, replicas } => deployment.add_replicas(group, replicas.count, &replicas.on)?,
         Change::AddLedger { name, kind, replicas } => {
-            deployment.add_ledger(name, kind, replicas.count, &replicas.on).await?
+            deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
-        Change::WithdrawLedger { name } => deployment.withdraw_ledger(name).map(|()| Vec::new())?,
+        Change::WithdrawLedger { name } => deployment.withdraw(name, Role::Ledger).map(|()| Vec::new())?,
+        Change::WithdrawBuilderGroup { name } => {
+            deployment.withdraw(name, Role::Builder).map(|()| Vec::new())?
+        }
         Change::AddBuilderGroup { name, replicas, notice_s } => {
-            deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s).await?
+            deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s)?
         }
         Change::Override { node, accept_data_loss } => {
             eprintln!("{OVERRIDE_WARNING}");

@@ -80,8 +80,7 @@ fn signatures(statuses: &Statuses) -> String {
 
 /// Left so, a replica that lost its disk would found its group again, or a builder group's share be refused.
 fn unfinished(file: &NetworkFile) -> Option<String> {
-    let announced = file.announcement.and(file.network.builders.last()).map(|group| &group.name);
-    let group = announced.or(file.founding.first())?;
+    let group = file.new_builder().or(file.founding.first().copied())?;
     Some(format!(
         "{group} is still being added: run `superbuilder admin finish`, unless the command still runs"
     ))
@@ -94,9 +93,11 @@ fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Optio
         Ok(NodeStatus { role, revision, .. }) => match &role.health {
             Health::Down(why) => Some(format!("is down: {why}")),
             Health::Degraded(why) => Some(format!("is degraded: {why}")),
-            Health::Good => {
-                (*revision != file.network.revision).then(|| format!("runs on revision {revision}"))
+            Health::Good if *revision != file.network.revision => {
+                Some(format!("runs on revision {revision}"))
             }
+            Health::Good => (role.leading && role.committed != Some(file.revision()))
+                .then(|| format!("has not committed revision {revision}")),
         },
     }
 }

@@ -39,7 +39,7 @@ fn statuses_have_the_codes_of_eip_5792() {
 #[test]
 fn errors_keep_their_codes_and_come_back_typed() {
     let codes: Vec<_> = ApiError::examples().iter().map(ApiError::code).collect();
-    assert_eq!(codes, (1001..=1013).chain(2001..=2006).chain([-32602]).collect::<Vec<_>>());
+    assert_eq!(codes, (1001..=1013).chain(2001..=2007).chain([-32602]).collect::<Vec<_>>());
     for error in ApiError::examples() {
         let json = to_value(Item::<BundleId>(Err(error.clone()))).unwrap();
         assert_eq!(json["error"]["code"], error.code());

@@ -95,6 +95,7 @@ impl Gateway {
         }
         self.caller.set_network(network.clone());
         self.config.network = network;
+        self.move_watches_home();
     }
 
     /// Takes a client's call.

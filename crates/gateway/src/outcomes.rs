@@ -52,18 +52,15 @@ impl Gateway {
         feed: FeedId,
         ids: &[BundleId],
     ) -> Result<(), ApiError> {
-        let homes: Vec<_> = ids.iter().map(|id| self.config.network.home(id)).collect();
+        let homes = ids.iter().map(|id| plans::known_home(&self.config.network, id));
+        let homes = homes.collect::<Result<Vec<_>, _>>()?;
         let mut counts = BTreeMap::<Name, usize>::new();
-        homes.iter().flatten().for_each(|&home| *counts.entry(home).or_default() += 1);
+        homes.iter().for_each(|&home| *counts.entry(home).or_default() += 1);
         counts.into_iter().try_for_each(|(home, count)| self.check_share(home, origin, count))?;
         let time_ms = host.wall_ms();
         for (&id, home) in ids.iter().zip(homes) {
-            if home.is_none_or(|home| self.group(home).watches.add(id, origin, Watcher::Feed(feed), time_ms))
-            {
+            if self.group(home).watches.add(id, origin, Watcher::Feed(feed), time_ms) {
                 self.feeds.expect(feed);
-            }
-            if home.is_none() {
-                self.feeds.tell(feed, Report { id, status: Status::Unknown });
             }
         }
         Ok(())
@@ -77,10 +74,7 @@ impl Gateway {
         wait: &WaitForOutcome,
     ) -> Result<(), ApiError> {
         let WaitForOutcome { id, timeout_ms } = *wait;
-        let Some(home) = self.config.network.home(&id) else {
-            self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status: Status::Unknown })));
-            return Ok(());
-        };
+        let home = plans::known_home(&self.config.network, &id)?;
         self.check_reach(home)?;
         self.check_share(home, origin, 1)?;
         let watcher = Watcher::Call { call, connection: origin.connection };
@@ -96,6 +90,18 @@ impl Gateway {
             return Ok(());
         }
         Err(ApiError::OverLimit(format!("this client watches too many bundles of {home}")))
+    }
+
+    /// A gateway that had missed a builder group has been watching that group's ids at the others.
+    pub(crate) fn move_watches_home(&mut self) {
+        let network = self.config.network.clone();
+        for group in network.builders.iter().map(|builder| builder.name) {
+            let moved = self.group(group).watches.take_moved(|id| network.home(id) != Some(group));
+            for (id, origin, watcher) in moved {
+                let home = network.home(&id).expect("a watched id has a home");
+                self.group(home).watches.add(id, origin, watcher, 0);
+            }
+        }
     }
 
     /// Tells everyone who watches the bundle `id` that it is no longer pending.
@@ -149,7 +155,7 @@ impl Gateway {
         match response {
             Some(Response::Statuses(statuses)) if statuses.len() == question.ids.len() => {
                 watches
-                    .answered(question, statuses, host.wall_ms())
+                    .answered(question, statuses, (host.uptime_ms(), host.wall_ms()))
                     .into_iter()
                     .for_each(|(id, status)| self.tell(id, status));
             }
@@ -164,7 +170,7 @@ impl Gateway {
             && deadline_ms <= now_ms
         {
             let (id, origin) = self.waits.end(call);
-            let home = self.config.network.home(&id).expect("an id keeps its home");
+            let home = self.config.network.home(&id).expect("a watched id has a home");
             self.group(home)
                 .watches
                 .remove_watcher(&id, Watcher::Call { call, connection: origin.connection });

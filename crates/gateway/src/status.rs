@@ -47,6 +47,8 @@ pub struct GatewayStatus {
     pub groups: usize,
     /// The groups of which it knows no leader now.
     pub leaderless: Vec<Name>,
+    /// A group that has committed a later revision of the network than the gateway's, and that revision.
+    pub behind: Option<(Name, u64)>,
     /// What it has done.
     pub counts: Counts,
     /// The weight of the bundles that are not yet acknowledged.
@@ -63,7 +65,10 @@ impl Gateway {
     /// How it is doing.
     pub fn status(&self, host: &dyn Host) -> GatewayStatus {
         let groups = self.config.network.groups();
+        let revisions =
+            self.groups.keys().filter_map(|&name| Some((name, self.caller.pulse(name)?.revision)));
         GatewayStatus {
+            behind: revisions.filter(|&(_, revision)| revision > self.config.network.revision).next_back(),
             groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
             counts: self.counts,
@@ -92,6 +97,11 @@ impl Gateway {
             pulse: self.caller.pulse(name).cloned(),
         };
         let groups = self.config.network.groups().map(group).collect();
-        Health { gateway: self.config.number, time_ms: host.wall_ms(), groups }
+        Health {
+            gateway: self.config.number,
+            revision: self.config.network.revision,
+            time_ms: host.wall_ms(),
+            groups,
+        }
     }
 }

@@ -145,6 +145,18 @@ impl Watches {
         gone.into_iter().for_each(|(id, watcher)| self.remove_watcher(&id, watcher));
     }
 
+    /// Gives up the watchers of the ids that `has_moved` picks, each with its client.
+    pub(crate) fn take_moved(
+        &mut self,
+        has_moved: impl Fn(&BundleId) -> bool,
+    ) -> Vec<(BundleId, Origin, Watcher)> {
+        let ids: Vec<_> = self.by_id.keys().copied().filter(has_moved).collect();
+        let watchers = ids.iter().flat_map(|id| self.by_id[id].watchers().map(move |watcher| (*id, watcher)));
+        let moved = watchers.map(|(id, it)| (id, self.shares.holder(it.connection()), it)).collect();
+        ids.iter().for_each(|id| drop(self.remove(id)));
+        moved
+    }
+
     /// Notes that a notice may have been lost.
     pub(crate) fn doubt_all(&mut self) {
         self.all_in_doubt = true;
@@ -183,19 +195,24 @@ impl Watches {
     pub(crate) fn answered(
         &mut self,
         question: &Question,
-        statuses: Vec<Status>,
-        time_ms: u64,
+        statuses: Vec<Option<Status>>,
+        (now_ms, time_ms): (u64, u64),
     ) -> Vec<(BundleId, Status)> {
         self.questions_open -= 1;
         let mut ended = Vec::new();
         for (&id, status) in question.ids.iter().zip(statuses) {
             match (status, self.by_id.get(&id)) {
-                (Status::Pending(_), _) | (_, None) => {}
+                (Some(Status::Pending(_)), _) | (_, None) => {}
+                // It is a new builder group's, unless that group's share is put off.
+                (None, _) => {
+                    self.doubted.push(id);
+                    self.next_round_ms = now_ms + ASK_AGAIN_AFTER_MS;
+                }
                 // It may have been saved since, and a later watcher may know that.
-                (Status::Unknown, Some(watch)) if watch.round >= question.round => {
+                (Some(Status::Unknown), Some(watch)) if watch.round >= question.round => {
                     self.ask_again(id, time_ms)
                 }
-                _ => ended.push((id, status)),
+                (Some(status), _) => ended.push((id, status)),
             }
         }
         ended

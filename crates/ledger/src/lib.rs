@@ -27,9 +27,9 @@ pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};
-use sb_protocol::{Genesis, GroupKey, Network};
+use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
-use sb_service::Server;
+use sb_service::{Configuration, Server};
 
 /// One replica of a ledger.
 pub type Ledger = Server<LedgerLeader>;
@@ -41,8 +41,8 @@ pub type GenesisSource = Box<dyn Fn() -> io::Result<Genesis> + Send + Sync>;
 pub struct LedgerConfig {
     /// Which replica it is.
     pub replica: ReplicaConfig,
-    /// The network.
-    pub network: Arc<Network>,
+    /// The node's own copy of the network file.
+    pub file: Configuration,
     /// The ledger's key.
     pub key: GroupKey,
     /// Must have the rules of this ledger's kind.
@@ -55,10 +55,10 @@ pub struct LedgerConfig {
 
 /// Starts a ledger's replica on `disk`.
 pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Ledger, Fatal> {
-    let LedgerConfig { replica, network, key, rulebook, policy, genesis } = config;
-    let ledger = replica.id.group;
-    let rules = rulebook.of(&network, ledger).cloned();
+    let LedgerConfig { replica, file, key, rulebook, policy, genesis } = config;
+    let (ledger, network) = (replica.id.group, &file.network);
+    let rules = rulebook.of(network, ledger).cloned();
     let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
     let setup = ChainSetup { network: network.name, ledger, slot_ms: network.slot_ms, key, rules, genesis };
-    Server::new(host, disk, (replica, network), (setup, LedgerSettings { rulebook, policy }))
+    Server::new(host, disk, (replica, file), (setup, LedgerSettings { rulebook, policy }))
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
-use sb_protocol::{Name, Network, NodeId};
+use sb_protocol::{Name, NodeId};
+use sb_service::Configuration;
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -25,8 +26,13 @@ pub trait Hosted: Process + 'static {
     /// How it is doing.
     fn status(&self, host: &dyn Host) -> RoleStatus;
 
-    /// Takes a newer revision of the network.
-    fn set_network(&mut self, network: Arc<Network>);
+    /// Takes a newer revision of its host's network file.
+    fn configure(&mut self, file: Configuration);
+
+    /// The newest revision that a replica knows, which it may have learnt from its group's log.
+    fn newest(&self) -> Option<&Arc<Configuration>> {
+        None
+    }
 
     /// Begins an operation on its group.
     fn operate(&mut self, _host: &mut dyn Host, _operation: Operation) -> Result<(), String> {
@@ -79,7 +85,10 @@ impl<P> Clone for Remote<P> {
 pub(crate) struct Core<P> {
     pub(crate) process: P,
     pub(crate) host: RealHost,
+    /// Its host's. A group's log never changes that, since nodes of other groups read it too.
     pub(crate) file: Arc<NetworkFile>,
+    /// The revision by which a replica's transport finds its peers and lets them in.
+    routed_by: Option<Arc<Configuration>>,
     id: NodeId,
     run: u64,
     policy: PolicySource,
@@ -95,7 +104,7 @@ impl<P: Hosted> Core<P> {
         policy: PolicySource,
         kinds: Vec<Name>,
     ) -> Self {
-        Self { process, host, file, id, run: rand::random(), policy, kinds }
+        Self { process, host, file, routed_by: None, id, run: rand::random(), policy, kinds }
     }
 
     pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
@@ -103,6 +112,7 @@ impl<P: Hosted> Core<P> {
         loop {
             self.follow_veto_switch();
             let wake_at_ms = self.process.advance(&mut self.host)?;
+            self.follow_newest();
             let turn_ms = self.host.uptime_ms() - woke_ms;
             if turn_ms >= LONG_TURN_MS {
                 self.host.observe("long_turn_ms", turn_ms);
@@ -155,11 +165,21 @@ impl<P: Hosted> Core<P> {
         self.policy = policy;
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
-            self.process.set_network(Arc::new(file.network_for(self.id)));
+            self.process.configure(file.configuration_for(self.id.group));
         }
         self.file = Arc::new(file);
-        self.host.transport.set_network(self.file.clone());
+        if self.process.newest().is_none() {
+            self.host.transport.set_network(self.file.clone());
+        }
         Ok(())
+    }
+
+    fn follow_newest(&mut self) {
+        if let Some(newest) = self.process.newest()
+            && self.routed_by.replace(newest.clone()).is_none_or(|last| !Arc::ptr_eq(&last, newest))
+        {
+            self.host.transport.set_network(Arc::new(NetworkFile::of(newest)));
+        }
     }
 
     fn follow_veto_switch(&mut self) {

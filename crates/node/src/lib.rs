@@ -49,7 +49,7 @@ pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};
 pub use files::SetupError;
 pub use host::FileDisk;
-pub use network_file::{Announcement, Endpoint, NetworkFile};
+pub use network_file::{Announcement, Endpoint, NetworkFile, Revision};
 pub use node::{Node, Stop};
 pub use operator::{HostFolder, OperatorFolder};
 pub use policy::{PolicyMaker, standard_policy};

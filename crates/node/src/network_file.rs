@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 
 use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, LedgerInfo, Name, Network, NodeId, wire};
+use sb_service::Configuration;
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -22,6 +24,10 @@ pub struct NetworkFile {
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub founding: BTreeSet<Name>,
+    /// New replicas of groups that are in service, which have not been seen to run. They are let in, but
+    /// no group adds them yet, so a replica that restarts need not wait for them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub starting: BTreeSet<NodeId>,
     /// Set while the last builder group is only announced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub announcement: Option<Announcement>,
@@ -32,12 +38,21 @@ pub struct NetworkFile {
 }
 
 /// The first half of adding a builder group. The other builder groups leave its share alone, but
-/// ledgers and gateways go on without it, so its `fromExpiryS` can still be put off.
+/// ledgers and gateways go on without it, so its `fromExpiryS` can still be put off, or the group withdrawn.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Announcement {
     /// How long after each putting off the first bundle of its share can be sent.
     pub notice_s: u32,
+}
+
+/// One network file. An operator's folder from a backup could give a number to a second one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// Its `network.revision`.
+    pub number: u64,
+    /// Covers all of it but the addresses.
+    pub digest: Hash,
 }
 
 /// Where one node listens.
@@ -69,6 +84,7 @@ impl NetworkFile {
         Self {
             genesis: genesis_hash(&wire::encode(genesis)),
             founding: BTreeSet::new(),
+            starting: BTreeSet::new(),
             announcement: None,
             network,
             nodes: BTreeMap::new(),
@@ -122,16 +138,41 @@ impl NetworkFile {
         self.nodes.values().filter_map(Endpoint::rpc_url).collect()
     }
 
-    /// The network that `node` is to run on.
-    pub fn network_for(&self, node: NodeId) -> Network {
+    /// What the nodes of `group`, or the gateways, are to run on.
+    pub fn configuration_for(&self, group: Name) -> Configuration {
         let mut network = self.network.clone();
-        if network.builder(node.group).is_none() {
+        let is_builder = network.builder(group).is_some();
+        for id in &self.starting {
+            network.members_mut(id.group).into_iter().for_each(|it| it.retain(|&number| number != id.number));
+        }
+        if !is_builder {
             network.builders.truncate(self.confirmed_builders().len());
         }
-        if network.ledgers.last().is_some_and(|last| last.name != node.group) {
+        if network.ledgers.last().is_some_and(|last| last.name != group) {
             network.ledgers.truncate(self.founded_ledgers().len());
         }
-        network
+        let has_announcement = is_builder && self.announcement.is_some();
+        let file = serde_json::to_vec(self).expect("its keys are strings").into();
+        Configuration { network: Arc::new(network), has_announcement, file }
+    }
+
+    /// The file that a group's log has kept.
+    pub(crate) fn of(configuration: &Configuration) -> Self {
+        serde_json::from_slice(&configuration.file).expect("a replica of this group encoded it")
+    }
+
+    /// Names this very file.
+    pub fn revision(&self) -> Revision {
+        let meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        Revision {
+            number: self.network.revision,
+            digest: Hasher::new("network-file").bytes(&meaning).finish(),
+        }
+    }
+
+    /// The builder group that is only announced.
+    pub fn new_builder(&self) -> Option<Name> {
+        self.announcement.and(self.network.builders.last()).map(|last| last.name)
     }
 
     /// The ledger that is being added. It is the last, since ids name a ledger by its place.
@@ -195,22 +236,14 @@ impl NetworkFile {
     pub fn allows(&self, next: &Self) -> Result<(), String> {
         next.check()?;
         let (old, new) = (&self.network, &next.network);
-        let ledgers = |file: &Self| -> Vec<_> {
-            file.founded_ledgers().iter().map(|ledger| (ledger.name, ledger.kind, ledger.key)).collect()
-        };
-        let builders = |file: &Self| -> Vec<_> {
-            file.network.builders.iter().map(|group| (group.name, group.key)).collect()
-        };
-        let shares = |file: &Self| -> Vec<_> {
-            file.confirmed_builders().iter().map(|group| group.from_expiry_s).collect()
-        };
+        let (ledgers, builders) = (self.founded_ledgers().len(), self.confirmed_builders().len());
         if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
         } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
-        } else if !ledgers(next).starts_with(&ledgers(self)) {
+        } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
-        } else if !builders(next).starts_with(&builders(self)) || !shares(next).starts_with(&shares(self)) {
+        } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
             Err("`network.builders` only ever grows at its end".into())
         } else {
             Ok(())

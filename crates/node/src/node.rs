@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sb_host::{Disk, Fatal, Host};
-use sb_protocol::{Name, Network};
+use sb_protocol::Name;
 use sb_replica::ReplicaConfig;
+use sb_service::Configuration;
 
 use crate::admin::AdminServer;
 use crate::core_thread::Core;
@@ -141,12 +142,12 @@ impl Node {
         Ok(stopped?)
     }
 
-    pub(crate) fn network(&self) -> Arc<Network> {
-        Arc::new(self.file.network_for(self.config.id))
+    pub(crate) fn configuration(&self) -> Configuration {
+        self.file.configuration_for(self.config.id.group)
     }
 
     pub(crate) fn replica_config(&self) -> Result<ReplicaConfig, SetupError> {
-        let (id, network) = (self.config.id, &self.file.network);
+        let (id, network) = (self.config.id, self.configuration().network);
         let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
         let members = network.members(id.group).ok_or_else(unknown)?.to_vec();
         Ok(ReplicaConfig { key: network.key(id.group), ..ReplicaConfig::new(id, members, network.name) })

@@ -9,13 +9,13 @@ use sb_builder::{BuilderConfig, BuilderLeader};
 use sb_execution::Rulebook;
 use sb_host::Host;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
-use sb_protocol::{GroupKey, Network, PublicKey};
-use sb_service::{Gauge, Leader, Server, ServerStatus};
+use sb_protocol::{GroupKey, PublicKey};
+use sb_service::{Configuration, Gauge, Leader, Server, ServerStatus};
 
 use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
-use crate::{Hosted, Node, PolicyMaker, SetupError, Stop, standard_policy};
+use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
 
 /// A clock that is further than this from its group's time needs looking at.
 const MAX_CLOCK_ERROR_MS: u64 = 500;
@@ -53,7 +53,7 @@ impl Node {
             (self.file.clone(), self.config.genesis.clone().ok_or_else(|| self.missing("genesis"))?);
         let config = LedgerConfig {
             replica: self.replica_config()?,
-            network: self.network(),
+            file: self.configuration(),
             key: self.group_key(key)?,
             rulebook,
             policy: self.policy.make().map_err(|problem| SetupError::new(&self.config_file, problem))?,
@@ -64,7 +64,7 @@ impl Node {
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (replica, key) = (self.replica_config()?, self.group_key(key)?);
-        let config = BuilderConfig { replica, network: self.network(), key, rulebook };
+        let config = BuilderConfig { replica, file: self.configuration(), key, rulebook };
         self.run(|host, _| Ok(sb_builder::start(config, self.disk()?, host)?))
     }
 
@@ -93,11 +93,16 @@ impl Governed for LedgerLeader {
 
 impl<L: Governed> Hosted for Server<L> {
     fn status(&self, _: &dyn Host) -> RoleStatus {
-        self.status().into()
+        let committed = self.committed().map(|it| NetworkFile::of(it).revision());
+        RoleStatus { committed, ..self.status().into() }
     }
 
-    fn set_network(&mut self, network: Arc<Network>) {
-        self.set_network(network);
+    fn configure(&mut self, file: Configuration) {
+        self.configure(file);
+    }
+
+    fn newest(&self) -> Option<&Arc<Configuration>> {
+        Some(self.newest())
     }
 
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
@@ -129,6 +134,7 @@ impl From<ServerStatus> for RoleStatus {
             term: replica.term,
             gauges: gauges.into_iter().map(series).chain(gauges_of(&replica)).collect(),
             replica: Some(replica),
+            committed: None,
         }
     }
 }

@@ -109,6 +109,14 @@ impl Network {
         }
     }
 
+    /// The numbers of a group's replicas, or of the gateways, to change them.
+    pub fn members_mut(&mut self, group: Name) -> Option<&mut Vec<u16>> {
+        let ledgers = self.ledgers.iter_mut().map(|ledger| (ledger.name, &mut ledger.members));
+        let builders = self.builders.iter_mut().map(|builder| (builder.name, &mut builder.members));
+        let mut groups = ledgers.chain(builders).chain([(NodeId::GATEWAYS, &mut self.gateways)]);
+        groups.find(|(name, _)| *name == group).map(|(_, members)| members)
+    }
+
     /// Whether `node` is one of its replicas or gateways.
     pub fn has_node(&self, node: NodeId) -> bool {
         let numbers = if node.is_gateway() { Some(&self.gateways[..]) } else { self.members(node.group) };
@@ -123,6 +131,24 @@ impl Network {
     /// The names of all ledgers, then of all builder groups.
     pub fn groups(&self) -> impl Iterator<Item = Name> {
         self.ledgers.iter().map(|ledger| ledger.name).chain(self.builders.iter().map(|builder| builder.name))
+    }
+
+    /// Whether it has the name and the slots of `earlier`, and begins with the first so many of its ledgers
+    /// and builder groups. Ids and votes that have been given out then keep their meaning.
+    pub fn extends(&self, earlier: &Self, ledgers: usize, builders: usize) -> bool {
+        let ledger = |it: &LedgerInfo| (it.name, it.kind, it.key);
+        let builder = |it: &BuilderInfo| (it.name, it.key, it.from_expiry_s);
+        (self.name, self.slot_ms) == (earlier.name, earlier.slot_ms)
+            && self.ledgers.iter().take(ledgers).map(ledger).eq(earlier
+                .ledgers
+                .iter()
+                .take(ledgers)
+                .map(ledger))
+            && (self.builders.iter().take(builders).map(builder)).eq(earlier
+                .builders
+                .iter()
+                .take(builders)
+                .map(builder))
     }
 
     /// Sellers accept money by the names of ledgers and of their families. So a ledger's name must

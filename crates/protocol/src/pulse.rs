@@ -17,6 +17,8 @@ pub struct Pulse {
     pub pending: u64,
     /// The links with open parts, oldest first.
     pub open: Vec<LinkId>,
+    /// The revision of the network that the group has committed.
+    pub revision: u64,
     /// The group's time.
     pub time_ms: u64,
     /// How far the number of its next slot is ahead of the time since 1970, in slots.

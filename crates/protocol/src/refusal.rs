@@ -58,9 +58,10 @@ impl Refusal {
         }
     }
 
-    /// Whether the same bytes would have been refused at any other time too. If not, an earlier
-    /// attempt whose answer was lost may have been saved.
+    /// Whether every node would have refused the same bytes at any other time too. If not, an earlier
+    /// attempt whose answer was lost may have been saved. A node cannot know that it has missed a new ledger.
     pub fn is_timeless(&self) -> bool {
-        !matches!(self, Self::Expired | Self::LivesTooLong | Self::Denied | Self::Overloaded { .. })
+        use Refusal::{Denied, Expired, LivesTooLong, Overloaded, UnknownLedger};
+        !matches!(self, UnknownLedger { .. } | Expired | LivesTooLong | Denied | Overloaded { .. })
     }
 }

@@ -43,11 +43,17 @@ pub enum Bug {
     DivideByAnyPrice,
     /// A ledger reads as many keys as a gateway asks for.
     LookWithoutBound,
+    /// A leader decides by its own copy of the network file, however old that is.
+    DecideByOwnFile,
+    /// The same, and a dead replica of a group without a majority moves to a new machine under its old number.
+    MoveReplica,
+    /// A gateway says that an id whose home it does not know was never saved.
+    UnknownWithoutHome,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 20] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -65,6 +71,9 @@ impl Bug {
         Self::BelieveAnyId,
         Self::DivideByAnyPrice,
         Self::LookWithoutBound,
+        Self::DecideByOwnFile,
+        Self::MoveReplica,
+        Self::UnknownWithoutHome,
     ];
 
     /// Whether any of `bugs` is switched on in this process.

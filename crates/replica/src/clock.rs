@@ -2,7 +2,8 @@
 //!
 //! A steady clock starts at the wall clock and then leans towards it, at 0.95 to 1.05 of real time. It
 //! steps, either way, only to a wall clock that has itself been steady for a while. The group's time is
-//! the median of its voters' steady clocks.
+//! the median of its voters' steady clocks. An even number of clocks has two in the middle, and then the
+//! group keeps to the one that is nearer to the time that it had.
 
 use sb_host::Host;
 
@@ -23,6 +24,8 @@ pub(crate) struct Clock {
     steady_offset_ms: i64,
     pub(crate) wall_offset_ms: i64,
     wall_set_at_ms: u64,
+    /// The group's time at the last look, once every voter's clock has been heard or a peer has told it.
+    pub(crate) agreed_offset_ms: Option<i64>,
 }
 
 impl Clock {
@@ -33,6 +36,7 @@ impl Clock {
             steady_offset_ms: offset_ms,
             wall_offset_ms: offset_ms,
             wall_set_at_ms: host.uptime_ms(),
+            agreed_offset_ms: None,
         }
     }
 
@@ -64,10 +68,12 @@ impl Clock {
     }
 }
 
-/// The median of the offsets. Of two it takes the earlier, since going back costs more than going on.
-pub(crate) fn median(mut offsets_ms: Vec<i64>) -> Option<i64> {
+/// The median of the offsets. Of two in the middle it takes the nearer to `agreed_ms`, and without that
+/// the earlier, since going back costs more than going on.
+pub(crate) fn median(mut offsets_ms: Vec<i64>, agreed_ms: Option<i64>) -> Option<i64> {
     offsets_ms.sort_unstable();
-    offsets_ms.get(offsets_ms.len().checked_sub(1)? / 2).copied()
+    let middle = &offsets_ms[offsets_ms.len().checked_sub(1)? / 2..=offsets_ms.len() / 2];
+    middle.iter().copied().min_by_key(|offset_ms| agreed_ms.map(|it| it.abs_diff(*offset_ms)))
 }
 
 fn wall_offset_ms(host: &dyn Host) -> i64 {
@@ -80,7 +86,13 @@ mod tests {
 
     #[test]
     fn it_can_be_read_as_of_a_moment_just_before_it_was_adjusted() {
-        let clock = Clock { adjusted_at_ms: 40, steady_offset_ms: 7, wall_offset_ms: 9, wall_set_at_ms: 0 };
+        let clock = Clock {
+            adjusted_at_ms: 40,
+            steady_offset_ms: 7,
+            wall_offset_ms: 9,
+            wall_set_at_ms: 0,
+            agreed_offset_ms: None,
+        };
         assert_eq!([39, 40, 60].map(|now_ms| clock.offset_ms(now_ms)), [7, 7, 8]);
     }
 }

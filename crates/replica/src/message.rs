@@ -68,6 +68,8 @@ pub(crate) struct Pong {
     pub(crate) ping: Ping,
     /// The sender's steady clock.
     pub(crate) clock_ms: i64,
+    /// How far that is ahead of the group's time, once it has heard every voter's clock.
+    pub(crate) clock_ahead_ms: Option<i64>,
     pub(crate) report: Report,
     pub(crate) digest: Option<Digest>,
     /// From a leader: this entry was committed after the asker's start, and without it.
@@ -91,6 +93,8 @@ pub(crate) struct Report {
     pub(crate) answer: Answer,
     /// Where its log ends, without any part that damage has cut off.
     pub(crate) last_index: u64,
+    /// See [`crate::ReplicaStatus::sound_end`].
+    pub(crate) sound_end: Position,
     /// How much of its log it knows to be committed.
     pub(crate) commit: Position,
     /// The index of its last checkpoint.

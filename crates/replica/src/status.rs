@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     consensus::{Consensus, Local},
-    probe::Loss,
+    probe::{Loss, Position},
 };
 
 /// How far a replica has come since it started.
@@ -53,7 +53,10 @@ pub struct ReplicaStatus {
     pub members: Vec<MemberStatus>,
     /// The last index in its log.
     pub last_index: u64,
-    /// The last that it knows to be committed.
+    /// Where its log ends, less a tail that a peer's commit rules out. The replica with the greatest
+    /// loses least in an override: a later term counts before a longer log, as in an election.
+    pub sound_end: Position,
+    /// The last index that it knows to be committed.
     pub commit_index: u64,
     /// The last that its machine has applied.
     pub applied_index: u64,
@@ -78,7 +81,7 @@ pub struct ReplicaStatus {
 pub struct Stoppage {
     /// What is known.
     pub loss: Loss,
-    /// The replica to override, which has the longest log. `None` if no replica has a state.
+    /// The replica with which an override loses least. `None` if no replica has a state.
     pub survivor: Option<NodeId>,
 }
 

@@ -134,9 +134,13 @@ impl<T> Checker<T> {
         self.batches.insert(self.next_job, Batch { tag, weight, results: vec![None; jobs] });
         let mut bundles = bundles.into_iter();
         for job in self.next_job..self.next_job + jobs as u64 {
-            let bundles = bundles.by_ref().take(JOB_BUNDLES).collect();
+            let bundles: Arc<[_]> = bundles.by_ref().take(JOB_BUNDLES).collect();
             match self.least_busy(&followers) {
-                Some(follower) => self.share(host, follower, job, bundles),
+                Some(follower) => {
+                    Message::Check { job, revision: network.revision, bundles: bundles.clone() }
+                        .send(host, follower);
+                    self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
+                }
                 None => self.run_here(host, network, job, bundles),
             }
         }
@@ -148,11 +152,6 @@ impl<T> Checker<T> {
         let jobs_of = |follower| self.shared.values().filter(|shared| shared.follower == follower).count();
         let (jobs, follower) = followers.iter().map(|&follower| (jobs_of(follower), follower)).min()?;
         (jobs < MAX_SHARED_JOBS.min(self.local.len())).then_some(follower)
-    }
-
-    fn share(&mut self, host: &mut dyn Host, follower: NodeId, job: u64, bundles: Arc<[SignedBundle]>) {
-        Message::Check { job, bundles: bundles.clone() }.send(host, follower);
-        self.shared.insert(job, Shared { follower, since_ms: host.uptime_ms(), bundles });
     }
 
     fn run_here(
@@ -174,7 +173,7 @@ impl<T> Checker<T> {
         network: &Arc<Network>,
         followers: impl Fn() -> Vec<NodeId>,
     ) -> u64 {
-        self.take_back(host, network).min(self.hedge(host, followers))
+        self.take_back(host, network).min(self.hedge(host, network.revision, followers))
     }
 
     fn take_back(&mut self, host: &mut dyn Host, network: &Arc<Network>) -> u64 {
@@ -190,14 +189,14 @@ impl<T> Checker<T> {
     }
 
     /// A few jobs that wait for long show a machine that something else keeps busy.
-    fn hedge(&mut self, host: &mut dyn Host, followers: impl Fn() -> Vec<NodeId>) -> u64 {
+    fn hedge(&mut self, host: &mut dyn Host, revision: u64, followers: impl Fn() -> Vec<NodeId>) -> u64 {
         while let Some((&job, Local { since_ms, bundles })) = self.local.range(self.unhedged..).next() {
             if host.uptime_ms() < since_ms + HEDGE_AFTER_MS {
                 return since_ms + HEDGE_AFTER_MS;
             }
             self.unhedged = job + 1;
             if self.local_bundles <= FEW_BUNDLES {
-                let check = Message::Check { job, bundles: bundles.clone() };
+                let check = Message::Check { job, revision, bundles: bundles.clone() };
                 followers().into_iter().for_each(|follower| check.send(host, follower));
             }
         }

@@ -101,7 +101,7 @@ pub(crate) struct Office {
 pub struct Context<'a, L: Leader> {
     /// The machine.
     pub host: &'a mut dyn Host,
-    /// The network, as last described.
+    /// The network, as the group's log has it.
     pub network: &'a Arc<Network>,
     /// This group's name.
     pub group: Name,

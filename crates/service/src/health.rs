@@ -29,8 +29,6 @@ impl Gauge {
 pub struct ServerStatus {
     /// That of its replica.
     pub replica: ReplicaStatus,
-    /// The revision of the network's description that it runs on.
-    pub revision: u64,
     /// That of its group, as far as this replica has applied the log.
     pub pulse: Pulse,
     /// Its figures.

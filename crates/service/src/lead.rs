@@ -106,7 +106,7 @@ impl<L: Leader> Lead<L> {
         while let Some((_, call, request)) = self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
         {
             match request {
-                Request::Status { ids, watch } => self.tell(cx, call, ids, watch, Response::Statuses),
+                Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
                 Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
                 request => self.role.request(cx, call, request),
             }
@@ -156,7 +156,7 @@ impl<L: Leader> Lead<L> {
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
             if cx.network.home(&bundle.id) != Some(cx.group) {
-                // The gateway or this node has yet to hear of a new builder group.
+                // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
@@ -241,6 +241,16 @@ impl<L: Leader> Lead<L> {
         });
     }
 
+    fn tell_statuses(&self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
+        let are_own: Vec<_> = ids.iter().map(|id| cx.network.home(id) == Some(cx.group)).collect();
+        let mut is_own = are_own.iter();
+        ids.retain(|_| is_own.next() == Some(&true));
+        self.tell(cx, call, ids, watch, move |statuses| {
+            let mut statuses = statuses.into_iter();
+            Response::Statuses(are_own.into_iter().map(|is_own| is_own.then(|| statuses.next())?).collect())
+        });
+    }
+
     fn tell_cancelled(&self, cx: &mut Context<L>, call: Call, id: BundleId) {
         self.tell(cx, call, vec![id], false, |statuses| {
             Response::Cancelled(CancelOutcome::Status(statuses[0]))
@@ -294,6 +304,7 @@ impl<L: Leader> Lead<L> {
         let pulse = Pulse {
             time_ms: cx.time_ms(),
             slot_offset: cx.next_slot_offset(),
+            revision: cx.network.revision,
             healthy,
             ..L::pulse(cx.core())
         };
@@ -349,9 +360,6 @@ impl<L: Leader> Lead<L> {
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
                 slot_offset: cx.slot_offset(),
-                max_lifetime_s: cx.network.max_lifetime_s,
-                retention_s: cx.network.retention_s,
-                builder_groups: cx.network.builders.len(),
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms

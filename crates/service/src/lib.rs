@@ -25,7 +25,7 @@
 //! # What is persisted
 //!
 //! Final statuses, in stream 0 of the store, the group's time and running time, other groups' marks
-//! (see [`Witness`]), and how many builder groups its leaders have known of.
+//! (see [`Witness`]), and the [`Configuration`] by which it decides.
 //! A core's streams start at [`FIRST_FREE_STREAM`].
 
 mod answers;
@@ -34,6 +34,7 @@ mod cache;
 mod caller;
 mod checker;
 mod clock;
+mod configuration;
 mod context;
 mod desk;
 mod fair_queue;
@@ -53,6 +54,7 @@ mod witness;
 pub use cache::Cache;
 pub use caller::{CallEvent, CallId, Caller};
 pub use checker::Verdicts;
+pub use configuration::Configuration;
 pub use context::{Context, Leader};
 pub use desk::Call;
 pub use fair_queue::{FairQueue, Turn};

@@ -8,7 +8,7 @@ use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Deadline, Marks, Statuses, Tidy,
+    Configuration, Deadline, Marks, Statuses, Tidy,
     running_time::{Horizon, RunningTime},
 };
 
@@ -65,6 +65,8 @@ pub enum Command<C> {
     Witness(Marks),
     /// One of the role's own.
     Own(C),
+    /// Decides by this revision of the network from here on, unless it contradicts the last. Its time is not used.
+    Configure(Arc<Configuration>),
 }
 
 /// What a core may use while it applies a command.
@@ -132,8 +134,8 @@ pub struct GroupMachine<C> {
     /// How far slot numbers were ahead of the time at the last housekeeping.
     pub(crate) slot_offset: u64,
     pub(crate) running: RunningTime,
-    /// The most builder groups that any leader has known of.
-    pub(crate) builder_groups: usize,
+    /// What the group decides by. Its first leader commits one before anything else.
+    pub(crate) configuration: Option<Arc<Configuration>>,
     /// What it has witnessed of other groups.
     pub(crate) marks: Marks,
 }
@@ -143,7 +145,7 @@ struct Head<'a> {
     time_ms: u64,
     slot_offset: u64,
     running: RunningTime,
-    builder_groups: usize,
+    configuration: Option<Arc<Configuration>>,
     marks: Marks,
     ledgers: Vec<Name>,
     core: Option<&'a [u8]>,
@@ -152,14 +154,14 @@ struct Head<'a> {
 impl<C: Core> GroupMachine<C> {
     fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers)?;
-        let Head { time_ms, slot_offset, running, builder_groups, marks, core, .. } = head;
+        let Head { time_ms, slot_offset, running, configuration, marks, core, .. } = head;
         Ok(Self {
             core: C::open(setup, store, core)?,
             statuses,
             time_ms,
             slot_offset,
             running,
-            builder_groups,
+            configuration,
             marks,
         })
     }
@@ -171,8 +173,10 @@ impl<C: Core> GroupMachine<C> {
         time_ms: u64,
         command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        self.time_ms = time_ms;
-        self.running.begin_at(time_ms);
+        if !matches!(command, Command::Configure(_)) {
+            self.time_ms = time_ms;
+            self.running.begin_at(time_ms);
+        }
         let Self { core, statuses, running, .. } = self;
         let mut change = Change { time_ms, store, statuses, running, outcomes: Vec::new() };
         let (mut event, mut tidied) = (None, false);
@@ -191,12 +195,17 @@ impl<C: Core> GroupMachine<C> {
                 }
             }
             Command::Tidy(tidy) => {
-                self.builder_groups = self.builder_groups.max(tidy.builder_groups);
                 self.slot_offset = tidy.slot_offset;
                 keep_house(core, &mut change, &tidy);
                 tidied = true;
             }
             Command::Witness(marks) => self.marks = marks,
+            Command::Configure(next) => {
+                if self.configuration.as_ref().is_none_or(|last| next.may_follow(last)) {
+                    change.running.configure(next.network.max_lifetime_s, next.network.retention_s);
+                    self.configuration = Some(next);
+                }
+            }
             Command::Own(command) => event = Some(core.apply(&mut change, command)),
         }
         Applied { outcomes: change.outcomes, event, tidied }
@@ -209,7 +218,7 @@ fn keep_house(core: &mut impl Core, change: &mut Change, tidy: &Tidy) {
     let retire_before_ms = believed_ms.saturating_sub(RETIRE_AFTER_MS);
     change.statuses.retire(change.store, retire_before_ms);
     let present = Horizon { slot: core.last_slot() + 1, statuses: change.statuses.position(believed_ms) };
-    let horizon = change.running.horizon(present, tidy.retention_s).unwrap_or_default();
+    let horizon = change.running.horizon(present).unwrap_or_default();
     change.statuses.prune(change.store, horizon.statuses.min(change.statuses.position(retire_before_ms)));
     core.tidy(change, horizon.slot);
 }
@@ -232,13 +241,14 @@ impl<C: Core> Machine for GroupMachine<C> {
     }
 
     fn head(&self) -> EncodeHead {
-        let Self { time_ms, slot_offset, builder_groups, .. } = *self;
-        let (running, marks) = (self.running.clone(), self.marks.clone());
+        let Self { time_ms, slot_offset, .. } = *self;
+        let (running, configuration, marks) =
+            (self.running.clone(), self.configuration.clone(), self.marks.clone());
         let (ledgers, core) = (self.statuses.ledgers.clone(), self.core.head());
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));
-            wire::encode(&(time_ms, slot_offset, running, builder_groups, marks, ledgers, core))
+            wire::encode(&(time_ms, slot_offset, running, configuration, marks, ledgers, core))
         })
     }
 }

@@ -31,8 +31,8 @@ pub enum Message {
     Poll { ids: Vec<BundleId> },
     /// Those that a replica knows to be. An outcome never changes, so it need not lead to tell one.
     Polled { outcomes: Vec<(BundleId, Status)> },
-    /// A leader asks one of its followers to check signatures for it.
-    Check { job: u64, bundles: Arc<[SignedBundle]> },
+    /// A leader asks one of its followers to check signatures for it, by this `revision` of the network.
+    Check { job: u64, revision: u64, bundles: Arc<[SignedBundle]> },
     /// The follower's verdicts.
     Checked { job: u64, verdicts: Vec<Result<BundleId, Refusal>> },
     /// An encoded `message` on its [`Route`](crate::Route). It was at the nodes `behind`, its origin
@@ -146,8 +146,8 @@ impl Request {
 pub enum Response {
     /// To `Save`, one for each bundle. The status is pending, or final for one saved before.
     Saved(Vec<Result<(BundleId, Status), Refusal>>),
-    /// To `Status`, one for each id.
-    Statuses(Vec<Status>),
+    /// To `Status`, one for each id. `None` if another group is its home, which the gateway has yet to hear.
+    Statuses(Vec<Option<Status>>),
     /// To `Cancel`.
     Cancelled(CancelOutcome),
     /// To `Look`.

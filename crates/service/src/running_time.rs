@@ -27,12 +27,6 @@ pub struct Tidy {
     pub ran_ms: u64,
     /// How far its slot numbers are ahead of the time.
     pub slot_offset: u64,
-    /// The network's.
-    pub max_lifetime_s: u32,
-    /// The network's.
-    pub retention_s: Option<u32>,
-    /// How many builder groups it knows of.
-    pub builder_groups: usize,
 }
 
 /// The running time at which a bundle will have had all the life that it had left when it was saved.
@@ -52,6 +46,7 @@ pub(crate) struct RunningTime {
     /// The group's time at the last housekeeping, or until there is one at its first entry.
     tidied_at_ms: Option<u64>,
     max_lifetime_ms: u64,
+    retention_s: Option<u32>,
     /// How much of the group's time has come in steps that are not yet believed.
     pub(crate) doubted_ms: u64,
     /// A running time.
@@ -61,6 +56,11 @@ pub(crate) struct RunningTime {
 }
 
 impl RunningTime {
+    /// Takes the lifetime and the retention of a revision that has been committed.
+    pub(crate) fn configure(&mut self, max_lifetime_s: u32, retention_s: Option<u32>) {
+        (self.max_lifetime_ms, self.retention_s) = (u64::from(max_lifetime_s) * 1000, retention_s);
+    }
+
     /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
     pub(crate) fn begin_at(&mut self, time_ms: u64) {
         self.tidied_at_ms.get_or_insert(time_ms);
@@ -69,7 +69,6 @@ impl RunningTime {
     /// Takes in housekeeping that was done at `time_ms`, and returns the time as far as it is believed.
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
         self.now_ms += tidy.ran_ms;
-        self.max_lifetime_ms = u64::from(tidy.max_lifetime_s) * 1000;
         let expected_ms = self.tidied_at_ms.replace(time_ms).map_or(time_ms, |last_ms| last_ms + tidy.ran_ms);
         if time_ms > expected_ms + BELIEVED_STEP_MS {
             // Short outages in a row must not put the end of the doubt off for ever.
@@ -94,8 +93,8 @@ impl RunningTime {
     }
 
     /// Notes how far history has come, and returns how far it had come one retention ago, if that is known.
-    pub(crate) fn horizon(&mut self, present: Horizon, retention_s: Option<u32>) -> Option<Horizon> {
-        let retention_ms = u64::from(retention_s?) * 1000;
+    pub(crate) fn horizon(&mut self, present: Horizon) -> Option<Horizon> {
+        let retention_ms = u64::from(self.retention_s?) * 1000;
         if self
             .notes
             .back()
@@ -129,12 +128,17 @@ mod tests {
     use super::*;
 
     const WEEK_MS: u64 = 7 * DOUBTED_FOR_MS;
-    const SECOND: Tidy =
-        Tidy { ran_ms: 1000, slot_offset: 0, max_lifetime_s: 600, retention_s: None, builder_groups: 1 };
+    const SECOND: Tidy = Tidy { ran_ms: 1000, slot_offset: 0 };
+
+    fn configured() -> RunningTime {
+        let mut running = RunningTime::default();
+        running.configure(600, Some(10_000));
+        running
+    }
 
     /// For how many seconds a step is doubted by a group that holds so many ids.
     fn doubted_for_s(step_ms: u64, ids: usize) -> u64 {
-        let mut running = RunningTime::default();
+        let mut running = configured();
         running.advance(0, &SECOND, ids);
         let mut times_ms = (1..).map(|second| second * 1000 + step_ms);
         times_ms.position(|time_ms| running.advance(time_ms, &SECOND, ids) == time_ms).unwrap() as u64
@@ -150,7 +154,7 @@ mod tests {
 
     #[test]
     fn a_step_before_the_first_housekeeping_is_doubted_like_any_other() {
-        let mut running = RunningTime::default();
+        let mut running = configured();
         running.begin_at(5000);
         running.begin_at(5000 + WEEK_MS);
         assert_eq!(running.advance(6000 + WEEK_MS, &SECOND, 0), 6000);
@@ -158,10 +162,10 @@ mod tests {
 
     #[test]
     fn a_long_retention_needs_few_notes_and_is_never_cut_short() {
-        let mut running = RunningTime::default();
+        let mut running = configured();
         for second in 1..30_000 {
             running.advance(second * 1000, &SECOND, 0);
-            let horizon = running.horizon(Horizon { slot: second, statuses: 0 }, Some(10_000));
+            let horizon = running.horizon(Horizon { slot: second, statuses: 0 });
             assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.slot))));
             assert!(running.notes.len() <= 258);
         }

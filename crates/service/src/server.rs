@@ -3,12 +3,12 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
-use sb_protocol::{BundleId, Name, Network, NodeId};
+use sb_protocol::{BundleId, Name, Network, NodeId, wire};
 use sb_replica::{Event, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
-    Call, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response, Route, ServerStatus,
-    Testimony, Trouble,
+    Call, Command, Configuration, Context, Core, Gauge, GroupMachine, Leader, Message, Pulse, Response,
+    Route, ServerStatus, Testimony, Trouble,
     checker::{CheckedHere, Checker, check_here},
     clock::LeaderClock,
     context::{Office, ReadDone},
@@ -25,7 +25,15 @@ const MAX_UNCONFIRMED_POLLS: usize = 64;
 /// One replica of a group whose leader is an `L`.
 pub struct Server<L: Leader> {
     group: Name,
-    network: Arc<Network>,
+    /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
+    /// with no leader. Nothing is decided by it.
+    newest: Arc<Configuration>,
+    /// The revisions of that and of the log's, when they were last compared.
+    compared: (u64, Option<u64>),
+    /// The last revision that this replica has proposed in its present lead.
+    proposed_revision: Option<u64>,
+    /// The revision of the node's own file, if that contradicts the log.
+    refused_revision: Option<u64>,
     settings: L::Settings,
     replica: Replica<GroupMachine<L::Core>>,
     lobby: Option<Lobby>,
@@ -43,14 +51,17 @@ impl<L: Leader> Server<L> {
     pub fn new(
         host: &mut dyn Host,
         disk: Arc<dyn Disk>,
-        (config, network): (ReplicaConfig, Arc<Network>),
+        (config, file): (ReplicaConfig, Configuration),
         (setup, settings): (<L::Core as Core>::Setup, L::Settings),
     ) -> Result<Self, Fatal> {
         let group = config.id.group;
         let replica = Replica::new(config, disk, Arc::new(setup), host)?;
         Ok(Self {
             group,
-            network,
+            newest: Arc::new(file),
+            compared: (0, None),
+            proposed_revision: None,
+            refused_revision: None,
             settings,
             replica,
             lobby: None,
@@ -77,12 +88,57 @@ impl<L: Leader> Server<L> {
         &mut self.settings
     }
 
-    /// Takes another description of the network, if it is newer.
-    pub fn set_network(&mut self, network: Arc<Network>) {
-        if network.revision > self.network.revision {
-            self.replica.set_listed(network.members(self.group).unwrap_or_default());
-            self.network = network;
+    /// Takes another revision of the node's own file, if it is newer than any that the node knows.
+    pub fn configure(&mut self, file: Configuration) {
+        if file.network.revision > self.newest.network.revision {
+            self.refused_revision = None;
+            self.adopt(Arc::new(file));
         }
+    }
+
+    /// The newest revision that the node knows, from its own file or from the log.
+    pub fn newest(&self) -> &Arc<Configuration> {
+        &self.newest
+    }
+
+    /// The revision that its group decides by, as far as this replica has applied the log.
+    pub fn committed(&self) -> Option<&Arc<Configuration>> {
+        self.replica.machine()?.0.configuration.as_ref()
+    }
+
+    fn adopt(&mut self, newest: Arc<Configuration>) {
+        self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
+        self.newest = newest;
+    }
+
+    /// Learns a revision that the node has missed from the log. As leader, commits one that the log
+    /// lacks, and only then begins to serve.
+    fn follow_configuration(&mut self, host: &mut dyn Host) {
+        let committed = self.committed().map(|it| it.network.revision);
+        let pair = (self.newest.network.revision, committed);
+        if std::mem::replace(&mut self.compared, pair) != pair
+            && let Some(logged) = self.committed().filter(|it| !self.newest.may_follow(it)).cloned()
+        {
+            self.refused_revision = Some(pair.0).filter(|&own| own >= logged.network.revision);
+            self.adopt(logged);
+        }
+        if !self.replica.is_leading() {
+            return;
+        }
+        let revision = self.newest.network.revision;
+        if committed != Some(revision) {
+            if self.proposed_revision.replace(revision) != Some(revision) {
+                let command = Command::<<L::Core as Core>::Command>::Configure(self.newest.clone());
+                self.replica.propose(wire::encode(&(0u64, command)));
+            }
+        } else if self.lead.is_none() {
+            self.take_lead(host);
+        }
+    }
+
+    /// What a leader decides by.
+    fn network(&self) -> Option<Arc<Network>> {
+        Some(self.committed()?.network.clone())
     }
 
     /// Carries out an operator's command.
@@ -92,8 +148,8 @@ impl<L: Leader> Server<L> {
 
     /// The node's state.
     pub fn status(&self) -> ServerStatus {
-        let pulse = self.pulse();
-        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link.slot, self.network.slot_ms));
+        let (pulse, slot_ms) = (self.pulse(), self.newest.network.slot_ms);
+        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link.slot, slot_ms));
         let doubted_ms = self.replica.machine().map_or(0, |(machine, _)| machine.running.doubted_ms);
         let mut gauges = vec![
             Gauge::new("slot", pulse.slot),
@@ -104,7 +160,10 @@ impl<L: Leader> Server<L> {
             Gauge::new("slot_offset", pulse.slot_offset),
             Gauge::new("doubted_time_ms", doubted_ms),
         ];
-        let mut troubles = health::troubles(&pulse, self.network.slot_ms);
+        let mut troubles = health::troubles(&pulse, slot_ms);
+        troubles.extend(self.refused_revision.map(|revision| {
+            format!("revision {revision} of its network file contradicts its group's log, and is ignored")
+        }));
         if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
             lead.role.gauges(core, &mut gauges);
             troubles.extend(lead.role.trouble(core));
@@ -112,7 +171,7 @@ impl<L: Leader> Server<L> {
         let mut replica = self.replica.status();
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
-        ServerStatus { replica, revision: self.network.revision, pulse, gauges, troubles }
+        ServerStatus { replica, pulse, gauges, troubles }
     }
 
     /// How the group is doing, as far as this replica has applied the log.
@@ -120,6 +179,7 @@ impl<L: Leader> Server<L> {
         self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
             time_ms: machine.time_ms,
             slot_offset: machine.slot_offset,
+            revision: machine.configuration.as_ref().map_or(0, |it| it.network.revision),
             ..L::pulse(&machine.core)
         })
     }
@@ -131,7 +191,7 @@ impl<L: Leader> Server<L> {
         if is_wanted && self.lobby.is_none() {
             let healthy = self.replica.healthy_members();
             let pulse = Pulse { time_ms: self.replica.time_ms(host), healthy, ..self.pulse() };
-            self.lobby = Some(Lobby::open(host, &self.network, self.group, term, &pulse));
+            self.lobby = Some(Lobby::open(host, &self.newest.network, self.group, term, &pulse));
         }
     }
 
@@ -141,22 +201,16 @@ impl<L: Leader> Server<L> {
         host: &mut dyn Host,
         act: impl FnOnce(&mut Lead<L>, &mut Context<L>) -> T,
     ) -> Option<T> {
-        let Self { group, network, settings, replica, lead, .. } = self;
-        let (lead, office) = lead.as_mut().filter(|_| replica.machine().is_some())?;
+        let network = &self.network()?;
+        let Self { group, settings, replica, lead, .. } = self;
+        let (lead, office) = lead.as_mut()?;
         Some(act(lead, &mut Context { host, network, group: *group, settings, replica, office }))
     }
 
-    fn take_lead(&mut self, host: &mut dyn Host) -> Result<(), Fatal> {
-        let Self { group, network, settings, replica, .. } = self;
+    fn take_lead(&mut self, host: &mut dyn Host) {
+        let network = &self.network().expect("a leader has committed a revision");
+        let Self { group, settings, replica, .. } = self;
         let (logged, _) = replica.machine().expect("a leader's state is loaded");
-        if network.builders.len() < logged.builder_groups {
-            // It would take a newer builder group's ids for an older one's, and one could be saved twice.
-            return Err(Fatal::Mismatch(format!(
-                "{group} knows of {} builder groups, so this node cannot lead it on revision {} of the \
-                 network: give it the newest",
-                logged.builder_groups, network.revision
-            )));
-        }
         let clock = LeaderClock::new(logged.time_ms, logged.slot_offset, host.uptime_ms());
         let lobby = self.lobby.take().filter(|lobby| lobby.term == replica.term());
         let (desk, calls) = lobby.map_or_else(|| (Desk::new(host), Vec::new()), |it| (it.desk, it.calls));
@@ -166,16 +220,17 @@ impl<L: Leader> Server<L> {
         let lead = Lead::new(cx);
         self.lead = Some((lead, office));
         calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
-        Ok(())
     }
 
     /// Handles all that the replica has to tell, and says whether there was anything.
     fn drain(&mut self, host: &mut dyn Host) -> Result<bool, Fatal> {
         let mut any = false;
-        while let Some(event) = self.replica.poll(host)? {
+        loop {
+            self.follow_configuration(host);
+            let Some(event) = self.replica.poll(host)? else { break };
             any = true;
             match event {
-                Event::Leading => self.take_lead(host)?,
+                Event::Leading => self.proposed_revision = None,
                 Event::Deposed => self.lead = None,
                 Event::Confirmed(barrier) => {
                     self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
@@ -209,7 +264,8 @@ impl<L: Leader> Server<L> {
     }
 
     fn serve(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
-        let Some((route, message)) = Route::receive(host, &self.network, self.group, from, message) else {
+        let Some((route, message)) = Route::receive(host, &self.newest.network, self.group, from, message)
+        else {
             return;
         };
         let from = route.peer;
@@ -222,8 +278,12 @@ impl<L: Leader> Server<L> {
                 let other = leader.filter(|&leader| leader != self.replica.id());
                 return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
             }
-            Message::Check { job, bundles } if from.group == self.group => {
-                return check_here(host, &self.network, (job, Some(from)), bundles);
+            Message::Check { job, revision, bundles } if from.group == self.group => {
+                // The leader takes back a job that is not done.
+                let network = self.network().filter(|network| network.revision == revision);
+                return network
+                    .into_iter()
+                    .for_each(|it| check_here(host, &it, (job, Some(from)), bundles.clone()));
             }
             Message::Testimony(testimony) => return self.hear_testimony(host, from, &testimony),
             Message::Poll { ids } if from.is_gateway() => return self.answer_poll(from, &ids),
@@ -239,21 +299,18 @@ impl<L: Leader> Server<L> {
     fn hear_testimony(&mut self, host: &mut dyn Host, from: NodeId, testimony: &Testimony) {
         match (testimony, &mut self.lead, self.replica.machine()) {
             (&Testimony::Show(shown), ..) => {
-                self.marking.check(host, &self.network, &mut self.replica, (from, shown))
+                self.marking.check(host, &self.newest.network, &mut self.replica, (from, shown))
             }
-            (_, Some((lead, _)), _) => lead.witness.receive(host, &self.network, from, testimony),
+            (_, Some((lead, _)), _) => lead.witness.receive(host, &self.newest.network, from, testimony),
             (Testimony::Ask, None, Some((machine, _))) => witness::show(host, &machine.marks, from),
             _ => {}
         }
     }
 
     fn answer_poll(&mut self, gateway: NodeId, ids: &[BundleId]) {
-        let Some((machine, _)) = self.replica.machine().filter(|_| self.replica.standing() == Standing::Good)
-        else {
-            return;
-        };
-        let own =
-            ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| self.network.home(id) == Some(self.group));
+        let state = self.replica.machine().filter(|_| self.replica.standing() == Standing::Good);
+        let Some(((machine, _), network)) = state.zip(self.network()) else { return };
+        let own = ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| network.home(id) == Some(self.group));
         let outcomes: Vec<_> = own
             .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_final())?)))
             .collect();
@@ -341,7 +398,7 @@ impl<L: Leader> Process for Server<L> {
             });
             if !self.drain(host)? {
                 let key = self.replica.machine().map(|(machine, _)| L::key(&machine.core));
-                self.marking.advance(host, &self.network, &self.replica, key);
+                self.marking.advance(host, &self.newest.network, &self.replica, key);
                 return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
             }
         }

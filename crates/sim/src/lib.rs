@@ -11,7 +11,7 @@
 //! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
 //! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
-//! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides |
+//! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides; some nodes miss a change, and old machines come back |
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
 //! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |

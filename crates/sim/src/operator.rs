@@ -1,10 +1,13 @@
 //! An operator, who changes the network under load and faults as `docs/operations.md` describes.
+//!
+//! Some nodes miss a change. They keep their old files until the storm is over, and are made to lead meanwhile.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sb_protocol::{
-    Name, Network, NodeId,
+    Name, NodeId,
     action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    sabotage::Bug,
 };
 use sb_replica::Operation;
 
@@ -13,15 +16,19 @@ use crate::{
     dice::Dice,
     faults::MAX_SKEW_MS,
     plan::{builder_info, ledger_info},
-    world::{EPOCH_MS, World},
+    world::{Conditions, EPOCH_MS, World},
 };
 
 const STEP_EVERY_MS: u64 = 50;
+/// The longest that a machine which is taken for dead stays away.
+const MAX_ABSENCE_MS: u64 = 6000;
+/// For how long an announced builder group's share is put off each time.
+const NOTICE_S: u32 = 3;
 
 /// A change to a running network.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Change {
-    /// A replica's machine dies for good, and a new one takes its place.
+    /// A replica's machine dies or freezes, and a new one takes its place. The old one may come back.
     ReplaceMachine,
     /// A group gets two more replicas.
     AddReplicas,
@@ -33,14 +40,24 @@ pub enum Change {
     RestartInTurn,
     /// All but one of a group's machines die for good, and the group is grown again from that one.
     Override,
+    /// History is kept for longer.
+    RaiseRetention,
+    /// A majority of a group's machines are down, and the operator wants one replaced. That waits until they are back.
+    ReplaceInOutage,
 }
 
 /// One step of a change. It is tried again and again until it is done.
 #[derive(Debug)]
 enum Task {
     Begin(Change),
-    /// Gives each node the newest revision: the gateways last.
+    /// Gives each replica the newest revision, but for those that miss it.
     Publish,
+    /// Waits until every group has committed it, and then gives it to the gateways.
+    Commit,
+    /// Confirms the announced builder group if that is still in time, and otherwise puts its share off.
+    Confirm,
+    /// Replaces this replica's machine, once its group serves without it.
+    Replace(NodeId),
     Override(NodeId),
     /// Gives the group the members that the newest revision names.
     Reconcile(Name),
@@ -51,6 +68,10 @@ enum Task {
 pub(crate) struct Operator {
     pub(crate) changes_made: Vec<Change>,
     tasks: VecDeque<Task>,
+    /// The nodes that are given no revision until the storm is over.
+    uninformed: BTreeSet<NodeId>,
+    /// When each machine that is away comes back.
+    returns_ms: BTreeMap<NodeId, u64>,
     from_ms: u64,
     /// The number for the next new machine.
     next_number: u16,
@@ -61,27 +82,45 @@ impl Operator {
     pub(crate) fn new(plan: &Plan) -> Self {
         let mut dice = Dice::new(plan.seed, "operator");
         let tasks = plan.changes.iter().copied().map(Task::Begin).collect();
-        Self { changes_made: Vec::new(), tasks, from_ms: dice.within(2000..=7000), next_number: 5, dice }
+        Self {
+            changes_made: Vec::new(),
+            tasks,
+            uninformed: BTreeSet::new(),
+            returns_ms: BTreeMap::new(),
+            from_ms: dice.within(2000..=7000),
+            next_number: 5,
+            dice,
+        }
     }
 
     /// What it is still at, if anything.
     pub(crate) fn unfinished(&self) -> Option<String> {
-        self.tasks.front().map(|task| format!("the operator's {task:?}"))
+        let uninformed = || self.uninformed.first().map(|id| format!("{id} to get the newest revision"));
+        self.tasks.front().map(|task| format!("the operator's {task:?}")).or_else(uninformed)
     }
 
     pub(crate) fn tick(&mut self, world: &mut World) {
         if world.now_ms < self.from_ms || !world.now_ms.is_multiple_of(STEP_EVERY_MS) {
             return;
         }
+        let now_ms = world.now_ms;
+        self.returns_ms.extract_if(.., |_, at_ms| *at_ms <= now_ms).for_each(|(id, _)| world.bring_back(id));
+        self.tend_uninformed(world);
         let Some(task) = self.tasks.pop_front() else { return };
         let is_done = match task {
             Task::Begin(change) => self.begin(world, change),
-            Task::Publish => self.publish(world),
+            Task::Publish => self.publish(world, |id| !id.is_gateway()),
+            Task::Commit => self.commit(world),
+            Task::Confirm => self.confirm(world),
+            Task::Replace(old) => self.replace_once_back(world, old),
             Task::Override(survivor) => world.operate(survivor, Operation::Override),
             Task::Reconcile(group) => reconcile(world, group),
             Task::Restart(id) => restart(world, id),
             Task::End(change) => {
                 world.changing.clear();
+                if change == Change::RaiseRetention {
+                    world.retention_raised_ms.get_or_insert(now_ms);
+                }
                 self.changes_made.push(change);
                 true
             }
@@ -103,7 +142,8 @@ impl Operator {
         let mut others = world.members(survivor.group);
         others.retain(|&id| id != survivor);
         self.exchange(world, survivor.group, &others, 2);
-        self.tasks = [Task::Publish, Task::Override(survivor), Task::Reconcile(survivor.group)].into();
+        self.tasks =
+            [Task::Publish, Task::Override(survivor), Task::Commit, Task::Reconcile(survivor.group)].into();
     }
 
     /// Does to `group` what `superbuilder admin finish` would.
@@ -114,50 +154,111 @@ impl Operator {
     /// Says whether it could begin.
     pub(crate) fn begin_on(&mut self, world: &mut World, change: Change, group: Name) -> bool {
         let members = world.members(group);
-        let is_sound =
-            |id: &NodeId| world.is_in_good_standing(*id) && !world.node(*id).conditions.is_targeted;
-        let Some(leader) = world.leader(group).filter(|_| members.iter().all(is_sound)) else { return false };
-        let mut tasks = vec![Task::Publish];
+        let Some(leader) = leader_of_sound(world, group) else { return false };
+        let mut tasks = vec![Task::Publish, Task::Commit];
         match change {
             Change::AddLedger => self.add_ledger(world),
-            Change::AddBuilder if world.ids().iter().any(|&id| world.node(id).conditions.is_paused) => {
-                return false;
+            Change::AddBuilder => {
+                announce_builder(world);
+                tasks.push(Task::Confirm);
             }
-            Change::AddBuilder => add_builder(world),
+            Change::RaiseRetention => world.revise(|network| network.retention_s = Some(86_400)),
             Change::RestartInTurn => tasks = members.into_iter().map(Task::Restart).collect(),
             Change::AddReplicas => {
                 self.exchange(world, group, &[], 2);
                 tasks.push(Task::Reconcile(group));
             }
             Change::ReplaceMachine => {
-                let dead = self.dice.pick(&members);
-                self.exchange(world, group, &[dead], 1);
+                let old = self.dice.pick(&members);
+                self.replace(world, old);
                 tasks.push(Task::Reconcile(group));
             }
+            Change::ReplaceInOutage => tasks = self.begin_outage(world, members),
             // Only the leader surely holds all that was acknowledged, so only then do the promises hold.
             Change::Override if !is_undisputed(world, leader) || is_mending(world, leader) => return false,
             Change::Override => {
                 let dead: Vec<_> = members.into_iter().filter(|&id| id != leader).collect();
                 self.exchange(world, group, &dead, 2);
-                tasks.extend([Task::Override(leader), Task::Reconcile(group)]);
+                self.uninformed.remove(&leader);
+                tasks = vec![Task::Publish, Task::Override(leader), Task::Commit, Task::Reconcile(group)];
             }
         }
-        tasks.into_iter().chain([Task::End(change)]).rev().for_each(|task| self.tasks.push_front(task));
+        if change != Change::RestartInTurn && world.now_ms < world.plan.storm_ms && self.dice.percent(60) {
+            // The first gateway always hears, or no client could.
+            let may_miss = |id: &NodeId| *id != leader && *id != NodeId::gateway(0);
+            let missed = self.dice.some_of(world.ids().into_iter().filter(may_miss), 40);
+            missed.iter().for_each(|&id| world.leave_uninformed(id));
+            self.uninformed.extend(missed);
+        }
+        self.do_next(tasks.into_iter().chain([Task::End(change)]));
         true
     }
 
-    /// Destroys the machines `dead`, and starts `count` new ones on empty disks.
+    fn do_next(&mut self, tasks: impl DoubleEndedIterator<Item = Task>) {
+        tasks.rev().for_each(|task| self.tasks.push_front(task));
+    }
+
+    /// Now and then hands one of them the lead. After the storm, runs `superbuilder admin finish`.
+    fn tend_uninformed(&mut self, world: &mut World) {
+        self.uninformed.retain(|&id| world.network.has_node(id));
+        if world.now_ms >= world.plan.storm_ms {
+            std::mem::take(&mut self.uninformed).into_iter().for_each(|id| world.publish(id));
+        } else if !self.uninformed.is_empty() && self.tasks.is_empty() && self.dice.percent(10) {
+            let id = self.dice.pick(&Vec::from_iter(self.uninformed.clone()));
+            if let Some(leader) = leader_of_sound(world, id.group).filter(|it| !self.uninformed.contains(it))
+            {
+                world.operate(leader, Operation::HandOver(Some(id.number)));
+            }
+        }
+    }
+
+    /// Takes the machine of `old` for dead. It may only be frozen, and it may come back.
+    fn replace(&mut self, world: &mut World, old: NodeId) {
+        if self.dice.percent(50) {
+            world.impose(old, Conditions { is_paused: true, ..world.node(old).conditions.clone() });
+        }
+        if self.dice.percent(70) {
+            self.returns_ms.insert(old, world.now_ms + self.dice.within(0..=MAX_ABSENCE_MS));
+        }
+        self.exchange(world, old.group, &[old], 1);
+    }
+
+    fn begin_outage(&mut self, world: &mut World, mut members: Vec<NodeId>) -> Vec<Task> {
+        members.sort_by_cached_key(|_| self.dice.roll());
+        members.truncate(members.len() / 2 + 1);
+        for &id in &members {
+            world.switched_off.insert(id);
+            world.stop(id);
+            self.returns_ms.insert(id, world.now_ms + self.dice.within(500..=MAX_ABSENCE_MS / 2));
+        }
+        let old = members[0];
+        if Bug::MoveReplica.is_planted() {
+            world.revise(|_| {});
+            world.switched_off.remove(&old);
+            world.add_node(old, false);
+            self.uninformed.extend(&members[1..]);
+            return vec![Task::Publish];
+        }
+        vec![Task::Replace(old), Task::Publish, Task::Commit, Task::Reconcile(old.group)]
+    }
+
+    fn replace_once_back(&mut self, world: &mut World, old: NodeId) -> bool {
+        leader_of_sound(world, old.group).inspect(|_| self.replace(world, old)).is_some()
+    }
+
+    /// Gives up the machines `dead`, and starts `count` new ones on empty disks.
     fn exchange(&mut self, world: &mut World, group: Name, dead: &[NodeId], count: u16) {
         let numbers = self.next_number..self.next_number + count;
         self.next_number = numbers.end;
-        dead.iter().for_each(|&id| world.stop(id));
+        for &id in dead {
+            if !world.node(id).conditions.is_paused {
+                world.stop(id);
+            }
+        }
         world.spared.extend(dead.first().map(|id| id.group));
         world.changing.insert(group);
-        revise(world, |network| {
-            let ledgers = network.ledgers.iter_mut().map(|it| (it.name, &mut it.members));
-            let builders = network.builders.iter_mut().map(|it| (it.name, &mut it.members));
-            let (_, members) =
-                ledgers.chain(builders).find(|(name, _)| *name == group).expect("it was drawn");
+        world.revise(|network| {
+            let members = network.members_mut(group).expect("it was drawn");
             members.retain(|&number| !dead.contains(&NodeId { group, number }));
             members.extend(numbers.clone());
         });
@@ -168,39 +269,63 @@ impl Operator {
         let kind = self.dice.pick(&[PAYMENTS, TICKETING, MARKETPLACE, LOYALTY]);
         let number = world.network.ledgers.iter().filter(|ledger| ledger.kind == kind).count();
         let ledger = ledger_info(kind, number, vec![0, 1, 2]);
-        revise(world, |network| network.ledgers.push(ledger.clone()));
+        world.revise(|network| network.ledgers.push(ledger.clone()));
         world.members(ledger.name).into_iter().for_each(|id| world.add_node(id, true));
     }
 
-    /// Reaches some of the nodes that run, so that for a while they differ on what the network is.
-    fn publish(&mut self, world: &mut World) -> bool {
+    /// Reaches some of the `chosen` nodes, so that for a while they differ on what the network is.
+    fn publish(&mut self, world: &mut World, chosen: impl Fn(&NodeId) -> bool) -> bool {
         let mut behind = world.ids();
-        behind.retain(|&id| world.node(id).network.revision < world.network.revision);
-        let is_gateways_turn = behind.iter().all(NodeId::is_gateway);
-        for &id in behind.iter().filter(|id| id.is_gateway() == is_gateways_turn) {
+        behind.retain(|id| chosen(id) && !self.uninformed.contains(id));
+        behind.retain(|&id| world.node(id).file.network.revision < world.network.revision);
+        for &id in &behind {
             if !world.node(id).conditions.is_paused && self.dice.percent(40) {
                 world.publish(id);
             }
         }
         behind.is_empty()
     }
+
+    /// A node that leads before its group has the revision is up, and so gets it after all.
+    fn commit(&mut self, world: &mut World) -> bool {
+        let behind: Vec<_> = world.network.groups().filter(|&group| !world.has_committed(group)).collect();
+        for leader in behind.iter().filter_map(|&group| world.leader(group)).collect::<Vec<_>>() {
+            if !world.node(leader).conditions.is_paused {
+                self.uninformed.remove(&leader);
+                world.publish(leader);
+            }
+        }
+        behind.is_empty() && self.publish(world, NodeId::is_gateway)
+    }
+
+    fn confirm(&mut self, world: &mut World) -> bool {
+        let builder = world.announced.take().expect("a builder group is announced");
+        if builder.from_expiry_s > latest_expiry_s(world) {
+            world.revise(|network| network.builders.push(builder.clone()));
+            world.members(builder.name).into_iter().for_each(|id| world.add_node(id, true));
+        } else {
+            announce_builder(world);
+            self.tasks.push_front(Task::Confirm);
+        }
+        self.do_next([Task::Publish, Task::Commit].into_iter());
+        true
+    }
 }
 
-fn revise(world: &mut World, change: impl FnOnce(&mut Network)) {
-    let network = Arc::make_mut(&mut world.network);
-    network.revision += 1;
-    change(network);
+fn leader_of_sound(world: &World, group: Name) -> Option<NodeId> {
+    let is_sound = |id: &NodeId| world.is_in_good_standing(*id) && !world.node(*id).conditions.is_targeted;
+    world.leader(group).filter(|_| world.members(group).iter().all(is_sound))
 }
 
-/// Every node hears of it before any can save a bundle that expires late enough to be the new group's.
-fn add_builder(world: &mut World) {
-    let latest_s = (EPOCH_MS + world.now_ms + MAX_SKEW_MS).div_ceil(1000) as u32;
-    let from_expiry_s = latest_s + 1 + world.network.max_lifetime_s;
-    let builder = builder_info(world.network.builders.len(), vec![0, 1, 2], from_expiry_s);
-    let informed = world.ids();
-    revise(world, |network| network.builders.push(builder.clone()));
-    informed.into_iter().for_each(|id| world.publish(id));
-    world.members(builder.name).into_iter().for_each(|id| world.add_node(id, true));
+/// No bundle that has been saved so far expires later.
+fn latest_expiry_s(world: &World) -> u32 {
+    (EPOCH_MS + world.now_ms + MAX_SKEW_MS).div_ceil(1000) as u32 + world.network.max_lifetime_s
+}
+
+fn announce_builder(world: &mut World) {
+    let from_expiry_s = latest_expiry_s(world) + NOTICE_S;
+    world.announced = Some(builder_info(world.network.builders.len(), vec![0, 1, 2], from_expiry_s));
+    world.revise(|_| {});
 }
 
 fn is_mending(world: &World, id: NodeId) -> bool {

@@ -34,6 +34,9 @@ pub struct Focus {
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
+    /// Give every seed this retention, instead of the one that it draws.
+    #[arg(long)]
+    pub retention_s: Option<u32>,
     /// Draw from only the first so many kinds of fault. A seed then has the plan that it had before
     /// the others were added.
     #[arg(long)]
@@ -142,10 +145,13 @@ impl Plan {
             has_disaster: liar.is_none()
                 && (focus.disaster || (focus.faults.is_none() && Disaster::is_drawn(seed))),
             liar,
-            changes: (0..changes).map(|_| dice.pick(Change::value_variants())).collect(),
+            changes: (0..changes)
+                .map(|_| dice.pick(&Change::value_variants()[..=Change::Override as usize]))
+                .collect(),
         }
         .narrowed(focus)
         .with_episode(focus)
+        .with_later_changes(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -184,6 +190,18 @@ impl Plan {
         self
     }
 
+    /// These have dice of their own too.
+    fn with_later_changes(mut self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "later changes");
+        if focus.changes.is_none() && focus.fault_kinds.is_none() && self.episode.is_none() {
+            self.changes.extend(dice.some_of([Change::RaiseRetention, Change::ReplaceInOutage], 4));
+        }
+        let retention_s = focus.retention_s.or(self.network.retention_s);
+        let retention_s = retention_s.or(self.changes.contains(&Change::RaiseRetention).then_some(4));
+        self.network = Arc::new(Network { retention_s, ..Network::clone(&self.network) });
+        self
+    }
+
     fn narrowed(mut self, focus: &Focus) -> Self {
         let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
@@ -194,7 +212,9 @@ impl Plan {
 
     /// Whether no machine fails.
     pub(crate) fn is_calm(&self) -> bool {
-        let loses_machines = |change: &Change| matches!(change, Change::ReplaceMachine | Change::Override);
+        let loses_machines = |change: &Change| {
+            matches!(change, Change::ReplaceMachine | Change::Override | Change::ReplaceInOutage)
+        };
         self.faults.is_empty() && self.episode.is_none() && !self.changes.iter().any(loses_machines)
     }
 

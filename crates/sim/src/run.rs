@@ -103,7 +103,8 @@ impl Run {
         }
         self.monitor.time(sent);
         self.clients.read_traffic(&mut self.world);
-        if self.world.plan.episode.is_some() && self.world.now_ms.is_multiple_of(1000) {
+        let may_prune_early = self.world.plan.episode.is_some() || !self.world.plan.changes.is_empty();
+        if may_prune_early && self.world.now_ms.is_multiple_of(1000) {
             self.clients.ask_for_oldest_blocks(&self.world);
         }
         if self.clocks.wallets_ahead_ms != 0 && self.world.now_ms.is_multiple_of(WRONG_WALLET_GAP_MS) {

@@ -9,10 +9,11 @@ use sb_client::{
     ApiError,
     api::{self, Method, Reply},
 };
-use sb_gateway::{CallId, Origin, Output};
+use sb_gateway::{CallId, GatewayStatus, Origin, Output};
 use sb_host::Point;
 use sb_protocol::{
-    Address, Bundle, BundleId, Genesis, Name, Network, NodeId, Salt, SignedBundle, Status, Step, Wallet,
+    Address, BuilderInfo, Bundle, BundleId, Genesis, Name, Network, NodeId, Salt, SignedBundle, Status, Step,
+    Wallet,
 };
 use sb_replica::{Operation, ReplicaStatus};
 use sb_service::Message;
@@ -49,9 +50,14 @@ impl Story {
             max_lifetime_s: Network::LONGEST_LIFETIME_S,
             retention_s: None,
             ledgers: ledgers.iter().map(|&(kind, number)| ledger_info(kind, number, vec![0, 1, 2])).collect(),
-            builders: vec![builder_info(0, vec![0, 1, 2], 0)],
+            builders: vec![Self::builder(0, 0)],
             gateways: vec![0, 1],
         }
+    }
+
+    /// A builder group of three replicas, which takes its share from that expiry on.
+    pub fn builder(number: usize, from_expiry_s: u32) -> BuilderInfo {
+        builder_info(number, vec![0, 1, 2], from_expiry_s)
     }
 
     /// The key of a user. User 0 is the issuer.
@@ -157,6 +163,11 @@ impl Story {
         self.world.trap = Some(point);
     }
 
+    /// Empties the disk of a node that is down.
+    pub fn wipe(&mut self, id: NodeId) {
+        self.world.node(id).disk.wipe();
+    }
+
     /// Starts a node on its own disk and its own copy of the network file.
     pub fn boot(&mut self, id: NodeId) {
         self.change_conditions(id, |it| it.is_down = false);
@@ -188,6 +199,33 @@ impl Story {
         let leader = self.leader(id.group);
         assert!(leader == id || self.operate(leader, Operation::HandOver(Some(id.number))));
         self.wait_for("the hand-over", |story| story.world.leader(id.group) == Some(id));
+    }
+}
+
+/// The operator.
+impl Story {
+    /// Makes the next revision, starts its new nodes, and gives it to every node that runs. Those that are
+    /// down miss it. The replicas of a new group found it.
+    pub fn revise(&mut self, change: impl FnOnce(&mut Network)) {
+        let before = self.world.network.clone();
+        self.world.revise(change);
+        for id in self.world.ids() {
+            if !before.has_node(id) {
+                self.world.add_node(id, !id.is_gateway() && before.members(id.group).is_none());
+            } else if self.world.node(id).role().is_some() {
+                self.world.publish(id);
+            }
+        }
+    }
+
+    /// Gives a node the newest revision.
+    pub fn publish(&mut self, id: NodeId) {
+        self.world.publish(id);
+    }
+
+    /// What a gateway says of itself.
+    pub fn gateway(&mut self, number: u16) -> GatewayStatus {
+        self.world.gateway_status(number).expect("it runs")
     }
 }
 

@@ -72,9 +72,7 @@ impl Certificates {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
-        let network = cx.network;
-        let due = self.owed.iter_mut().filter(|(_, owed)| !owed.slots.is_empty());
-        for (&ledger, owed) in due.filter(|(ledger, _)| network.ledger(**ledger).is_some()) {
+        for (&ledger, owed) in &mut self.owed {
             while let Some(answered_ms) = owed.answered_ms
                 && let Some(slot) = owed.slots.pop_first()
             {
@@ -97,6 +95,10 @@ impl Certificates {
     pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
         let open = cx.core().undecided().map(|link| Status::Applied { slot: link.id.slot });
         match request {
+            // The gateway has missed a new builder group, which may have committed it.
+            Request::CommitProof(id) if cx.network.home(&id) != Some(cx.group) => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
             Request::CommitProof(id) if open.is_some() && cx.statuses().in_memory(&id) == open => {
                 self.waiting.push((call, request));
             }

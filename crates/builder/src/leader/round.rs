@@ -378,7 +378,6 @@ fn checked_vote(cx: &Context, ledger: Name, slot: u64, response: Response) -> Op
 /// Hands out the candidates of the open link that have no vote in the log.
 fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> Voting {
     let mut offers: Vec<_> = cx.core().undecided().expect("a link is open").offers().collect();
-    offers.retain(|(ledger, ..)| cx.network.ledger(*ledger).is_some());
     // The largest takes longest to seal.
     offers.sort_by_key(|(_, _, parts)| std::cmp::Reverse(parts.len()));
     let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeMap::new(), Vec::new());

@@ -321,6 +321,10 @@ fn replica(network: &Network) -> ReplicaConfig {
 
 fn start_builder(network: &Arc<Network>, disk: &Arc<MemoryDisk>, machine: &mut Machine) -> Builder {
     let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
-    sb_builder::start(BuilderConfig { replica, network, key: key(), rulebook }, disk.clone(), machine)
-        .unwrap()
+    sb_builder::start(
+        BuilderConfig { replica, file: network.into(), key: key(), rulebook },
+        disk.clone(),
+        machine,
+    )
+    .unwrap()
 }

@@ -41,7 +41,7 @@ async fn a_host_that_is_replaced_while_it_runs_stops_its_revoked_nodes() {
     load.check().await;
 
     let statuses: Value = serde_json::from_str(&fleet.run("status --json").await.unwrap()).unwrap();
-    assert_eq!(statuses["payments-0/3"]["revision"], 2);
+    assert_eq!(statuses["payments-0/3"]["revision"], fleet.file().network.revision);
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod load;
 mod local;
 mod logs;
 mod losses;
+mod missed_revisions;
 mod mistakes;
 mod nodes;
 mod state;

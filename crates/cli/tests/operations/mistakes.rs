@@ -75,7 +75,7 @@ async fn a_ledger_that_never_started_holds_up_nothing_and_can_be_withdrawn() {
     let offered = fleet.client().call(api::GetNetwork {}).await.unwrap().network;
     assert_eq!(offered.ledger(Name::new("cash-0")), None, "no client can have used it");
 
-    // This also starts one of its replicas, with the wrong kind.
+    // One of its replicas stays on the dead machine.
     fleet.destroy(2).await;
     fleet.change(&format!("replace-host h2 --address {}", fleet.address(102))).await;
     assert!(complaint(&fleet, "add-ledger other-0 --kind payments").await.contains("withdraw-ledger cash-0"));
@@ -87,6 +87,24 @@ async fn a_ledger_that_never_started_holds_up_nothing_and_can_be_withdrawn() {
     let single = crate::load::transaction(offered.name, Name::new("cash-0"), false);
     let status = fleet.client().send_and_wait(single).await.unwrap().status;
     assert!(matches!(status, sb_protocol::Status::Applied { .. }), "{status:?}");
+    load.check().await;
+}
+
+#[tokio::test]
+async fn a_builder_group_that_loses_a_host_while_it_is_added_can_be_withdrawn() {
+    let mut fleet = Fleet::found(3).await;
+    let load = Load::start(fleet.client()).await;
+    assert!(complaint(&fleet, "add-builder-group builder-1 --notice-s 8").await.contains("to start"));
+    fleet.destroy(2).await;
+    assert!(complaint(&fleet, "replace-host h2").await.contains("withdraw it"));
+    assert!(complaint(&fleet, "withdraw-builder-group builder-0").await.contains("in service"));
+
+    fleet.run_admin("withdraw-builder-group builder-1").await.unwrap();
+    fleet.change("replace-host h2").await;
+    fleet.all_is_well().await;
+    fleet.change("add-builder-group builder-1 --notice-s 8").await;
+    let network = fleet.file().network;
+    load.applies(|id| network.home(id) == Some(Name::new("builder-1"))).await;
     load.check().await;
 }
 
@@ -117,9 +135,21 @@ async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() 
         assert_eq!(fleet.voters(group).await.last(), Some(&3));
     }
     assert_eq!(fleet.file().network.members(PAYMENTS).unwrap(), [0, 1, 2], "none of it is revoked");
+    assert!(complaint(&fleet, "replace-host h2").await.contains("payments-0 has no ready majority"));
+    assert!(complaint(&fleet, "grow payments-0 --replicas 4").await.contains("no ready majority"));
 
-    // Its key comes back, and the replica that moved is filled by its peers.
+    // Its replica on the new machine comes only after an override, under a new number.
     fleet.ship(1);
+    let survivor = fleet.nodes_on(0).into_iter().find(|id| id.group == PAYMENTS).unwrap();
+    let has_loaded = async || {
+        let replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
+        let mut loaded = replicas.filter(|it| it.id.group == PAYMENTS && it.standing != Standing::Loading);
+        loaded.nth(1).map(drop)
+    };
+    eventually("both replicas that are left have read their disks", has_loaded).await;
+    fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
+    fleet.change("grow payments-0 --replicas 3 --on h1,h2").await;
+    assert_eq!(fleet.voters(PAYMENTS).await[1..], [3, 4]);
     fleet.all_is_well().await;
     Load::start(fleet.client()).await.check().await;
 }

@@ -24,6 +24,10 @@ pub enum ApiError {
     NotFound,
     #[error("over a limit: {0}")]
     OverLimit(String),
+    #[error(
+        "this gateway does not know which group that id belongs to: it may have missed a new one, so try another"
+    )]
+    UnknownHome,
     #[error("invalid request: {0}")]
     InvalidRequest(String),
 }
@@ -39,6 +43,7 @@ impl ApiError {
             Self::Pruned => 2004,
             Self::NotFound => 2005,
             Self::OverLimit(_) => 2006,
+            Self::UnknownHome => 2007,
             Self::InvalidRequest(_) => ErrorCode::InvalidParams.code(),
         }
     }
@@ -68,6 +73,7 @@ impl ApiError {
             Self::Pruned,
             Self::NotFound,
             Self::OverLimit(detail()),
+            Self::UnknownHome,
             Self::InvalidRequest(detail()),
         ];
         refusals.into_iter().map(Self::Refused).chain(others).collect()
@@ -80,6 +86,7 @@ impl ApiError {
             Self::OutcomeUnknown
                 | Self::Unavailable
                 | Self::InDoubt
+                | Self::UnknownHome
                 | Self::Refused(Refusal::Overloaded { .. })
         )
     }

@@ -127,6 +127,8 @@ pub struct NetworkInfo {
 pub struct Health {
     /// The gateway's number.
     pub gateway: u16,
+    /// The revision of the network that it runs on. If a group's pulse has a later one, it has missed a change.
+    pub revision: u64,
     /// Its time since 1970.
     pub time_ms: u64,
     /// The ledgers, then the builder groups.

@@ -1,7 +1,5 @@
 //! What the operator sends to a node's admin port, and what a live network makes of it.
 
-use std::sync::Arc;
-
 use rand::Rng;
 use sb_builder::Builder;
 use sb_gateway::Gateway;
@@ -50,10 +48,10 @@ fn samples(file: &NetworkFile) -> Vec<Value> {
 }
 
 fn publish(world: &mut World, id: NodeId, file: &NetworkFile) {
-    let network = Arc::new(file.network_for(id));
-    world.node::<Ledger>(id).into_iter().for_each(|(ledger, _)| ledger.set_network(network.clone()));
-    world.node::<Builder>(id).into_iter().for_each(|(builder, _)| builder.set_network(network.clone()));
-    world.node::<Gateway>(id).into_iter().for_each(|(gateway, _)| gateway.set_network(network.clone()));
+    let file = file.configuration_for(id.group);
+    world.node::<Ledger>(id).into_iter().for_each(|(ledger, _)| ledger.configure(file.clone()));
+    world.node::<Builder>(id).into_iter().for_each(|(builder, _)| builder.configure(file.clone()));
+    world.node::<Gateway>(id).into_iter().for_each(|(gateway, _)| gateway.set_network(file.network.clone()));
 }
 
 fn operate(world: &mut World, id: NodeId, operation: Operation) {

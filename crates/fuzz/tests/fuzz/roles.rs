@@ -198,11 +198,11 @@ pub(crate) fn start(
     let (key, rulebook) = (key(id.group), Rulebook::standard());
     if id.group == BUILDER {
         world.start(id, |host| {
-            sb_builder::start(BuilderConfig { replica, network, key, rulebook }, disk, host).ok()
+            sb_builder::start(BuilderConfig { replica, file: network.into(), key, rulebook }, disk, host).ok()
         });
     } else {
         let (policy, genesis) = (Box::<StandardPolicy>::default(), Box::new(|| Ok(genesis())));
-        let config = LedgerConfig { replica, network, key, rulebook, policy, genesis };
+        let config = LedgerConfig { replica, file: network.into(), key, rulebook, policy, genesis };
         world.start(id, |host| sb_ledger::start(config, disk, host).ok());
     }
 }

@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_client::{ApiError, Item, Report, api::Reply};
-use sb_protocol::{BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status};
+use sb_protocol::{
+    BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
+};
 use sb_service::{CancelOutcome, Request, Response};
 
-use super::{Heard, MISFIT, Plan, known_ledger, reply};
+use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
 
 pub(crate) fn status(network: &Network, id: BundleId, wrap: fn(Report) -> Reply) -> Plan {
     reports(network, vec![id], move |mut items| items.pop().expect("one id").0.map(wrap))
@@ -30,13 +32,18 @@ fn reports(
     };
     let questions = places_by_home.iter().map(question).collect();
     let sequel = move |heard: Vec<Heard>| {
-        // An id with no home was never saved.
-        let mut items: Vec<_> =
-            ids.iter().map(|&id| Item(Ok(Report { id, status: Status::Unknown }))).collect();
+        let homeless = |&id| {
+            let unknown =
+                Bug::UnknownWithoutHome.is_planted().then_some(Report { id, status: Status::Unknown });
+            Item(unknown.ok_or(ApiError::UnknownHome))
+        };
+        let mut items: Vec<_> = ids.iter().map(homeless).collect();
         for (places, heard) in places_by_home.into_values().zip(heard) {
             for (index, &place) in places.iter().enumerate() {
                 let status = match &heard {
-                    Ok(Response::Statuses(statuses)) if statuses.len() == places.len() => Ok(statuses[index]),
+                    Ok(Response::Statuses(statuses)) if statuses.len() == places.len() => {
+                        statuses[index].ok_or(ApiError::UnknownHome)
+                    }
                     Ok(_) => Err(MISFIT),
                     Err(error) => Err(error.clone()),
                 };
@@ -51,8 +58,7 @@ fn reports(
 pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Plan, ApiError> {
     let id = cancellation.id;
     let report = move |status| reply(Reply::Cancel(Report { id, status }));
-    let Some(home) = network.home(&id) else { return report(Status::Unknown) };
-    Ok(Plan::ask(home, Request::Cancel(cancellation), move |heard| match heard {
+    Ok(Plan::ask(known_home(network, &id)?, Request::Cancel(cancellation), move |heard| match heard {
         Ok(Response::Cancelled(CancelOutcome::Status(status))) => report(status),
         Ok(Response::Cancelled(CancelOutcome::NotSigner)) => Err(Refusal::BadSignature.into()),
         Ok(_) | Err(ApiError::Unavailable) => Err(ApiError::OutcomeUnknown),
@@ -61,7 +67,7 @@ pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Pl
 }
 
 pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiError> {
-    let home = network.home(&id).ok_or(ApiError::NotFound)?;
+    let home = known_home(network, &id)?;
     if id.single_on().is_some() {
         return Ok(part_proofs(id, &[home], None));
     }

@@ -9,7 +9,7 @@ use sb_client::{
     ApiError,
     api::{Reply, Request as Call},
 };
-use sb_protocol::{LedgerInfo, Name, Network};
+use sb_protocol::{BundleId, LedgerInfo, Name, Network};
 use sb_service::{BlockAt, Request, Response};
 
 use crate::GatewayConfig;
@@ -46,7 +46,14 @@ fn reply(reply: Reply) -> Result<Plan, ApiError> {
 }
 
 pub(crate) fn known_ledger(network: &Network, name: Name) -> Result<&LedgerInfo, ApiError> {
-    network.ledger(name).ok_or_else(|| ApiError::InvalidRequest(format!("there is no ledger {name:?}")))
+    network
+        .ledger(name)
+        .ok_or_else(|| ApiError::InvalidRequest(format!("this gateway knows no ledger {name:?}")))
+}
+
+/// A gateway cannot know that it has missed a new ledger, so an id with no home may well have been saved.
+pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiError> {
+    network.home(id).ok_or(ApiError::UnknownHome)
 }
 
 /// The first step for a call that needs nothing of the gateway's own state.

@@ -30,7 +30,7 @@ fn a_ledger_cannot_make_a_gateway_report_on_another_ledgers_single() {
     stage.pass(400);
     for asked in stage.all_asked(TICKETS) {
         let Request::Status { ids, .. } = &asked.request else { panic!("{:?}", asked.request) };
-        stage.respond(&asked, Response::Statuses(vec![APPLIED; ids.len()]));
+        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED); ids.len()]));
     }
     assert_eq!(stage.answer(&wait), None);
 }
@@ -93,7 +93,7 @@ fn a_message_that_would_swell_in_memory_is_not_decoded() {
     let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
     let (status, asked) = (stage.call(GetStatus { id }), stage.asked(MONEY));
     stage.respond(&asked, Response::Staged(vec![false; 1 << 24]));
-    stage.respond(&asked, Response::Statuses(vec![APPLIED]));
+    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
     assert_eq!(stage.answer(&status), Some(Ok(Report { id, status: APPLIED })));
 }
 

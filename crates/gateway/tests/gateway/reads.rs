@@ -3,7 +3,7 @@ use sb_client::{
     api::{Cancel, GetBalance, GetBlock, GetHealth, GetStatuses, Reading, Simulate},
 };
 use sb_execution::{Range, View};
-use sb_protocol::{AsOf, BundleId, Cancellation, Failure, Name, Reason, Signature, Status};
+use sb_protocol::{AsOf, BundleId, Cancellation, Failure, Name, Reason, Signature};
 use sb_service::{Request, Response, Trouble};
 
 use crate::stage::*;
@@ -64,10 +64,11 @@ fn a_down_group_makes_only_its_own_statuses_unavailable() {
     let ids = vec![id_of(&purchase(1)), id_of(&payment(1)), BundleId([9; 32])];
     let call = stage.call(GetStatuses { ids: ids.clone() });
     let asked = stage.asked(MONEY);
-    stage.respond(&asked, Response::Statuses(vec![APPLIED]));
+    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
     stage.pass(2100);
     let report = |index: usize, status| Item(Ok(Report { id: ids[index], status }));
-    let expected = vec![Item(Err(ApiError::Unavailable)), report(1, APPLIED), report(2, Status::Unknown)];
+    let expected =
+        vec![Item(Err(ApiError::Unavailable)), report(1, APPLIED), Item(Err(ApiError::UnknownHome))];
     assert_eq!(stage.answer(&call), Some(Ok(expected)));
 
     let call = stage.call(GetHealth {});

@@ -79,7 +79,7 @@ fn start(number: u16) -> (Ledger, Machine) {
     let standard = Rulebook::standard();
     let config = LedgerConfig {
         replica: ReplicaConfig::tiny(replica(number), vec![0, 1, 2], NETWORK),
-        network: Arc::new(network),
+        file: Arc::new(network).into(),
         key: key_of(CASH),
         rulebook: if number == ODD { standard.with(kind::PAYMENTS, Lenient) } else { standard },
         policy: Box::new(StandardPolicy::default()),

@@ -187,7 +187,7 @@ fn a_flood_of_staged_bundles_leaves_room_for_other_groups() {
     crowded.builders.extend((0..2000).map(idle));
     crowded.revision += 1;
     let share = Request::staged_share(&crowded).div_ceil(CHECKOUT_WEIGHT);
-    net.node(CASH).ledger.set_network(crowded.into());
+    net.node(CASH).ledger.configure(std::sync::Arc::new(crowded).into());
 
     let mut rival_stages = |count| {
         let bundles = (0..count).map(|_| net.sign_for(RIVAL.group, 20, &BOB, checkout(&BOB, 1)).to_signed());

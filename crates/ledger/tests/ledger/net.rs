@@ -166,7 +166,7 @@ impl Net {
 
     pub(crate) fn status(&mut self, single: &CheckedBundle) -> Status {
         match self.ask(gateway(), CASH, Request::Status { ids: vec![single.id], watch: false }) {
-            Response::Statuses(statuses) => statuses[0],
+            Response::Statuses(statuses) => statuses[0].expect("it is at home here"),
             other => panic!("{other:?}"),
         }
     }

@@ -133,7 +133,7 @@ fn start(
 ) -> Ledger {
     let config = LedgerConfig {
         replica: replica.clone(),
-        network: network.clone(),
+        file: network.clone().into(),
         key: key_of(replica.id.group),
         rulebook: Rulebook::standard(),
         policy: Box::new(StandardPolicy::default()),

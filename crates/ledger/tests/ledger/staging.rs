@@ -16,7 +16,7 @@ fn a_full_share_takes_no_new_bundle_but_renews_those_that_it_has() {
         BuilderInfo { name: Name::new("later"), from_expiry_s: u32::MAX, ..network.builders[0].clone() };
     network.builders.resize(30_000, later);
     let share = Request::staged_share(&network).div_ceil(CHECKOUT_WEIGHT);
-    net.node(CASH).ledger.set_network(Arc::new(network));
+    net.node(CASH).ledger.configure(Arc::new(network).into());
 
     let sales: Vec<_> = (0..=share).map(|_| net.sign(&ALICE, checkout(&ALICE, 1))).collect();
     let kept: Vec<_> = sales.iter().map(|sale| net.stage(CASH, sale.to_signed())).collect();

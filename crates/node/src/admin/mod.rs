@@ -15,7 +15,7 @@ pub(crate) use server::AdminServer;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::metrics::Histogram;
-use crate::{NetworkFile, Strike, Switches};
+use crate::{NetworkFile, Revision, Strike, Switches};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
@@ -71,6 +71,8 @@ pub struct RoleStatus {
     pub gauges: BTreeMap<String, f64>,
     /// Its replica's view of the group. A gateway has none.
     pub replica: Option<ReplicaStatus>,
+    /// The network file that its group decides by, as far as it has applied the log.
+    pub committed: Option<Revision>,
 }
 
 /// What a node says of itself.
@@ -80,7 +82,7 @@ pub struct NodeStatus {
     pub id: NodeId,
     /// Drawn when its process started.
     pub run: u64,
-    /// The revision of the network file that it runs on.
+    /// The revision of its host's network file, when the node last read that.
     pub revision: u64,
     /// Its group's time since 1970 as it knows it, or its machine's if that is later.
     pub time_ms: u64,

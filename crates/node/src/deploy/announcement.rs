@@ -1,13 +1,13 @@
 //! Adding a builder group, so that no bundle ever has two homes, wherever the operator is interrupted.
 //!
 //! The group is first only announced, with the expiry from which it is to take its share. The old
-//! groups then save nothing of that share, and nobody else acts on it. It is confirmed once all their
-//! replicas are seen to have heard before they could save a bundle that expires so late. Until then
+//! groups then save nothing of that share, and nobody else acts on it. It is confirmed once they are all
+//! seen to have committed that before they could save a bundle that expires so late. Until then
 //! the expiry is put off as often as it takes. Afterwards a node that is behind can only refuse.
 
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use sb_protocol::{BuilderInfo, Name, NodeId};
 
 use super::Deployment;
@@ -22,7 +22,7 @@ const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 impl Deployment {
     /// Announces a builder group, whose share begins with the bundles that can be sent `notice_s`
     /// from now, or later. Returns its replicas, for [`Deployment::finish`].
-    pub async fn add_builder_group(
+    pub fn add_builder_group(
         &mut self,
         name: Name,
         replicas: u16,
@@ -31,11 +31,10 @@ impl Deployment {
     ) -> Result<Vec<NodeId>> {
         ensure!(self.role(name).is_err(), "there is a group {name} already");
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
-        let serving = self.file.members().into_iter().filter(|id| Some(id.group) != self.file.new_ledger());
-        let statuses = self.operator.admin()?.statuses(serving).await;
-        let answers: Result<Vec<_>, _> = statuses.into_values().collect();
-        let answers = answers.context("every node must be up to learn of a new builder group")?;
-        let from_expiry_s = self.latest_expiry_s(&answers)?.saturating_add(notice_s);
+        if let Some(id) = self.silent.iter().find(|id| Some(id.group) != self.file.new_ledger()) {
+            bail!("every node must be up to learn of a new builder group, and {id} does not answer");
+        }
+        let from_expiry_s = self.latest_expiry_s()?.saturating_add(notice_s);
         let key = self.operator.group_key(name)?;
         self.file.network.builders.push(BuilderInfo { name, key, members: Vec::new(), from_expiry_s });
         let added = self.grow(name, replicas.into(), hosts)?;
@@ -57,46 +56,42 @@ impl Deployment {
         Ok(())
     }
 
-    /// Puts the announced share off if half its notice is gone, or else confirms it if every builder
-    /// replica has heard. The new group's must have too, so that its share does not wait for them.
-    pub(super) fn advance_announcement(&mut self, answers: &[NodeStatus]) -> Result<()> {
+    /// Puts the announced share off if half its notice is gone, or else confirms it if the new group is
+    /// founded and every builder group has committed it.
+    pub(super) fn advance_announcement(&mut self) -> Result<()> {
         let Some(Announcement { notice_s }) = self.file.announcement else { return Ok(()) };
-        let (latest_expiry_s, all_have_heard) =
-            (self.latest_expiry_s(answers)?, self.unaware(answers).is_none());
+        let (latest_expiry_s, may_confirm) = (self.latest_expiry_s()?, self.announcement_awaits().is_none());
         let announced = self.file.network.builders.last_mut().expect("the file has been checked");
         let is_too_near = announced.from_expiry_s <= latest_expiry_s.saturating_add(notice_s / 2);
         if is_too_near || announced.from_expiry_s == NEVER_S {
             announced.from_expiry_s = latest_expiry_s.saturating_add(notice_s.max(1));
-        } else if all_have_heard {
+        } else if may_confirm {
             tracing::info!(
                 "{} takes its share of the bundles that expire from {} s since 1970 on",
                 announced.name,
                 announced.from_expiry_s
             );
-            self.file.announcement = None;
+            (self.file.announcement, self.estate.is_held_back) = (None, true);
         } else {
             return Ok(());
         }
         self.save_revision()
     }
 
-    /// A builder replica that the announcement waits for, if `group` is the one announced.
-    pub(super) fn awaited_by(&self, group: Name, answers: &[NodeStatus]) -> Option<String> {
-        self.file.announcement.and(self.file.network.builders.last()).filter(|last| last.name == group)?;
-        self.unaware(answers).map(|id| format!("{id} to hear of {group}"))
+    /// What keeps the announced group from being confirmed, if anything.
+    pub(super) fn announcement_awaits(&self) -> Option<String> {
+        let new = self.file.new_builder()?;
+        if self.file.founding.contains(&new) {
+            return Some(format!("every replica of {new} to be ready"));
+        }
+        let unaware = self.file.network.builders.iter().find(|group| !self.has_committed(group.name))?;
+        Some(format!("{} to commit the share of {new}", unaware.name))
     }
 
-    fn unaware(&self, answers: &[NodeStatus]) -> Option<NodeId> {
-        let network = &self.file.network;
-        let has_heard =
-            |id| answers.iter().any(|status| (status.id, status.revision) == (id, network.revision));
-        self.file.members().into_iter().find(|&id| network.builder(id.group).is_some() && !has_heard(id))
-    }
-
-    /// No bundle that these nodes have saved so far expires later.
-    fn latest_expiry_s(&self, answers: &[NodeStatus]) -> Result<u32> {
+    /// No bundle that the nodes have saved so far expires later.
+    fn latest_expiry_s(&self) -> Result<u32> {
         let own_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        for NodeStatus { id, time_ms, .. } in answers {
+        for NodeStatus { id, time_ms, .. } in &self.answers {
             let off_ms = time_ms.abs_diff(own_ms);
             ensure!(
                 off_ms <= MAX_CLOCK_ERROR_MS,
@@ -104,7 +99,7 @@ impl Deployment {
                 off_ms / 1000
             );
         }
-        let now_ms = answers.iter().map(|status| status.time_ms).fold(own_ms, u64::max);
+        let now_ms = self.answers.iter().map(|status| status.time_ms).fold(own_ms, u64::max);
         Ok((now_ms.div_ceil(1000) + u64::from(self.file.network.max_lifetime_s)).try_into()?)
     }
 }

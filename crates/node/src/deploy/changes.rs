@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{LedgerInfo, Name, NodeId};
 
-use super::{Deployment, Host, ROUND_PATIENCE, description, leaders};
+use super::{Deployment, Host, ROUND_PATIENCE, Role, description, leaders};
 use crate::admin::{NodeStatus, Operation, Standing};
 
 impl Deployment {
@@ -16,55 +16,67 @@ impl Deployment {
         self.save()
     }
 
-    /// Revokes every node of the host `name`, and gives the machine at `address` (by default the
-    /// same one) a new node for each. They take new numbers, so the old machine can never come back.
+    /// Revokes the nodes of the host `name`, and gives the machine at `address` (by default the
+    /// same one) a new node for each. They take new numbers, so the old machine can never come back as them.
     ///
-    /// A group that is not serving cannot change its members. Its replica moves under its old number.
+    /// A group that is not serving cannot change its members, so its replica stays on the old machine. The
+    /// same command without an address replaces it later.
     pub async fn replace_host(
         &mut self,
         name: Name,
         address: Option<String>,
         patience: Duration,
     ) -> Result<Vec<NodeId>> {
-        let old_nodes = self.nodes_on(self.host(name)?);
-        let admin = self.operator.admin()?;
-        let answers: Vec<_> = admin.statuses(self.file.members()).await.into_values().flatten().collect();
-        let has_majority = |group: Name, without: Option<NodeId>| {
-            let ready = answers.iter().filter(|status| status.id.group == group && status.role.ready);
-            2 * ready.filter(|status| Some(status.id) != without).count() > self.file.group(group).len()
-        };
-        let is_new = |id: &NodeId| self.file.founding.contains(&id.group);
-        let (replaced, moved): (Vec<NodeId>, Vec<NodeId>) =
-            old_nodes.iter().partition(|id| id.is_gateway() || !is_new(id) && has_majority(id.group, None));
-        // If none of its groups serves, too many machines are gone for a new one to help.
-        let is_hopeless = replaced.iter().all(NodeId::is_gateway);
-        let judged = if is_hopeless { &moved } else { &replaced };
-        for &old in judged.iter().filter(|id| !id.is_gateway() && !is_new(id)) {
-            ensure!(has_majority(old.group, Some(old)), "{} has no ready majority without {old}", old.group);
+        let host = self.host(name)?;
+        let address = address.filter(|address| *address != host.address);
+        let left_behind = self.estate.left_behind.iter().filter(|(_, host)| **host == name);
+        let mut old_nodes: Vec<NodeId> = left_behind.map(|(&id, _)| id).collect();
+        if old_nodes.is_empty() || address.is_some() {
+            old_nodes.extend(self.nodes_on(host));
         }
-        for leader in answers.iter().filter(|status| status.role.leading && replaced.contains(&status.id)) {
-            leaders::relieve(&admin, &self.file, leader.id, patience).await?;
-        }
-
-        let host = self.estate.host.iter_mut().find(|host| host.name == name).expect("it was found above");
-        if let Some(address) = address {
-            (host.address, host.listen) = (address, None);
-        }
-        for id in &moved {
-            self.file.nodes.get_mut(id).expect("it is on the host").address.clone_from(&host.address);
-            tracing::warn!(
-                "{} is not serving, so {id} moves as it is, and is not revoked. Bring its data along if you can",
-                id.group
+        let serves = |group| !self.file.founding.contains(&group) && self.has_majority(group, None);
+        let (replaced, staying): (Vec<NodeId>, Vec<NodeId>) =
+            old_nodes.iter().partition(|id| id.is_gateway() || serves(id.group));
+        for &old in replaced.iter().filter(|id| !id.is_gateway()) {
+            ensure!(
+                self.has_majority(old.group, Some(old)),
+                "{} has no ready majority without {old}",
+                old.group
             );
         }
+        // At the old address, the new machine would be given a replica that stays, under the same number.
+        let would_inherit = |id: &NodeId| address.is_none() && !self.estate.left_behind.contains_key(id);
+        let is_hopeless = replaced.iter().all(NodeId::is_gateway);
+        if let Some(&old) = staying.iter().find(|id| is_hopeless || would_inherit(id)) {
+            bail!("{} has no ready majority without {old}: {}", old.group, self.way_on(old.group));
+        }
+        let admin = self.operator.admin()?;
+        for leader in self.answers.iter().filter(|it| it.role.leading && replaced.contains(&it.id)) {
+            leaders::relieve(&admin, &self.file, leader.id, patience).await?;
+        }
+        if let Some(address) = address {
+            let is_taken = self.file.nodes.values().any(|endpoint| endpoint.address == address);
+            ensure!(!is_taken, "`host.address`: there are nodes at {address} already");
+            let host =
+                self.estate.host.iter_mut().find(|host| host.name == name).expect("it was found above");
+            (host.address, host.listen) = (address, None);
+        }
         description::check_hosts(self.hosts())?;
+        for &id in &staying {
+            self.estate.left_behind.insert(id, name);
+            tracing::warn!(
+                "{id} stays on the old machine, since {} is not serving: {}. Once it serves, run \
+                 `superbuilder admin replace-host {name}`",
+                id.group,
+                self.way_on(id.group)
+            );
+        }
         self.estate.lost.remove(&name);
         replaced.iter().for_each(|&old| self.retire(old));
         let mut added = Vec::new();
         for old in &replaced {
-            added.extend(self.grow(old.group, 1, &[name])?);
+            added.extend(self.grow_in_service(old.group, 1, &[name])?);
         }
-        // A config names the address to listen on, so those of the nodes that move are written anew.
         self.discard(&old_nodes)?;
         self.save_revision()?;
         // If the old machine still runs, it learns from this to stop them. Nothing later would tell it.
@@ -72,16 +84,35 @@ impl Deployment {
         Ok(added)
     }
 
+    /// What can be done about a group that does not serve.
+    fn way_on(&self, group: Name) -> &'static str {
+        if self.file.founding.contains(&group) {
+            "start its replicas, or withdraw it"
+        } else {
+            "start its replicas on their own disks, or override it"
+        }
+    }
+
     /// Brings `group`, or the gateways, up to `replicas` nodes.
     pub fn add_replicas(&mut self, group: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
         let present = self.file.group(group).len();
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
-        let added = self.grow(group, usize::from(replicas) - present, hosts)?;
+        let added = self.grow_in_service(group, usize::from(replicas) - present, hosts)?;
         self.save_revision().map(|()| added)
     }
 
+    fn grow_in_service(&mut self, group: Name, count: usize, hosts: &[Name]) -> Result<Vec<NodeId>> {
+        if self.role(group)? == Role::Gateway {
+            return self.grow(group, count, hosts);
+        }
+        ensure!(self.has_majority(group, None), "{group} has no ready majority: {}", self.way_on(group));
+        let added = self.grow(group, count, hosts)?;
+        self.file.starting.extend(&added);
+        Ok(added)
+    }
+
     /// Adds a ledger, which starts from the network's genesis like the others of its kind.
-    pub async fn add_ledger(
+    pub fn add_ledger(
         &mut self,
         name: Name,
         kind: Name,
@@ -94,7 +125,7 @@ impl Deployment {
                 "{other} is still being added: first run `admin finish`, or `admin withdraw-ledger {other}`"
             );
         }
-        self.check_kind(kind).await?;
+        self.check_kind(kind)?;
         let key = self.operator.group_key(name)?;
         self.file.network.ledgers.push(LedgerInfo { name, kind, key, members: Vec::new() });
         let added = self.grow(name, replicas.into(), hosts)?;
@@ -103,14 +134,14 @@ impl Deployment {
     }
 
     /// Builders and gateways run every ledger's rules. They are asked, since a team may have added kinds.
-    async fn check_kind(&self, kind: Name) -> Result<()> {
-        let users = self.file.members().into_iter().filter(|id| self.file.network.ledger(id.group).is_none());
-        let answers: Vec<_> = self.admin()?.statuses(users).await.into_values().flatten().collect();
+    fn check_kind(&self, kind: Name) -> Result<()> {
+        let is_user = |status: &&NodeStatus| self.file.network.ledger(status.id.group).is_none();
+        let answers: Vec<_> = self.answers.iter().filter(is_user).collect();
         ensure!(
             !answers.is_empty(),
             "no builder or gateway answers, to say whether it knows the kind {kind}"
         );
-        for NodeStatus { id, kinds, .. } in &answers {
+        for NodeStatus { id, kinds, .. } in answers {
             let known: Vec<_> = kinds.iter().map(Name::as_str).collect();
             ensure!(
                 kinds.contains(&kind),
@@ -121,13 +152,16 @@ impl Deployment {
         Ok(())
     }
 
-    /// Takes back a ledger that is still being added, and that no client can have used.
-    pub fn withdraw_ledger(&mut self, name: Name) -> Result<()> {
-        ensure!(self.file.network.ledger(name).is_some(), "there is no ledger {name}");
-        ensure!(self.file.new_ledger() == Some(name), "{name} is in service, and cannot be withdrawn");
+    /// Takes back a ledger or builder group that is still being added, and that no client can have used.
+    pub fn withdraw(&mut self, name: Name, role: Role) -> Result<()> {
+        ensure!(self.role(name)? == role, "{name} is a group of another kind");
+        let is_new = [self.file.new_ledger(), self.file.new_builder()].contains(&Some(name));
+        ensure!(is_new, "{name} is in service, and cannot be withdrawn");
         let replicas = self.file.group(name);
         replicas.iter().for_each(|&id| self.retire(id));
-        self.file.network.ledgers.pop();
+        self.file.network.ledgers.retain(|ledger| ledger.name != name);
+        self.file.network.builders.retain(|builder| builder.name != name);
+        self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
         self.save_revision()?;
         self.discard(&replicas)?;
@@ -137,6 +171,11 @@ impl Deployment {
     /// Rule 9's override: `survivor` trusts its disk and becomes its whole group. Whatever only the
     /// others held is lost. They are revoked first, so that they can never answer for the group again.
     pub async fn override_standing(&mut self, survivor: NodeId) -> Result<()> {
+        let first = self.first_builder();
+        ensure!(
+            !self.estate.is_held_back || survivor.group == first,
+            "{first} has yet to commit a new group's place: first run `superbuilder admin finish`"
+        );
         let admin = self.operator.admin()?;
         let mut statuses = admin.statuses(self.file.group(survivor.group)).await;
         let leader = NodeStatus::leader(statuses.values().flatten());
@@ -151,7 +190,7 @@ impl Deployment {
         );
         for other in statuses.values().flatten().filter_map(|status| status.role.replica.as_ref()) {
             ensure!(
-                other.last_index <= own.last_index,
+                other.sound_end <= own.sound_end,
                 "{} holds more of the log than {survivor}: choose it, or stop it",
                 other.id
             );

@@ -8,11 +8,11 @@ use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
 use super::{Deployment, ask, persist};
-use crate::admin::{Admin, AdminError, NodeStatus, Operation};
+use crate::admin::{Admin, AdminError, Operation};
 
 impl Deployment {
-    /// Gives every node that answers the newest revision, and the groups of `nodes` (by default each
-    /// group) the members that it names. It waits for new nodes to be started, and for no other group,
+    /// Gives every node that answers the newest revision, sees each group that has a leader commit it, and
+    /// gives the groups of `nodes` (by default each group) the members that it names. It waits for new nodes to be started, and for no other group,
     /// which may be down. Returns the nodes that did not answer in the end.
     pub async fn finish(mut self, nodes: Option<&[NodeId]>, patience: Duration) -> Result<Vec<NodeId>> {
         self.save()?;
@@ -20,10 +20,9 @@ impl Deployment {
         let mut silent = Vec::new();
         let finished = persist(patience, async || {
             let mut turn = Self::take_turn(self.operator.clone())?;
-            let admin = turn.admin()?;
-            let statuses = admin.statuses(turn.file.members()).await;
-            silent = statuses.iter().filter(|(_, status)| status.is_err()).map(|(&id, _)| id).collect();
-            turn.take_step(&admin, nodes, &statuses.into_values().flatten().collect::<Vec<_>>()).await
+            turn.survey().await?;
+            silent = turn.silent.iter().copied().collect();
+            turn.take_step(nodes).await
         });
         finished
             .await
@@ -33,7 +32,12 @@ impl Deployment {
 
     /// Sends the file to `nodes`, and returns those that did not take it. Gateways come last, so that
     /// clients are offered nothing that the groups do not know of.
-    pub(super) async fn publish(&self, admin: &Admin, nodes: Vec<NodeId>) -> BTreeMap<NodeId, AdminError> {
+    pub(super) async fn publish(
+        &self,
+        admin: &Admin,
+        mut nodes: Vec<NodeId>,
+    ) -> BTreeMap<NodeId, AdminError> {
+        nodes.retain(|id| !self.estate.is_held_back || id.group == self.first_builder());
         let (gateways, replicas): (Vec<_>, Vec<_>) = nodes.into_iter().partition(NodeId::is_gateway);
         let mut uninformed = BTreeMap::new();
         for wave in [replicas, gateways] {
@@ -48,48 +52,66 @@ impl Deployment {
     }
 
     /// Returns what there is still to wait for.
-    async fn take_step(
-        &mut self,
-        admin: &Admin,
-        only: Option<&[NodeId]>,
-        answers: &[NodeStatus],
-    ) -> Result<Option<String>> {
+    async fn take_step(&mut self, only: Option<&[NodeId]>) -> Result<Option<String>> {
         let is_concerned = |group: &Name| only.is_none_or(|nodes| nodes.iter().any(|id| id.group == *group));
-        if self.file.network.builders.last().is_some_and(|last| is_concerned(&last.name)) {
-            self.advance_announcement(answers)?;
+        let (admin, revision) = (self.admin()?, self.file.network.revision);
+        if self.estate.is_held_back && self.has_committed(self.first_builder()) {
+            self.estate.is_held_back = false;
+            self.save()?;
         }
-        let revision = self.file.network.revision;
-        let behind: Vec<NodeId> =
-            answers.iter().filter(|status| status.revision != revision).map(|status| status.id).collect();
-        if !behind.is_empty() {
-            let hitch =
-                self.publish(admin, behind).await.pop_first().map(|(_, error)| format!(", but {error}"));
-            return Ok(Some(format!("the nodes to take revision {revision}{}", hitch.unwrap_or_default())));
+        if self.file.new_builder().is_some_and(|new| is_concerned(&new)) {
+            self.advance_announcement()?;
         }
-
-        let is_ready = |id: &NodeId| answers.iter().any(|status| status.id == *id && status.role.ready);
-        let marks = self.file.founding.len();
-        let unready: BTreeSet<Name> =
-            self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
-        self.file.founding.retain(|group| unready.contains(group));
-        if self.file.founding.len() < marks {
+        if let Some(awaited) = self.spread_revision(&admin).await {
+            return Ok(Some(awaited));
+        }
+        if self.put_into_service() {
             self.save_revision()?;
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
-
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
-        let mut awaited = gateways.find_map(|&id| self.to_start(id, answers));
+        let mut awaited = gateways.find_map(|&id| self.to_start(id));
         for group in self.file.network.groups().filter(is_concerned) {
-            awaited = awaited
-                .or(self.change_members(admin, group, answers).await)
-                .or(self.awaited_by(group, answers));
+            awaited = awaited.or(self.change_members(&admin, group).await);
         }
-        Ok(awaited)
+        Ok(awaited.or(self.file.new_builder().filter(is_concerned).and(self.announcement_awaits())))
+    }
+
+    /// Gives the file to the nodes that lack it, and waits for the groups' leaders to commit it.
+    async fn spread_revision(&self, admin: &Admin) -> Option<String> {
+        let revision = self.file.network.revision;
+        let behind = self.answers.iter().filter(|status| status.revision != revision);
+        let behind: Vec<NodeId> = behind.map(|status| status.id).collect();
+        let mut awaited = if self.estate.is_held_back {
+            format!("{} to commit revision {revision}", self.first_builder())
+        } else if !behind.is_empty() {
+            format!("the nodes to take revision {revision}")
+        } else {
+            let mut led = self.file.network.groups().filter(|&group| self.leader(group).is_some());
+            format!("{} to commit revision {revision}", led.find(|&group| !self.has_committed(group))?)
+        };
+        awaited.extend(self.publish(admin, behind).await.pop_first().map(|(_, it)| format!(", but {it}")));
+        Some(awaited)
+    }
+
+    /// Lists the new replicas that run, and ends the founding of groups whose replicas are all ready.
+    /// Says whether that changed the file.
+    fn put_into_service(&mut self) -> bool {
+        let before = (self.file.starting.len(), self.file.founding.len());
+        self.file.starting.retain(|id| self.silent.contains(id));
+        let is_ready = |id: &NodeId| self.answers.iter().any(|status| status.id == *id && status.role.ready);
+        let mut unready: BTreeSet<Name> =
+            self.file.nodes.keys().filter(|id| !is_ready(id)).map(|id| id.group).collect();
+        let new_ledger = self.file.new_ledger();
+        unready.extend(new_ledger.filter(|_| !self.has_committed(self.first_builder())));
+        self.file.founding.retain(|group| unready.contains(group));
+        self.estate.is_held_back |= new_ledger != self.file.new_ledger();
+        before != (self.file.starting.len(), self.file.founding.len())
     }
 
     /// What the operator must do if `id` does not answer.
-    fn to_start(&self, id: NodeId, answers: &[NodeStatus]) -> Option<String> {
-        let host = self.host_of(id).filter(|_| answers.iter().all(|status| status.id != id))?;
+    fn to_start(&self, id: NodeId) -> Option<String> {
+        let host = self.host_of(id).filter(|_| self.silent.contains(&id))?;
         Some(format!(
             "{id} to start: copy {} to {}, and run `superbuilder host` on it",
             self.folder(host.name).path().display(),
@@ -98,13 +120,20 @@ impl Deployment {
     }
 
     /// Removes before it adds: a member that is gone for good would only raise the majority.
-    async fn change_members(&self, admin: &Admin, group: Name, answers: &[NodeStatus]) -> Option<String> {
+    async fn change_members(&self, admin: &Admin, group: Name) -> Option<String> {
         let wanted = self.file.network.members(group)?;
-        let to_start = |number| self.to_start(NodeId { group, number }, answers);
-        let own = answers.iter().filter(|status| status.id.group == group);
-        let leader = NodeStatus::leader(own).and_then(|status| status.role.replica.as_ref());
-        let Some(leader) = leader.filter(|_| !self.file.founding.contains(&group)) else {
-            return wanted.iter().copied().find_map(to_start).or(Some(format!("{group} to have a leader")));
+        let to_start = |number| self.to_start(NodeId { group, number });
+        let is_founding = self.file.founding.contains(&group);
+        let leader = self.leader(group).and_then(|status| status.role.replica.as_ref());
+        let Some(leader) = leader.filter(|_| !is_founding) else {
+            let otherwise = match leader {
+                Some(_) => format!(
+                    "every replica of {group} to be ready, and {} to have a leader",
+                    self.first_builder()
+                ),
+                None => format!("{group} to have a leader"),
+            };
+            return wanted.iter().copied().find_map(to_start).or(Some(otherwise));
         };
         let member = |number| leader.members.iter().find(|member| member.number == number);
         let (operation, awaited) = match leader.members.iter().find(|member| !wanted.contains(&member.number))
@@ -118,8 +147,8 @@ impl Deployment {
                     .iter()
                     .copied()
                     .find(|&number| member(number).is_none_or(|member| !member.voter))?;
-                if let Some(awaited) = to_start(number) {
-                    return Some(awaited);
+                if self.silent.contains(&NodeId { group, number }) {
+                    return to_start(number).or(Some(format!("{group}/{number} to answer")));
                 } else if member(number).is_some() {
                     return Some(format!("{group}/{number} to catch up"));
                 }

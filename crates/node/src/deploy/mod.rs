@@ -31,7 +31,7 @@ use sb_protocol::{Genesis, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use shape::Shape;
 
-use crate::admin::{Admin, Operation};
+use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};
 use crate::{HostFolder, NetworkFile, OperatorFolder, Switches};
 
@@ -52,6 +52,14 @@ struct Estate {
     numbers: BTreeMap<Name, u16>,
     /// The hosts that an override found dead. They may have no node left by which to tell.
     lost: BTreeSet<Name>,
+    /// Replicas that stayed on a host's old machine, because their groups had no majority to replace them.
+    #[serde(default)]
+    left_behind: BTreeMap<NodeId, Name>,
+    /// Set while the file gives a new ledger or builder group its place, and the first builder group has
+    /// not committed that. Nobody else gets the file until then, so one log orders all the places, and a
+    /// folder from a backup cannot give one of them a second meaning.
+    #[serde(default)]
+    is_held_back: bool,
 }
 
 /// The operator's folder, and beside it that of each host.
@@ -61,6 +69,8 @@ pub struct Deployment {
     file: NetworkFile,
     /// The nodes that did not answer when it was opened.
     silent: BTreeSet<NodeId>,
+    /// What the others answered.
+    answers: Vec<NodeStatus>,
     /// Held during this command's turn.
     lock: Option<File>,
 }
@@ -77,8 +87,16 @@ impl Deployment {
         description::check_hosts(&host)?;
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;
         let file = NetworkFile::new(shape.describe(&operator)?, genesis);
-        let estate = Estate { hosts, host, numbers: BTreeMap::new(), lost: BTreeSet::new() };
-        let mut deployment = Self { operator, estate, file, silent: BTreeSet::new(), lock: None };
+        let estate = Estate {
+            hosts,
+            host,
+            numbers: BTreeMap::new(),
+            lost: BTreeSet::new(),
+            left_behind: BTreeMap::new(),
+            is_held_back: false,
+        };
+        let mut deployment =
+            Self { operator, estate, file, silent: BTreeSet::new(), answers: Vec::new(), lock: None };
         deployment.place_all(&placement)?;
         match recipe {
             Some(recipe) => files::write_public(&deployment.template().recipe_file(), recipe.as_bytes())?,
@@ -91,20 +109,54 @@ impl Deployment {
     /// The deployment that `operator` is the folder of, unless the running nodes have gone beyond it.
     pub async fn open(operator: OperatorFolder) -> Result<Self> {
         let mut deployment = Self::take_turn(operator)?;
-        let (admin, revision) = (deployment.admin()?, deployment.file.network.revision);
-        for (id, status) in admin.statuses(deployment.file.members()).await {
+        deployment.survey().await?;
+        Ok(deployment)
+    }
+
+    /// Asks every node how it is doing, and refuses to go on if any knows a file that this folder does not.
+    async fn survey(&mut self) -> Result<()> {
+        let own = self.file.revision();
+        for (id, status) in self.admin()?.statuses(self.file.members()).await {
             let Ok(status) = status else {
-                deployment.silent.insert(id);
+                self.silent.insert(id);
                 continue;
             };
-            ensure!(
-                status.revision <= revision,
-                "{} is out of date: {id} runs on revision {}. Use the newest operator's folder",
-                deployment.operator.network_file().display(),
-                status.revision
-            );
+            let unknown = status.role.committed.filter(|it| it.number >= own.number && *it != own);
+            let unknown = unknown.map(|it| it.number).or(Some(status.revision).filter(|&it| it > own.number));
+            if let Some(number) = unknown {
+                let path = self.operator.network_file();
+                bail!(
+                    "{} is out of date: {id} has another revision {number}. Use the newest operator's folder",
+                    path.display()
+                );
+            }
+            self.answers.push(status);
         }
-        Ok(deployment)
+        Ok(())
+    }
+
+    fn leader(&self, group: Name) -> Option<&NodeStatus> {
+        NodeStatus::leader(self.answers.iter().filter(|status| status.id.group == group))
+    }
+
+    /// Whether `group` decides by the file as it is now.
+    fn has_committed(&self, group: Name) -> bool {
+        // The survey has refused another file of the same number.
+        let committed = self.leader(group).and_then(|leader| leader.role.committed);
+        committed.is_some_and(|it| it.number == self.file.network.revision)
+    }
+
+    /// Whether a majority of `group` is ready, not counting the replica `without`. A majority knows
+    /// every number that the group has used, so the survey has shown that this folder does too.
+    fn has_majority(&self, group: Name, without: Option<NodeId>) -> bool {
+        let mut members = self.file.group(group);
+        members.retain(|id| !self.file.starting.contains(id));
+        let ready = self.answers.iter().filter(|it| it.role.ready && Some(it.id) != without);
+        2 * ready.filter(|status| members.contains(&status.id)).count() > members.len()
+    }
+
+    fn first_builder(&self) -> Name {
+        self.file.network.builders[0].name
     }
 
     /// Waits until no other command has the folder, and reads it.
@@ -120,7 +172,7 @@ impl Deployment {
         let file = NetworkFile::load(&path)?;
         let allowed = NetworkFile::load(&saved_path)?.allows(&file).in_file(&path);
         allowed.with_context(|| format!("mend the edit, or go back to {}", saved_path.display()))?;
-        Ok(Self { operator, estate, file, silent: BTreeSet::new(), lock: Some(lock) })
+        Ok(Self { operator, estate, file, silent: BTreeSet::new(), answers: Vec::new(), lock: Some(lock) })
     }
 
     fn admin(&self) -> Result<Admin> {
@@ -187,7 +239,7 @@ impl Deployment {
         files::write_toml(&self.operator.path().join(ESTATE), &self.estate)?;
         self.file.save(&path)?;
         self.file.save(&self.operator.path().join(SAVED_NETWORK))?;
-        self.write_folders()
+        if self.estate.is_held_back { Ok(()) } else { self.write_folders() }
     }
 
     /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.

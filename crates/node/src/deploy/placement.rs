@@ -57,6 +57,8 @@ impl Deployment {
     pub(super) fn retire(&mut self, id: NodeId) {
         self.members_mut(id.group).retain(|&number| number != id.number);
         self.file.nodes.remove(&id);
+        self.file.starting.remove(&id);
+        self.estate.left_behind.remove(&id);
     }
 
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
@@ -120,10 +122,6 @@ impl Deployment {
     }
 
     fn members_mut(&mut self, group: Name) -> &mut Vec<u16> {
-        let network = &mut self.file.network;
-        let ledgers = network.ledgers.iter_mut().map(|ledger| (ledger.name, &mut ledger.members));
-        let builders = network.builders.iter_mut().map(|builder| (builder.name, &mut builder.members));
-        let mut groups = ledgers.chain(builders).chain([(NodeId::GATEWAYS, &mut network.gateways)]);
-        groups.find(|(name, _)| *name == group).expect("the group exists").1
+        self.file.network.members_mut(group).expect("the group exists")
     }
 }

@@ -1,11 +1,12 @@
 //! Runs a gateway as a node.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, thread::available_parallelism};
+use std::{collections::BTreeMap, convert::Infallible, thread::available_parallelism};
 
 use sb_execution::Rulebook;
 use sb_gateway::{Gateway, GatewayConfig, GatewayStatus};
 use sb_host::Host;
-use sb_protocol::{Name, Network};
+use sb_protocol::Name;
+use sb_service::Configuration;
 
 use super::{Pages, desk::Desk, http::Server};
 use crate::{
@@ -29,7 +30,11 @@ impl Node {
             .build()?;
         self.run(|host, remote| {
             workers.spawn(Server::new(&self.config.rpc, remote.clone(), pages)?.serve(listener));
-            let config = GatewayConfig { number: self.config.id.number, network: self.network(), rulebook };
+            let config = GatewayConfig {
+                number: self.config.id.number,
+                network: self.configuration().network,
+                rulebook,
+            };
             Ok(Desk::new(Gateway::new(config, host)))
         })
     }
@@ -39,17 +44,28 @@ impl Hosted for Desk {
     fn status(&self, host: &dyn Host) -> RoleStatus {
         let status = self.gateway.status(host);
         let names: Vec<_> = status.leaderless.iter().map(Name::as_str).collect();
-        let health = match names.len() {
-            0 => Health::Good,
-            count if count == status.groups => Health::Down("it hears no leader at all".into()),
-            _ => Health::Degraded(format!("it hears no leader of {}", names.join(", "))),
+        let health = match (names.len(), status.behind) {
+            (count, _) if count == status.groups => Health::Down("it hears no leader at all".into()),
+            (_, Some((group, revision))) => Health::Degraded(format!(
+                "it has missed revision {revision} of the network, which {group} has committed: run `superbuilder admin finish`"
+            )),
+            (0, None) => Health::Good,
+            (_, None) => Health::Degraded(format!("it hears no leader of {}", names.join(", "))),
         };
         let ready = !matches!(health, Health::Down(_));
-        RoleStatus { health, ready, leading: false, term: 0, gauges: gauges(&status), replica: None }
+        RoleStatus {
+            health,
+            ready,
+            leading: false,
+            term: 0,
+            gauges: gauges(&status),
+            replica: None,
+            committed: None,
+        }
     }
 
-    fn set_network(&mut self, network: Arc<Network>) {
-        self.gateway.set_network(network);
+    fn configure(&mut self, file: Configuration) {
+        self.gateway.set_network(file.network);
     }
 }
 

@@ -7,6 +7,7 @@ use sb_host::Host;
 use super::{Consensus, raft_id};
 use crate::{
     Standing, clock,
+    log::Position,
     message::{Incarnation, Message, Ping, Pong, Report},
     peer::News,
 };
@@ -72,6 +73,10 @@ impl Consensus {
             from: self.incarnation,
             ping,
             clock_ms: now_ms as i64 + self.clock.offset_ms(now_ms),
+            clock_ahead_ms: self
+                .clock
+                .agreed_offset_ms
+                .map(|it| self.clock.offset_ms(now_ms).saturating_sub(it)),
             report: self.report(now_ms),
             digest: self.digest_for(from),
             admitted_at: self.admission(from).filter(|entry| is_known && entry.index <= self.commit()),
@@ -84,7 +89,8 @@ impl Consensus {
         Report {
             answer: self.answer(),
             last_index: self.log().last().index,
-            commit: self.log().position(self.commit()).expect("the log holds its commit"),
+            sound_end: self.sound_end(now_ms),
+            commit: self.commit_position(),
             checkpoint: self.local.checkpoint,
             standing: self.standing(),
             has_floor: self.floor.is_some(),
@@ -93,6 +99,17 @@ impl Consensus {
             busy_ms: self.busy.get(now_ms),
             doubted_leader: self.doubted_leader(now_ms),
         }
+    }
+
+    fn commit_position(&self) -> Position {
+        self.log().position(self.commit()).expect("the log holds its commit")
+    }
+
+    /// A replica takes over a peer's commit if its log holds that entry. So if a peer is still ahead,
+    /// this log lacks a committed entry, and what it has beyond its own commit counts for nothing.
+    pub(crate) fn sound_end(&self, now_ms: u64) -> Position {
+        let mut commits = self.peers.values().filter_map(|peer| Some(peer.recent_report(now_ms)?.commit));
+        if commits.any(|it| it.index > self.commit()) { self.commit_position() } else { self.log().last() }
     }
 
     pub(super) fn hear_pong(&mut self, host: &mut dyn Host, from: u16, pong: &Pong) {
@@ -119,6 +136,11 @@ impl Consensus {
             self.is_retired = true;
             self.step_aside(0);
         }
+        let told_ms = self.peers[&from].clock_offset_ms.zip(pong.clock_ahead_ms);
+        self.clock.agreed_offset_ms = self
+            .clock
+            .agreed_offset_ms
+            .or(told_ms.map(|(clock_ms, ahead_ms)| clock_ms.saturating_sub(ahead_ms)));
         self.hear_digest(from, pong.digest, now_ms);
         self.hear_evidence(&pong.report.answer);
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));
@@ -133,13 +155,32 @@ impl Consensus {
         self.seek_floor(host, pong.admitted_at);
     }
 
+    /// The steady clocks of the voters that have been heard, each less this process's uptime.
+    fn voters_offsets_ms(&self, now_ms: u64) -> Vec<i64> {
+        let offset_ms = |&voter: &u16| {
+            if voter == self.me() {
+                Some(self.clock.offset_ms(now_ms))
+            } else {
+                self.peers.get(&voter)?.clock_offset_ms
+            }
+        };
+        self.members.voters.iter().filter_map(offset_ms).collect()
+    }
+
     /// The group's time less this process's uptime.
     pub(crate) fn group_offset_ms(&self, now_ms: u64) -> i64 {
-        let own_ms = self.clock.offset_ms(now_ms);
-        let offset_ms = |&voter: &u16| {
-            if voter == self.me() { Some(own_ms) } else { self.peers.get(&voter)?.clock_offset_ms }
-        };
-        clock::median(self.members.voters.iter().filter_map(offset_ms).collect()).unwrap_or(own_ms)
+        clock::median(self.voters_offsets_ms(now_ms), self.clock.agreed_offset_ms)
+            .unwrap_or_else(|| self.clock.offset_ms(now_ms))
+    }
+
+    /// Looks at the wall clock again, and notes the group's time.
+    pub(super) fn adjust_clock(&mut self, host: &dyn Host, now_ms: u64) {
+        let group_offset_ms = self.group_offset_ms(now_ms);
+        let heard = self.voters_offsets_ms(now_ms).len();
+        if heard > 0 && heard == self.members.voters.len() {
+            self.clock.agreed_offset_ms = Some(group_offset_ms);
+        }
+        self.clock.adjust(host, group_offset_ms);
     }
 
     /// How far the steady clock is ahead of the group's time, and that of the wall clock.

@@ -138,7 +138,7 @@ impl Consensus {
         };
         let candidates = heard.chain([(self.me(), &own)]).filter(|(_, report)| has_state(report));
         let (number, _) = candidates.max_by_key(|&(number, report)| {
-            (report.last_index, !report.answer.evidence.has_forgotten, number)
+            (report.sound_end, !report.answer.evidence.has_forgotten, number)
         })?;
         Some(sb_protocol::NodeId { number, ..self.config.id })
     }

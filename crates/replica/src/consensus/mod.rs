@@ -312,7 +312,7 @@ impl Consensus {
             self.busy.push(late_ms, now_ms);
         }
         if now_ms >= self.ping_at_ms {
-            self.clock.adjust(host, self.group_offset_ms(now_ms));
+            self.adjust_clock(host, now_ms);
             self.ping_all(host);
             self.compact(host);
             self.mend_log(host);

@@ -343,6 +343,7 @@ impl<M: Machine> Replica<M> {
             term: self.term(),
             members: status::members(consensus, self.config.id.number, now_ms),
             last_index: consensus.log().last().index,
+            sound_end: consensus.sound_end(now_ms),
             commit_index: consensus.commit(),
             applied_index: local.applied,
             checkpoint_index: local.checkpoint,

@@ -1,6 +1,6 @@
 //! When a gateway's fault excuses a single from the 2 s promise: only while its client is stuck with it.
 //!
-//! A gateway is sound for a single if it has had no fault since the single was sent. The single is
+//! A gateway is sound for a single if it has had no fault, and missed no revision, since the single was sent. The single is
 //! hindered while all its calls and subscriptions are at gateways that are not, or while none is.
 //! A gateway that dies hangs up, and so hinders nobody who has another to go to.
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use sb_protocol::{BundleId, NodeId};
 
-use super::{Clients, Errand};
+use super::{Clients, Errand, OpenCall};
 use crate::{monitor::SINGLE_WITHIN_MS, world::World};
 
 /// Faulty gateways that took no longer than this in all have answered promptly, and excuse nothing.
@@ -75,9 +75,15 @@ pub(super) fn soundest(world: &World, sent_ms: u64) -> Vec<u16> {
 }
 
 pub(super) fn is_sound_since(world: &World, gateway: u16, since_ms: u64) -> bool {
-    !world.plan.is_lying_gateway(gateway)
-        && world
-            .node(NodeId::gateway(gateway))
-            .undisturbed_since_ms
-            .is_some_and(|from_ms| from_ms <= since_ms)
+    let node = world.node(NodeId::gateway(gateway));
+    let mut since = [node.undisturbed_since_ms, node.informed_since_ms].into_iter();
+    !world.plan.is_lying_gateway(gateway) && since.all(|it| it.is_some_and(|from_ms| from_ms <= since_ms))
+}
+
+/// Whether the gateway of `call` was being left without the operator's revisions when it was asked.
+pub(super) fn has_missed_a_revision(world: &World, call: &OpenCall) -> bool {
+    world
+        .node(NodeId::gateway(call.gateway))
+        .informed_since_ms
+        .is_none_or(|since_ms| since_ms >= call.asked_ms)
 }

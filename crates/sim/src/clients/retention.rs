@@ -59,6 +59,8 @@ impl Clients {
     }
 }
 
+/// A raised retention outlasts the run, so what was young then stays so.
 fn is_young(world: &World, since_ms: u64) -> bool {
-    world.network.retention_s.is_none_or(|seconds| world.now_ms < since_ms + u64::from(seconds) * 1000)
+    let now_ms = world.retention_raised_ms.unwrap_or(world.now_ms);
+    world.plan.network.retention_s.is_none_or(|seconds| now_ms < since_ms + u64::from(seconds) * 1000)
 }

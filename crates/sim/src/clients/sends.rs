@@ -9,7 +9,7 @@ use sb_protocol::{BundleId, LedgerInfo, Network, NodeId, Refusal, SignedBundle, 
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
-    excuses::{Hindrance, soundest},
+    excuses::{Hindrance, has_missed_a_revision, soundest},
 };
 use crate::{
     Check,
@@ -166,6 +166,11 @@ impl Clients {
                 self.go_on(world, call, (id, Errand::Send { id, notify }), retry_after_ms);
                 Answer::Refused(refusal)
             }
+            Err(ApiError::Refused(Refusal::UnknownLedger { ledger, .. }))
+                if world.network.ledger(ledger).is_some() && has_missed_a_revision(world, call) =>
+            {
+                return self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
+            }
             Err(ApiError::Refused(refusal)) => {
                 self.transaction(id).answered_ms.get_or_insert(world.now_ms);
                 Answer::Refused(refusal)
@@ -247,8 +252,9 @@ impl Clients {
     }
 }
 
-/// Clients learn of a new ledger from a gateway, and then use any: all must know of it.
+/// Clients learn of a new ledger from a gateway, and then use any. That may be one that has missed it.
 fn known_network(world: &World) -> &Network {
-    let known = world.members(NodeId::GATEWAYS).into_iter().map(|id| &world.node(id).network);
-    known.min_by_key(|network| network.revision).expect("there is a gateway")
+    let gateways = world.members(NodeId::GATEWAYS).into_iter().map(|id| world.node(id));
+    let known = gateways.filter(|node| node.informed_since_ms.is_some()).map(|node| &node.file.network);
+    known.min_by_key(|network| network.revision).expect("some gateway hears of every revision")
 }

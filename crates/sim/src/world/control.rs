@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use sb_client::api::Request;
-use sb_gateway::{CallId, Origin};
+use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_host::{MemoryDisk, Point};
 use sb_ledger::Order;
 use sb_protocol::{Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
+use sb_service::Configuration;
 
 use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
 
@@ -54,13 +55,16 @@ impl World {
             let config = role::replica_config(&self.plan, &self.network, id);
             sb_replica::found(&*disk, &config).expect("the disk is empty");
         }
-        self.places.insert(id, self.nodes.len());
+        let predecessor =
+            self.places.insert(id, self.nodes.len()).map(|place| (place, self.network.revision));
         self.nodes.push(Node {
             id,
             disk,
             conditions: Conditions::default(),
             undisturbed_since_ms: None,
-            network: self.network.clone(),
+            file: self.file_for(id),
+            informed_since_ms: Some(self.now_ms),
+            predecessor,
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
             running: None,
             life: 0,
@@ -82,7 +86,7 @@ impl World {
             (true, false) => self.replace_failed_disk(id),
             _ => {}
         }
-        if is_down {
+        if is_down || self.switched_off.contains(&id) {
             return self.stop(id);
         }
         if self.nodes[place].running.is_none() && !is_disk_failing {
@@ -122,7 +126,7 @@ impl World {
         node.life += 1;
         node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
-        let (plan, identity, disk) = (self.plan.clone(), (node.id, node.network.clone()), node.disk.clone());
+        let (plan, identity, disk) = (self.plan.clone(), (node.id, node.file.clone()), node.disk.clone());
         let started = Role::start(&mut self.host(place, booted_ms), &plan, identity, disk).map(|role| {
             let (jobs, lanes_free_ms, deferred) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
             self.nodes[place].running =
@@ -161,12 +165,52 @@ impl World {
         self.nodes[self.places[&id]].clock_error_ms += by_ms;
     }
 
+    /// Makes the operator's next revision.
+    pub(crate) fn revise(&mut self, change: impl FnOnce(&mut Network)) {
+        let network = Arc::make_mut(&mut self.network);
+        network.revision += 1;
+        change(network);
+    }
+
+    /// The newest revision, in which only builders see a builder group that is announced.
+    fn file_for(&self, id: NodeId) -> Configuration {
+        let mut file = Configuration::from(self.network.clone());
+        if let Some(announced) = self.announced.clone().filter(|_| self.network.builder(id.group).is_some()) {
+            Arc::make_mut(&mut file.network).builders.push(announced);
+            file.has_announcement = true;
+        }
+        file
+    }
+
     /// Gives a node the newest revision.
     pub(crate) fn publish(&mut self, id: NodeId) {
-        let (network, place): (Arc<Network>, _) = (self.network.clone(), self.places[&id]);
-        self.nodes[place].running.iter_mut().for_each(|running| running.role.set_network(network.clone()));
-        self.nodes[place].network = network;
+        let (file, place) = (self.file_for(id), self.places[&id]);
+        let node = &mut self.nodes[place];
+        node.running.iter_mut().for_each(|running| running.role.configure(file.clone()));
+        node.informed_since_ms.get_or_insert(self.now_ms);
+        node.file = file;
         self.wake(place, self.now_ms);
+    }
+
+    /// Notes that a node is to miss the revisions from now on, until it is given one.
+    pub(crate) fn leave_uninformed(&mut self, id: NodeId) {
+        self.nodes[self.places[&id]].informed_since_ms = None;
+    }
+
+    /// Whether the leader of `group` decides by the newest revision.
+    pub(crate) fn has_committed(&self, group: Name) -> bool {
+        let status = self.leader(group).and_then(|leader| self.node(leader).role()?.status());
+        status.is_some_and(|status| status.pulse.revision == self.network.revision)
+    }
+
+    /// Lets a machine that was switched off, or taken for dead, run again on the disk and the file that it has.
+    pub(crate) fn bring_back(&mut self, id: NodeId) {
+        self.switched_off.remove(&id);
+        match self.node(id).predecessor {
+            Some((place, _)) => self.start(place),
+            None if self.network.has_node(id) => self.impose(id, self.node(id).conditions.clone()),
+            None => self.impose(id, Conditions::default()),
+        }
     }
 
     /// Gives a replica an operator's command, and says whether it took it.
@@ -179,6 +223,14 @@ impl World {
         tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
         self.wake(place, self.now_ms);
         answer == Some(Ok(()))
+    }
+
+    /// What a gateway says of itself, if it runs.
+    pub(crate) fn gateway_status(&mut self, gateway: u16) -> Option<GatewayStatus> {
+        self.turn(self.places[&NodeId::gateway(gateway)], |role, host| {
+            let Role::Gateway(gateway) = role else { unreachable!("it has a gateway's id") };
+            Ok(gateway.status(host))
+        })
     }
 
     /// Passes a client's call to a gateway that runs.

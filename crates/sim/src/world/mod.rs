@@ -16,7 +16,7 @@ pub(crate) use role::Role;
 use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
-use sb_protocol::{Name, Network, NodeId, wire};
+use sb_protocol::{BuilderInfo, Name, Network, NodeId, wire};
 use sb_service::Message;
 
 use self::turn::{Effects, Turn};
@@ -64,6 +64,12 @@ pub(crate) struct World {
     pub(crate) now_ms: u64,
     /// The operator's newest revision.
     pub(crate) network: Arc<Network>,
+    /// A builder group that this revision only announces.
+    pub(crate) announced: Option<BuilderInfo>,
+    /// When every group had committed a longer retention than the plan's.
+    pub(crate) retention_raised_ms: Option<u64>,
+    /// Machines that stay down whatever the faults do.
+    pub(crate) switched_off: BTreeSet<NodeId>,
     /// For clients, by gateway.
     pub(crate) news: Vec<(u16, News)>,
     /// The next node to reach this point dies there, and is put in `trapped`.
@@ -94,6 +100,9 @@ impl World {
         let mut world = Self {
             now_ms: 0,
             network: plan.network.clone(),
+            announced: None,
+            retention_raised_ms: None,
+            switched_off: BTreeSet::new(),
             news: Vec::new(),
             trap: None,
             trapped: None,
@@ -152,7 +161,8 @@ impl World {
 
     fn deliver(&mut self, Event { place, life, input }: Event) {
         let node = &mut self.nodes[place];
-        let Some(running) = node.running.as_mut().filter(|_| life == node.life) else { return };
+        let is_let_in = !matches!(input, Input::Message(from, ..) if !node.routed_by().has_node(from));
+        let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_let_in) else { return };
         match input {
             Input::Wake if running.wake_ms > self.now_ms => return,
             input if node.conditions.is_paused => return running.deferred.push(input),
@@ -237,7 +247,7 @@ impl World {
         effects
             .messages
             .drain(..)
-            .for_each(|(to, channel, bytes)| self.send(Letter { from: id, to, channel, bytes }));
+            .for_each(|(to, channel, bytes)| self.send(place, Letter { from: id, to, channel, bytes }));
         for (lane, job) in effects.jobs.drain(..) {
             let node = &mut self.nodes[place];
             if let Some(running) = &mut node.running {
@@ -263,7 +273,7 @@ impl World {
     }
 
     /// Takes what a process sends.
-    fn send(&mut self, letter: Letter) {
+    fn send(&mut self, place: usize, letter: Letter) {
         let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
         if length > MAX_MESSAGE_BYTES {
             return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
@@ -272,7 +282,7 @@ impl World {
             Some(liar) => liar.intercept(self.now_ms, &self.network, letter),
             None => Some(letter),
         };
-        letter.into_iter().for_each(|it| self.transmit(self.places[&from], to, channel, it.bytes));
+        letter.into_iter().for_each(|it| self.transmit(place, to, channel, it.bytes));
     }
 
     /// Sends a letter that the liar has kept or made, if its sender runs.
@@ -285,8 +295,12 @@ impl World {
     /// As over a connection, nothing that is sent before a node starts reaches it.
     fn transmit(&mut self, from: usize, to: NodeId, channel: Channel, message: Bytes) {
         let Node { id, ref conditions, .. } = self.nodes[from];
-        let Some(&place) = self.places.get(&to).filter(|_| !conditions.cut_from.contains(&to)) else {
-            return;
+        let network = self.nodes[from].routed_by();
+        let is_reached = network.has_node(to) && !conditions.cut_from.contains(&to);
+        let Some(&place) = self.places.get(&to).filter(|_| is_reached) else { return };
+        let place = match self.nodes[place].predecessor {
+            Some((earlier, replaced_in)) if network.revision < replaced_in => earlier,
+            _ => place,
         };
         if let Some(loses) = &mut self.loses {
             let decoded = wire::decode(&message).ok().filter(|_| channel == Channel::Service);

@@ -8,6 +8,7 @@ use std::{
 use sb_host::{Job, Lane, MemoryDisk};
 use sb_protocol::{Network, NodeId};
 use sb_replica::ReplicaStatus;
+use sb_service::Configuration;
 
 use super::{Input, Role};
 use crate::dice::Dice;
@@ -39,8 +40,12 @@ pub(crate) struct Node {
     pub(crate) conditions: Conditions,
     /// Since when it has run with no fault aimed at it.
     pub(crate) undisturbed_since_ms: Option<u64>,
-    /// The revision in its own files.
-    pub(crate) network: Arc<Network>,
+    /// Its own copy of the network file.
+    pub(crate) file: Configuration,
+    /// Since when it has had every revision that it was meant to have.
+    pub(crate) informed_since_ms: Option<u64>,
+    /// If an earlier machine had the same id: its place, and the first revision that names this one instead.
+    pub(super) predecessor: Option<(usize, u64)>,
     pub(super) clock_error_ms: i64,
     pub(super) running: Option<Running>,
     /// How often it has started. What was meant for an earlier life is dropped.
@@ -71,6 +76,11 @@ impl Node {
 
     pub(crate) fn replica(&self) -> Option<ReplicaStatus> {
         Some(self.role()?.status()?.replica)
+    }
+
+    /// The revision by which it finds its peers and lets them in.
+    pub(super) fn routed_by(&self) -> &Network {
+        &self.role().and_then(Role::newest).unwrap_or(&self.file).network
     }
 
     /// When a job that is spawned now will be done.

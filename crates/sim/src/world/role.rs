@@ -9,7 +9,7 @@ use sb_host::{Fatal, Host, MemoryDisk, Process};
 use sb_ledger::{Ledger, LedgerConfig};
 use sb_protocol::{Network, NodeId, wire};
 use sb_replica::{Operation, OperationError, ReplicaConfig};
-use sb_service::{Core, ServerStatus};
+use sb_service::{Configuration, Core, ServerStatus};
 
 use crate::plan::{Plan, group_key};
 
@@ -29,22 +29,22 @@ impl Role {
     pub(super) fn start(
         host: &mut dyn Host,
         plan: &Plan,
-        (id, network): (NodeId, Arc<Network>),
+        (id, file): (NodeId, Configuration),
         disk: Arc<MemoryDisk>,
     ) -> Result<Self, Fatal> {
         let rulebook = Rulebook::standard();
         if id.is_gateway() {
-            let config = GatewayConfig { number: id.number, network, rulebook };
+            let config = GatewayConfig { number: id.number, network: file.network, rulebook };
             return Ok(Self::Gateway(Gateway::new(config, host).into()));
         }
-        let (replica, key) = (replica_config(plan, &network, id), group_key(id.group));
-        if network.builder(id.group).is_some() {
-            let config = BuilderConfig { replica, network, key, rulebook };
+        let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
+        if file.network.builder(id.group).is_some() {
+            let config = BuilderConfig { replica, file, key, rulebook };
             return Ok(Self::Builder(sb_builder::start(config, disk, host)?.into()));
         }
         let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
         let genesis = Box::new(move || Ok((*genesis).clone()));
-        let config = LedgerConfig { replica, network, key, rulebook, policy, genesis };
+        let config = LedgerConfig { replica, file, key, rulebook, policy, genesis };
         Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
     }
 
@@ -56,11 +56,20 @@ impl Role {
         }
     }
 
-    pub(super) fn set_network(&mut self, network: Arc<Network>) {
+    pub(super) fn configure(&mut self, file: Configuration) {
         match self {
-            Self::Ledger(ledger) => ledger.set_network(network),
-            Self::Builder(builder) => builder.set_network(network),
-            Self::Gateway(gateway) => gateway.set_network(network),
+            Self::Ledger(ledger) => ledger.configure(file),
+            Self::Builder(builder) => builder.configure(file),
+            Self::Gateway(gateway) => gateway.set_network(file.network),
+        }
+    }
+
+    /// The newest revision that a replica knows, from its file or from its log.
+    pub(super) fn newest(&self) -> Option<&Configuration> {
+        match self {
+            Self::Ledger(ledger) => Some(ledger.newest()),
+            Self::Builder(builder) => Some(builder.newest()),
+            Self::Gateway(_) => None,
         }
     }
 

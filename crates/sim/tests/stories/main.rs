@@ -1,6 +1,8 @@
 //! Bugs that were found once, each kept as the story that brings it out.
 
 mod failover;
+mod replacements;
+mod revisions;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,

@@ -1,0 +1,42 @@
+//! The network as a group's log records it.
+//!
+//! A node's own copy of the network file may be old, and the node cannot know that. So a group decides
+//! only by the copy in its log, and a leader that holds a newer file commits it before it serves.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sb_protocol::{Network, sabotage::Bug};
+use serde::{Deserialize, Serialize};
+
+/// One revision of the network file, as one group is to see it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// What the group decides by.
+    pub network: Arc<Network>,
+    /// Whether the last builder group is only announced, and so may still be put off or withdrawn.
+    pub has_announcement: bool,
+    /// The whole file, in the host's encoding. A replica that missed it needs the addresses in it.
+    pub file: Bytes,
+}
+
+impl Configuration {
+    /// Whether it is the same revision as `logged`, or a later one in which every id and vote means the same.
+    /// Addresses do not count, since hosts may reach each other by different ones.
+    pub(crate) fn may_follow(&self, logged: &Self) -> bool {
+        let (network, earlier) = (&self.network, &logged.network);
+        let confirmed = |it: &Self| it.network.builders.len().saturating_sub(it.has_announcement.into());
+        network == earlier
+            || Bug::any_planted([Bug::DecideByOwnFile, Bug::MoveReplica])
+            || network.revision > earlier.revision
+                && confirmed(self) >= confirmed(logged)
+                && network.extends(earlier, earlier.ledgers.len(), confirmed(logged))
+    }
+}
+
+impl From<Arc<Network>> for Configuration {
+    /// For a host that needs no addresses.
+    fn from(network: Arc<Network>) -> Self {
+        Self { network, has_announcement: false, file: Bytes::new() }
+    }
+}
