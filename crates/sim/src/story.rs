@@ -11,6 +11,7 @@ use sb_client::{
 };
 use sb_gateway::{CallId, GatewayStatus, Origin, Output};
 use sb_host::Point;
+use sb_ledger::StandardPolicy;
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, Genesis, Name, Network, NodeId, Salt, SignedBundle, Status, Step,
     Wallet,
@@ -74,6 +75,16 @@ impl Story {
     /// Founds `network`, and waits until it serves. The seed draws only small delays and election timeouts.
     pub fn start(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self::of(Plan::calm(seed, network, genesis))
+    }
+
+    /// The same, with a policy of its own on `ledger`.
+    pub fn start_with_policy(
+        seed: u64,
+        network: Network,
+        genesis: Genesis,
+        (ledger, policy): (Name, StandardPolicy),
+    ) -> Self {
+        Self::of(Plan { policies: [(ledger, policy)].into(), ..Plan::calm(seed, network, genesis) })
     }
 
     pub(crate) fn of(plan: Plan) -> Self {

@@ -10,12 +10,7 @@ use sb_execution::{Footprint, PartKeys, Rules};
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Name, Network};
 use smallvec::SmallVec;
 
-use super::{
-    Context,
-    caps::Caps,
-    held::{Held, Prospect},
-    staging::Staging,
-};
+use super::{Context, caps::Caps, held::Held, staging::Staging};
 
 /// One ledger's side of a draft.
 pub(super) struct Sheet {
@@ -85,15 +80,15 @@ impl Draft {
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(sheet_of).collect();
             staging.keep(cx.network, bundle, now_ms, places.is_some());
-            match (held.prospect(&bundle.id), places) {
-                (Some(Prospect::Retry), Some(places)) => self.add(turn, bundle, &places),
-                (Some(_), _) => {}
+            match (held.is_retried(&bundle.id), places) {
+                (true, Some(places)) => self.add(turn, bundle, &places),
+                (true, None) => {}
                 // The link is full. None behind this one may get in either.
-                (None, Some(_)) if self.weight >= caps.link => {}
-                (None, Some(places)) if self.take_room(&bundle.bundle, &places) => {
+                (false, Some(_)) if self.weight >= caps.link => {}
+                (false, Some(places)) if self.take_room(&bundle.bundle, &places) => {
                     self.add(turn, bundle, &places)
                 }
-                (None, _) => self.passed_over += weight,
+                (false, _) => self.passed_over += weight,
             }
         }
         true

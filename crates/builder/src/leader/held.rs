@@ -1,13 +1,17 @@
 //! Bundles that depended on others in the last slot, and wait for another try.
 //!
 //! One sender can keep any number waiting for each other, at no cost, until they expire. So they have
-//! a bound of their own, and take no room from bundles that have not had a try yet. Beyond that bound
-//! they fail as `held`, from the ends of the longest lines.
+//! a bound of their own, and take no room from bundles that have not had a try yet. The ends of the
+//! longest lines are the *surplus* beyond that bound. Those get one more try, as if they were new, since
+//! what they waited for has often landed by then.
+//!
+//! One that is surplus again fails as `held`, but only once its ledger has shown that it is (rule 7).
+//! The simulation is no proof of that: it counts parts as open that the ledger may never seal.
 
 use std::{collections::BTreeMap, hash::Hash, mem};
 
-use hashbrown::HashMap;
-use sb_protocol::{Address, BundleId, Failure, Load, Name, Reason};
+use hashbrown::{HashMap, HashSet};
+use sb_protocol::{Address, BundleId, Load, Name};
 
 /// The most that the bundles which are tried again in one slot may weigh.
 const MAX_RETRIED_WEIGHT: usize = 1 << 16;
@@ -17,64 +21,63 @@ pub(super) struct Blocked {
     pub(super) id: BundleId,
     pub(super) weight: usize,
     pub(super) ledger: Name,
-    pub(super) step: u8,
     /// Who signed that step. Bundles that keep each other waiting for long spend from the same account.
     pub(super) signer: Address,
 }
 
-/// What is to become of a held bundle, unless the link's outcome fails it first.
-#[derive(Clone, Copy)]
-pub(super) enum Prospect {
-    Retry,
-    Fail,
-}
-
 #[derive(Default)]
 pub(super) struct Held {
-    bundles: HashMap<BundleId, (usize, Prospect)>,
+    /// Those within the bound, each with its weight.
+    retried: HashMap<BundleId, usize>,
     weight: usize,
-    /// Those that are to fail, in an order that does not depend on the map's.
-    surplus: Vec<(BundleId, Failure)>,
-    /// By the ledger on which they were blocked, until that has voted.
+    /// The pending bundles that have been surplus in any slot.
+    surplus: HashSet<BundleId>,
+    /// Those that are surplus again, by the ledger on which they were blocked.
+    out_of_tries: BTreeMap<Name, Vec<BundleId>>,
+    /// All of them, by the ledger on which they were blocked, until that has voted.
     unjudged: BTreeMap<Name, Vec<BundleId>>,
 }
 
 impl Held {
-    /// Those that were `blocked` in this slot, in line order.
-    pub(super) fn new(blocked: &[Blocked]) -> Self {
+    /// Takes those that were `blocked` in this slot, in line order, in place of the last slot's.
+    pub(super) fn replace(&mut self, blocked: &[Blocked]) {
         let mut by_place_in_line: Vec<_> = blocked.iter().collect();
-        let weight = blocked.iter().map(|bundle| bundle.weight).sum();
-        if weight > MAX_RETRIED_WEIGHT {
+        if blocked.iter().map(|bundle| bundle.weight).sum::<usize>() > MAX_RETRIED_WEIGHT {
             take_turns(&mut by_place_in_line, |bundle| bundle.signer);
             // That a part depends on another is its ledger's word, so each ledger gets its share too.
             take_turns(&mut by_place_in_line, |bundle| bundle.ledger);
         }
-        let (mut held, mut retried) = (Self { weight, ..Self::default() }, <Load>::default());
-        for &Blocked { id, weight, ledger, step, .. } in by_place_in_line {
-            let prospect = if retried.has_room(weight, MAX_RETRIED_WEIGHT) {
+        *self = Self { surplus: mem::take(&mut self.surplus), ..Self::default() };
+        let mut retried = <Load>::default();
+        for &Blocked { id, weight, ledger, .. } in by_place_in_line {
+            if retried.has_room(weight, MAX_RETRIED_WEIGHT) {
                 retried.insert(weight);
-                Prospect::Retry
-            } else {
-                held.surplus.push((id, Failure::at(step, ledger, Reason::Held)));
-                Prospect::Fail
-            };
-            held.unjudged.entry(ledger).or_default().push(id);
-            held.bundles.insert(id, (weight, prospect));
+                self.retried.insert(id, weight);
+                self.weight += weight;
+            } else if !self.surplus.insert(id) {
+                self.out_of_tries.entry(ledger).or_default().push(id);
+            }
+            self.unjudged.entry(ledger).or_default().push(id);
         }
-        held
     }
 
-    pub(super) fn prospect(&self, id: &BundleId) -> Option<Prospect> {
-        self.bundles.get(id).map(|&(_, prospect)| prospect)
+    pub(super) fn contains(&self, id: &BundleId) -> bool {
+        self.is_retried(id) || self.surplus.contains(id)
     }
 
-    /// The weight of those that are still pending.
+    /// Whether it is within the bound, and so needs no room in the next link.
+    pub(super) fn is_retried(&self, id: &BundleId) -> bool {
+        self.retried.contains_key(id)
+    }
+
+    /// The weight of those within the bound that are still pending.
     pub(super) fn weight(&self) -> usize {
         self.weight
     }
 
     pub(super) fn finished(&mut self, id: &BundleId) {
-        self.weight -= self.bundles.remove(id).map_or(0, |(weight, _)| weight);
+        self.weight -= self.retried.remove(id).unwrap_or(0);
+        self.surplus.remove(id);
     }
 
     /// Those that may surely fail once `ledger` has settled this slot's link.
@@ -82,11 +85,9 @@ impl Held {
         self.unjudged.remove(&ledger).unwrap_or_default()
     }
 
-    /// The failures of those that are not tried again.
-    pub(super) fn take_surplus(&mut self) -> Vec<(BundleId, Failure)> {
-        let mut surplus = mem::take(&mut self.surplus);
-        surplus.retain(|(id, _)| self.bundles.contains_key(id));
-        surplus
+    /// Those that are to fail if `ledger` shows that they are held.
+    pub(super) fn take_out_of_tries(&mut self, ledger: Name) -> Vec<BundleId> {
+        self.out_of_tries.remove(&ledger).unwrap_or_default()
     }
 }
 

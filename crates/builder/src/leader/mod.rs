@@ -164,7 +164,7 @@ impl Leader for BuilderLeader {
         let ledgers = cx.core().pending(id).map(|pending| pending.bundle.ledgers()).unwrap_or_default();
         match ledgers.into_iter().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
             Some(ledger) => WaitingFor::Ledger(ledger),
-            None if self.round.held.prospect(id).is_some() => WaitingFor::Hold,
+            None if self.round.held.contains(id) => WaitingFor::Hold,
             None => WaitingFor::Slot,
         }
     }

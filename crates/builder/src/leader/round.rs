@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Load, Name, Timing, Veto, sabotage::Bug};
-use sb_service::{BUNDLE_LOG, CallId, Core, Request, Response};
+use sb_protocol::{BundleId, LinkId, Load, Name, Timing, Veto, sabotage::Bug};
+use sb_service::{BUNDLE_LOG, CallId, Core, Pulse, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
@@ -14,7 +14,7 @@ use super::{
     draft::{Draft, Drafted, Sheet},
     held::Held,
     lookout::Lookout,
-    simulation::{Doubtful, LedgerCopy, Simulated, simulate},
+    simulation::{Doubtful, LedgerCopy, Moment, Simulated, simulate},
     staging::Staging,
 };
 use crate::{CheckedVote, QueueCommand};
@@ -219,10 +219,6 @@ impl Round {
     /// Asks each ledger of the draft that is up for its keys, and tells the others not to wait.
     fn begin(&mut self, cx: &mut Context, ledgers: &mut Ledgers, slot: u64, draft: Draft) {
         let Draft { bundles, sheets, weight, .. } = draft;
-        let surplus = self.held.take_surplus();
-        if !surplus.is_empty() {
-            cx.propose(QueueCommand::Fail(surplus));
-        }
         let up = sheets.iter().filter(|sheet| ledgers.leader(cx.host, sheet.ledger).is_some());
         let singles = up.filter_map(|sheet| Some(ledgers.pulse(sheet.ledger)?.pending)).max().unwrap_or(0);
         let extra_ms = self.allowance.grant_ms(cx.network, weight + self.held.weight(), singles);
@@ -304,8 +300,36 @@ impl Round {
         if !failed.is_empty() {
             cx.propose(QueueCommand::Fail(failed));
         }
-        unused.into_iter().for_each(|ledger| self.pass(cx, ledgers, ledger));
-        self.held = Held::new(&blocked);
+        self.held.replace(&blocked);
+        for ledger in unused {
+            self.pass(cx, ledgers, ledger);
+            self.fail_if_held(cx, ledgers, ledger);
+        }
+    }
+
+    /// Asks `ledger` about the bundles that have had their last try, once it has opened all that it will of
+    /// this slot's link. An earlier link may hold their own void parts, so that must be settled there.
+    fn fail_if_held(&mut self, cx: &mut Context, ledgers: &mut Ledgers, ledger: Name) {
+        let is_other = |link: &LinkId| link.group == cx.group && link.slot != self.slot;
+        let has_settled =
+            |pulse: &Pulse| pulse.slot >= self.slot.saturating_sub(1) && !pulse.open.iter().any(is_other);
+        if ledgers.pulse(ledger).is_some_and(has_settled) {
+            let ids = self.held.take_out_of_tries(ledger);
+            self.judge(cx, ledgers, ledger, ids, Moment::Open);
+        }
+    }
+
+    fn judge(
+        &mut self,
+        cx: &mut Context,
+        ledgers: &mut Ledgers,
+        ledger: Name,
+        ids: Vec<BundleId>,
+        moment: Moment,
+    ) {
+        if let Some(doubtful) = Doubtful::new(cx, ledger, ids, moment) {
+            self.calls.push(ledgers.call(cx.host, ledger, doubtful.request(), Asked::Judge(doubtful)));
+        }
     }
 
     pub(super) fn opened(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
@@ -361,9 +385,8 @@ impl Round {
             ids.push(id);
         }
         cx.propose(QueueCommand::Vote { slot, ledger, vote: Some(vote) });
-        if let Some(doubtful) = Doubtful::new(cx, ledger, ids) {
-            self.calls.push(ledgers.call(cx.host, ledger, doubtful.request(), Asked::Judge(doubtful)));
-        }
+        self.fail_if_held(cx, ledgers, ledger);
+        self.judge(cx, ledgers, ledger, ids, Moment::Settled);
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, Failure, Name, sabotage::Bug};
+use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
 use sb_service::{Core, Request, Response};
 
 use super::{Context, draft::Drafted, held::Blocked};
@@ -58,7 +58,7 @@ pub(super) fn simulate(
         }
         if let Some((step, ledger)) = held_on {
             let (weight, signer) = (bundle.bundle.weight(), bundle.bundle.steps[usize::from(step) - 1].from);
-            result.blocked.push(Blocked { id: *id, weight, signer, ledger, step });
+            result.blocked.push(Blocked { id: *id, weight, signer, ledger });
         } else if admitted.len() == parts.len() && may_link(id) {
             for (&(place, keys), effects) in parts.iter().zip(&admitted) {
                 copies[usize::from(place)].as_mut().expect("it answered").state.hold(keys, effects);
@@ -72,10 +72,19 @@ pub(super) fn simulate(
     result
 }
 
-/// Bundles that did not get into a link because of one ledger, and may surely fail once it has
-/// settled. So the losers of the last seats hear in the same slot as the winners, and by a state
-/// that really was.
+/// When to look at a ledger, and so what to fail a bundle for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Moment {
+    /// Once the link is settled, for those that then surely fail. So the losers of the last seats hear
+    /// in the same slot as the winners.
+    Settled,
+    /// While the link is open, and also for those that depend on an open part. They fail as `held`.
+    Open,
+}
+
+/// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
 pub(super) struct Doubtful {
+    moment: Moment,
     rules: Arc<dyn Rules>,
     footprint: Footprint,
     parts: Vec<(BundleId, PartKeys)>,
@@ -83,24 +92,27 @@ pub(super) struct Doubtful {
 
 impl Doubtful {
     /// Those of `ids` that are still pending, if any are.
-    pub(super) fn new(cx: &Context, ledger: Name, ids: Vec<BundleId>) -> Option<Self> {
+    pub(super) fn new(cx: &Context, ledger: Name, ids: Vec<BundleId>, moment: Moment) -> Option<Self> {
         let (rules, mut footprint) = (cx.settings.of(cx.network, ledger)?.clone(), Footprint::default());
         let add = |id| Some((id, footprint.add(&*rules, &cx.core().pending(&id)?.bundle, ledger)));
         let parts: Vec<_> = ids.into_iter().filter_map(add).collect();
-        (!parts.is_empty()).then_some(Self { rules, footprint, parts })
+        (!parts.is_empty()).then_some(Self { moment, rules, footprint, parts })
     }
 
     pub(super) fn request(&self) -> Request {
-        Request::Look { keys: self.footprint.keys().to_vec(), patient: true }
+        Request::Look { keys: self.footprint.keys().to_vec(), patient: self.moment == Moment::Settled }
     }
 
-    /// Fails those that surely fail on what `ledger` has shown.
+    /// Fails those that are to fail on what `ledger` has shown.
     pub(super) fn judge(self, cx: &mut Context, ledger: Name, response: Response) {
         let Response::Seen { views, .. } = response else { return };
         let Some(state) = self.footprint.fill(views) else { return };
         let failure =
             |(id, keys)| match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
                 Verdict::No(failure) => Some((id, failure)),
+                Verdict::Depends(step) if self.moment == Moment::Open => {
+                    Some((id, Failure::at(step, ledger, Reason::Held)))
+                }
                 _ => None,
             };
         let failures: Vec<_> = self.parts.into_iter().filter_map(failure).collect();

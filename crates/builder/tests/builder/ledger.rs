@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use sb_execution::{Authority, CellView, Key, Range, View};
 use sb_protocol::{
-    Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote, action::ANYONE,
-    root, wire,
+    AsOf, Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote,
+    action::ANYONE, root, wire,
 };
 use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
 
@@ -43,6 +43,8 @@ pub(crate) struct Ledger {
     /// How many times each pong lists the calls that it is working on as forgotten.
     pub(crate) forgets: usize,
     staged: BTreeMap<BundleId, Bundle>,
+    /// The last slot whose grace has run out.
+    sealed_slot: u64,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
 }
@@ -64,6 +66,7 @@ impl Ledger {
             pulse_lie: Box::new(|_| {}),
             forgets: 0,
             staged: BTreeMap::new(),
+            sealed_slot: 0,
             calls: BTreeMap::new(),
         }
     }
@@ -89,10 +92,8 @@ impl Ledger {
             Message::Ping { mut awaited } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
                 awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
-                let (term, mut pulse) = (
-                    self.id.number.into(),
-                    Pulse { time_ms, slot_offset: self.slot_offsets.0, ..Pulse::default() },
-                );
+                let (term, slot_offset) = (self.id.number.into(), self.slot_offsets.0);
+                let mut pulse = Pulse { slot: self.sealed_slot, time_ms, slot_offset, ..Pulse::default() };
                 (self.pulse_lie)(&mut pulse);
                 Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, pulse })
             }
@@ -106,6 +107,8 @@ impl Ledger {
         if time_ms.is_multiple_of(network.slot_ms) {
             self.slot_offsets.1 = self.slot_offsets.0;
         }
+        let sealed_slot = (time_ms - network.timing().overtime_ms) / network.slot_ms;
+        self.sealed_slot = sealed_slot.saturating_add(self.slot_offsets.1);
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
             match self.respond(network, (came_ms, time_ms), &request) {
                 Some(mut response) => {
@@ -147,20 +150,7 @@ impl Ledger {
                 Response::Missed
             }
             Request::Read { slot, ref keys, .. } => {
-                let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
-                let view = |key: &Key| {
-                    if *key == Authority::grant(ANYONE) {
-                        View::Cell(
-                            CellView { value: wire::encode(&true).into(), ..CellView::default() }.into(),
-                        )
-                    } else if key.is_cell() {
-                        View::Cell(Box::default())
-                    } else {
-                        View::Counter(balance)
-                    }
-                };
-                let views = keys.iter().map(view).collect();
-                Response::Base { base: Base { slot, ..Base::default() }, views }
+                Response::Base { base: Base { slot, ..Base::default() }, views: self.views(keys, false) }
             }
             Request::Offer { base, ref parts } if self.is_full => {
                 let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
@@ -182,6 +172,9 @@ impl Ledger {
                 }
                 Response::Done
             }
+            Request::Look { ref keys, patient: false } => {
+                Response::Seen { as_of: AsOf { height: 0, sealed: true }, views: self.views(keys, true) }
+            }
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
             Request::Settle(ref certificate) => {
                 self.certificates.push(certificate.clone());
@@ -189,6 +182,21 @@ impl Ledger {
             }
             _ => Response::Done,
         })
+    }
+
+    /// Anyone may create, and has plenty of money. While a link `is_open`, it relies on every other cell.
+    fn views(&self, keys: &[Key], is_open: bool) -> Vec<View> {
+        let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
+        let view = |key: &Key| {
+            if *key == Authority::grant(ANYONE) {
+                View::Cell(CellView { value: wire::encode(&true).into(), ..CellView::default() }.into())
+            } else if key.is_cell() {
+                View::Cell(CellView { open_read: is_open, ..CellView::default() }.into())
+            } else {
+                View::Counter(balance)
+            }
+        };
+        keys.iter().map(view).collect()
     }
 
     fn shares(&self, parts: &[BundleId]) -> Vec<Share> {

@@ -3,11 +3,13 @@
 mod failover;
 mod replacements;
 mod revisions;
+mod held;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,
     action::kind::{PAYMENTS, TICKETING},
 };
+use sb_service::{Message, Request};
 use sb_sim::Story;
 
 const CASH: Name = Name::new("payments-0");
@@ -34,4 +36,12 @@ fn genesis(users: u64, balance: u64) -> Genesis {
 fn buy_seats(buyer: Address, money: Name, first: u32, count: u64) -> Vec<Step> {
     let seats = Step { seat: first, ..Step::buy_ticket(TICKETS, buyer, GIG, count, 1) };
     vec![Step::transfer(money, buyer, SHOP, count), seats]
+}
+
+fn is_offer(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Offer { .. }))
+}
+
+fn is_certificate(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
 }
