@@ -36,10 +36,12 @@ impl Chain {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
             let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
-            weight_run += single.bundle.bundle.weight();
+            let is_expired = id.is_expired_at(start_ms);
+            weight_run += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
-            let waits = id.is_expired_at(start_ms) && !change.has_expired(&id, single.deadline, start_ms);
-            match (has_room && !waits).then(|| self.run_single(&single.bundle, start_ms, &mut room)) {
+            let is_due =
+                if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
+            match is_due.then(|| self.run_single(&single.bundle, start_ms, &mut room)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);

@@ -18,7 +18,7 @@ pub(crate) use history::{HistoryReader, Miss};
 use sb_execution::{Effects, Holds, Key, Rules, State, View};
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
-    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Load, Name,
+    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Name,
     SignedHeader, Veto, Vote, wire,
 };
 use sb_service::{BlockAt, Change, Core, Deadline, Request};
@@ -362,8 +362,11 @@ impl Chain {
         self.head.singles.len()
     }
 
-    pub(crate) fn singles_load(&self) -> Load<1> {
-        self.head.singles.values().map(|single| single.bundle.bundle.weight()).collect()
+    /// The weight of each of those that a slot which starts at `start_ms` could run. After a step of the
+    /// time, or an outage, expired ones wait too (rule 8).
+    pub(crate) fn live_single_weights(&self, start_ms: u64) -> impl Iterator<Item = usize> + Clone {
+        let live = self.head.singles.iter().filter(move |(id, _)| !id.is_expired_at(start_ms));
+        live.map(|(_, single)| single.bundle.bundle.weight())
     }
 
     pub(crate) fn staged(&self, group: Name, id: &BundleId) -> Option<&Arc<CheckedBundle>> {

@@ -47,7 +47,7 @@ impl Leader for LedgerLeader {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
-            room: Room::new(cx.core()),
+            room: Room::new(cx),
             settling: Vec::new(),
         }
     }
@@ -112,7 +112,7 @@ impl Leader for LedgerLeader {
         match event {
             ChainEvent::Staged => return self.staging.applied(cx, ticket),
             ChainEvent::Cut { held } => {
-                self.room.was_cut(cx.core());
+                self.room.was_cut(cx);
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }

@@ -6,7 +6,8 @@ use std::{mem, ops::Add};
 use hashbrown::HashSet;
 use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
 
-use crate::{Chain, chain::MAX_OWN_WEIGHT};
+use super::Context;
+use crate::chain::MAX_OWN_WEIGHT;
 
 #[derive(Clone, Copy, Default)]
 struct Singles {
@@ -16,8 +17,9 @@ struct Singles {
 }
 
 impl Singles {
-    fn waiting_in(chain: &Chain) -> Self {
-        Self { count: chain.singles_waiting(), load: chain.singles_load() }
+    fn waiting(cx: &Context) -> Self {
+        let weights = cx.core().live_single_weights(cx.start_ms(cx.slot()));
+        Self { count: weights.clone().count(), load: weights.collect() }
     }
 }
 
@@ -43,8 +45,8 @@ pub(super) struct Room {
 }
 
 impl Room {
-    pub(super) fn new(chain: &Chain) -> Self {
-        Self { logged: Singles::waiting_in(chain), ..Self::default() }
+    pub(super) fn new(cx: &Context) -> Self {
+        Self { logged: Singles::waiting(cx), ..Self::default() }
     }
 
     pub(super) fn fits(&self, single: &Bundle, max_singles: u32) -> bool {
@@ -67,8 +69,8 @@ impl Room {
         *singles = *singles + mem::take(&mut self.gathered);
     }
 
-    pub(super) fn was_cut(&mut self, chain: &Chain) {
+    pub(super) fn was_cut(&mut self, cx: &Context) {
         self.ids.clear();
-        self.logged = Singles::waiting_in(chain) + mem::take(&mut self.behind_cut);
+        self.logged = Singles::waiting(cx) + mem::take(&mut self.behind_cut);
     }
 }

@@ -4,6 +4,7 @@ mod failover;
 mod replacements;
 mod revisions;
 mod held;
+mod outages;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,
