@@ -123,8 +123,11 @@ impl Ledger {
 
     fn receive(&self, message: &Message) -> Result<Log<Chain>, Promise> {
         let Message::Certificate(certificate) = message else { return Ok(self.log.with(0, [])) };
-        let settle = self.log.core().check_certificate(certificate, &self.fixed.scenario.network);
-        Ok(self.log.with(0, settle.map_err(|BadCertificate| Promise::Settles)?.map(Command::Own)))
+        let checked = self.log.core().check_certificate(certificate, &self.fixed.scenario.network);
+        let settle = |(digest, evidence)| {
+            Command::Own(ChainCommand::Settle { link: certificate.link, digest, evidence })
+        };
+        Ok(self.log.with(0, checked.map_err(|BadCertificate| Promise::Settles)?.map(settle)))
     }
 
     /// `entry` as it stands in `log`, unless it is void or has failed.

@@ -97,8 +97,9 @@ pub enum Request {
     Summaries { from_height: u64 },
     /// Gateway to a ledger: its share of a receipt.
     PartProof(BundleId),
-    /// Gateway to a ledger: the last certificate that it settled on this link, without the votes.
-    SettledCertificate(LinkId),
+    /// Gateway to a ledger: the last certificate that it settled on `link`, or the one that the last has
+    /// `disowned`, without the votes.
+    SettledCertificate { link: LinkId, disowned: bool },
 
     /// Gateway to a builder group: its certificate for `ledger` on the link of `slot`.
     Certificate { slot: u64, ledger: Name },

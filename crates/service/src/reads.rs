@@ -28,7 +28,7 @@ impl Request {
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::CommitProof(_) => 512,
-                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate(_) => 2048,
+                Self::Block(_) | Self::Certificate { .. } | Self::SettledCertificate { .. } => 2048,
                 _ => 0,
             }
     }

@@ -63,8 +63,9 @@ async fn a_purchase_shows_in_both_chains_with_a_certificate_and_a_receipt() {
             client.call(GetCertificate { group: block.linked[0].group, slot, ledger }).await.unwrap();
         assert_eq!(certificate.parts, [(id, Decision::Committed)]);
         assert!(certificate.verify(&network).is_some());
-        let settled =
-            client.call(GetSettledCertificate { group: certificate.link.group, slot, ledger }).await;
+        let settled = client
+            .call(GetSettledCertificate { group: certificate.link.group, slot, ledger, disowned: false })
+            .await;
         assert_eq!(settled, Ok(Certificate { votes: Vec::new(), ..certificate }));
     }
     assert_eq!(client.call(GetPart { ledger: MARKET, id }).await, Ok(PartStatus::Absent));

@@ -304,6 +304,9 @@ methods! {
         slot: u64,
         /// The ledger, which is the one that answers.
         ledger: Name,
+        /// Asks instead for the instalment before the last. That is kept only if the last does not repeat it.
+        #[serde(default)]
+        disowned: bool,
     } -> Certificate;
 
     /// Proof that an applied bundle is in a block of each of its ledgers, which can be checked offline.

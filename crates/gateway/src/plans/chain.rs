@@ -96,10 +96,13 @@ pub(super) fn certificate(network: &Network, call: &GetCertificate) -> Result<Pl
 }
 
 pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificate) -> Result<Plan, ApiError> {
-    let GetSettledCertificate { group, slot, ledger } = *call;
-    ask_ledger(network, ledger, Request::SettledCertificate(LinkId { slot, group }), |heard| {
-        reply(Reply::GetSettledCertificate(certificate_in(heard)?))
-    })
+    let GetSettledCertificate { group, slot, ledger, disowned } = *call;
+    ask_ledger(
+        network,
+        ledger,
+        Request::SettledCertificate { link: LinkId { slot, group }, disowned },
+        |heard| reply(Reply::GetSettledCertificate(certificate_in(heard)?)),
+    )
 }
 
 fn certificate_in(heard: Heard) -> Result<Certificate, ApiError> {

@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use sb_protocol::{BundleId, Certificate, Decision, GroupSignature, LinkId, Name};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Section};
+use super::{Chain, SealedPart, Section};
 
 /// What a block lacks of a certificate, but for the votes: a few bytes for each part that it accepted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Evidence {
     /// In the candidate's order.
-    pub(super) decisions: Vec<Decision>,
+    decisions: Vec<Decision>,
     /// The ids of the parts that the block did not accept, in the same order.
     vetoed: Vec<BundleId>,
     signature: GroupSignature,
@@ -24,11 +24,37 @@ impl Evidence {
     /// That of `certificate`, for a block that accepted the parts at these `places` of the candidate.
     pub(super) fn new(certificate: &Certificate, places: impl Iterator<Item = u32>) -> Self {
         let mut is_accepted = vec![false; certificate.parts.len()];
-        places.for_each(|place| is_accepted[place as usize] = true);
+        if !certificate.is_of_lost_link() {
+            places.for_each(|place| is_accepted[place as usize] = true);
+        }
         let vetoed = certificate.parts.iter().zip(is_accepted).filter(|(_, is_accepted)| !is_accepted);
         let vetoed = vetoed.map(|(&(id, _), _)| id).collect();
         let decisions = certificate.parts.iter().map(|&(_, decision)| decision).collect();
         Self { decisions, vetoed, signature: certificate.signature, made: OnceLock::new() }
+    }
+
+    /// The certificate of a lost link is the only one that names none of the block's parts.
+    fn is_of_lost_link(&self) -> bool {
+        self.vetoed.len() == self.decisions.len()
+    }
+
+    /// What it decides for the accepted part at this `place` of the candidate.
+    pub(super) fn decision(&self, place: u32) -> Decision {
+        if self.is_of_lost_link() { Decision::Void } else { self.decisions[place as usize] }
+    }
+
+    /// Whether the builder group still stands by the decisions by which these `parts` were settled.
+    pub(super) fn repeats(&self, parts: &[SealedPart]) -> bool {
+        let mut settled = parts.iter().filter(|part| part.decision != Decision::Open);
+        settled.all(|part| !self.is_of_lost_link() && self.decision(part.index) == part.decision)
+    }
+
+    /// Whether the other ledgers of `part` may be told, or have been told, otherwise than it is settled here.
+    pub(super) fn may_split(&self, part: &SealedPart) -> bool {
+        match part.decision {
+            Decision::Open => self.is_of_lost_link(),
+            settled => self.decision(part.index) != settled,
+        }
     }
 
     /// The certificate again, given each `accepted` part's place in the candidate and its id.
@@ -39,7 +65,9 @@ impl Evidence {
         accepted: impl Iterator<Item = (u32, BundleId)>,
     ) -> Certificate {
         let (mut ids, mut vetoed) = (vec![None; self.decisions.len()], self.vetoed.iter().copied());
-        accepted.for_each(|(place, id)| ids[place as usize] = Some(id));
+        if !self.is_of_lost_link() {
+            accepted.for_each(|(place, id)| ids[place as usize] = Some(id));
+        }
         let ids =
             ids.into_iter().map(|id| id.or_else(|| vetoed.next()).expect("a part is accepted or vetoed"));
         let parts = ids.zip(self.decisions.iter().copied()).collect();
@@ -54,21 +82,28 @@ pub(crate) struct Shelved {
     /// Each accepted part's place in the candidate, in the block's order.
     pub(super) places: Vec<u32>,
     pub(super) evidence: Evidence,
+    pub(super) disowned: Option<Evidence>,
 }
 
 impl Section {
     pub(super) fn shelve_evidence(&mut self) -> Option<Shelved> {
         let places = self.parts.iter().map(|part| part.index).collect();
-        Some(Shelved { group: self.group, places, evidence: self.evidence.take()? })
+        Some(Shelved {
+            group: self.group,
+            places,
+            evidence: self.evidence.take()?,
+            disowned: self.disowned.take(),
+        })
     }
 }
 
 impl Chain {
-    /// The last certificate settled on `link`, if its block is unfinished. The history has the others.
-    pub(crate) fn unshelved_certificate(&self, link: LinkId) -> Option<Arc<Certificate>> {
+    /// The last certificate settled on `link`, or the one that it has `disowned`, if its block is unfinished.
+    /// The history has the others.
+    pub(crate) fn unshelved_certificate(&self, link: LinkId, disowned: bool) -> Option<Arc<Certificate>> {
         let section = self.section(link)?;
-        let (evidence, accepted) =
-            (section.evidence.as_ref()?, section.parts.iter().map(|it| (it.index, it.bundle.id)));
+        let evidence = if disowned { &section.disowned } else { &section.evidence }.as_ref()?;
+        let accepted = section.parts.iter().map(|it| (it.index, it.bundle.id));
         Some(evidence.made.get_or_init(|| evidence.certificate(link, self.ledger, accepted).into()).clone())
     }
 }

@@ -145,17 +145,23 @@ impl HistoryReader {
         })
     }
 
-    /// The last certificate that `ledger` settled on `link`, without its votes.
-    pub(crate) fn certificate(&self, link: LinkId, ledger: Name) -> Result<Certificate, Miss> {
+    /// The last certificate that `ledger` settled on `link`, or the one that it has `disowned`, without its votes.
+    pub(crate) fn certificate(
+        &self,
+        link: LinkId,
+        ledger: Name,
+        disowned: bool,
+    ) -> Result<Certificate, Miss> {
         let shelved: Vec<Shelved> = decoded(&self.evidence, link.slot)?;
         let seal = self.header(BlockAt::Slot(link.slot))?;
         let sections = self.sections(&seal, false)?;
         let shelved = shelved.into_iter().find(|shelved| shelved.group == link.group);
         let section =
             seal.header.links.iter().position(|it| it.group == link.group).map(|place| &sections[place]);
-        let (Shelved { places, evidence, .. }, section) =
-            shelved.zip(section).ok_or(Miss::Trouble(Trouble::NotFound))?;
-        Ok(evidence.certificate(link, ledger, places.into_iter().zip(section.ids.iter().copied())))
+        let (shelved, section) = shelved.zip(section).ok_or(Miss::Trouble(Trouble::NotFound))?;
+        let evidence = if disowned { shelved.disowned } else { Some(shelved.evidence) };
+        let accepted = shelved.places.into_iter().zip(section.ids.iter().copied());
+        Ok(evidence.ok_or(Miss::Trouble(Trouble::NotFound))?.certificate(link, ledger, accepted))
     }
 
     /// The body of the bundle `id`, and the proof that it is in the block of `slot`.

@@ -3,7 +3,6 @@
 mod cut;
 mod evidence;
 mod history;
-mod lost;
 mod recent;
 mod seal;
 mod settle;
@@ -99,8 +98,6 @@ pub enum ChainCommand {
     Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
     /// Applies the decisions in the `evidence` of a checked certificate with this `digest`.
     Settle { link: LinkId, digest: Hash, evidence: Evidence },
-    /// Voids what is open of a `link` that its group has lost, on a certificate with this `digest`.
-    VoidLost { link: LinkId, digest: Hash },
 }
 
 /// What a [`ChainCommand`] came to.
@@ -149,8 +146,10 @@ struct Section {
     parts: Vec<SealedPart>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
-    /// Of the last certificate, which repeats all the decisions of those before.
+    /// Of the last certificate.
     evidence: Option<Evidence>,
+    /// Of the one before it, if the last does not repeat its decisions.
+    disowned: Option<Evidence>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -281,7 +280,6 @@ impl Core for Chain {
                 ChainEvent::Sealed { slot }
             }
             ChainCommand::Settle { link, digest, evidence } => self.settle(change, link, digest, evidence),
-            ChainCommand::VoidLost { link, digest } => self.void_lost(change, link, digest),
         };
         self.state.values.fold_writes(&mut self.head.effects);
         event

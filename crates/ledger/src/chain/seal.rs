@@ -56,7 +56,7 @@ impl Chain {
             let signer = (self.network, self.ledger, link);
             self.head.votes.insert(group, (slot, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
             if !parts.is_empty() {
-                sections.push(Section { group, parts, settled_at_ms: None, evidence: None });
+                sections.push(Section { group, parts, settled_at_ms: None, evidence: None, disowned: None });
             }
         }
 

@@ -1,60 +1,62 @@
 //! Settling: checks a certificate, and lands or drops the open parts that it decides.
+//!
+//! A builder group that was overridden may have lost its earlier decisions on a link, or the whole link.
+//! Its certificate then *disowns* the instalment that was settled before. The settled parts stay as they
+//! are, the open ones follow the new certificate, and both certificates are kept as proof. Such a
+//! certificate must leave nothing open, so that there are never more than two to keep.
 
 use sb_protocol::{
     Certificate, Decision, Hash, LinkId, LinkSummary, LinkedSection, Network, Status, sabotage::Bug,
 };
 use sb_service::{BUNDLE_LOG, Change};
 
-use super::{Chain, ChainCommand, ChainEvent, Evidence, SealedPart, Section, WARM_BATCH};
+use super::{Chain, ChainEvent, Evidence, SealedPart, Section, WARM_BATCH};
 
 /// The certificate is forged, is about another candidate, commits a part without all its votes, or takes
-/// back a decision.
+/// back a decision while it leaves a part open.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BadCertificate;
 
 impl Chain {
-    /// The command that settles `certificate`, or `None` if it decides nothing that is open.
+    /// The digest of `certificate` and what to log of it, or `None` if it decides nothing that is open.
     pub fn check_certificate(
         &self,
         certificate: &Certificate,
         network: &Network,
-    ) -> Result<Option<ChainCommand>, BadCertificate> {
-        let link = certificate.link;
-        let Some(section) = self.section(link) else { return Ok(None) };
+    ) -> Result<Option<(Hash, Evidence)>, BadCertificate> {
+        let Some(section) = self.section(certificate.link).filter(|it| it.settled_at_ms.is_none()) else {
+            return Ok(None);
+        };
         if certificate.votes.len() > network.ledgers.len() {
             return Err(BadCertificate);
         }
-        if certificate.is_of_lost_link() {
-            return self.check_lost(section, certificate, network);
+        if !certificate.is_of_lost_link() {
+            self.check_parts(section, certificate)?;
         }
+        let evidence = Evidence::new(certificate, section.parts.iter().map(|part| part.index));
+        if section.open_parts().all(|part| evidence.decision(part.index) == Decision::Open) {
+            return Ok(None);
+        }
+        let digest = certificate
+            .verify(network)
+            .filter(|_| certificate.ledger == self.ledger && section.is_advanced_by(&evidence))
+            .ok_or(BadCertificate)?;
+        Ok(Some((digest, evidence)))
+    }
+
+    /// Each part must be at its place, and have all its votes if it is open and is to be committed.
+    fn check_parts(&self, section: &Section, certificate: &Certificate) -> Result<(), BadCertificate> {
         let trusting = Bug::any_planted([Bug::CommitOnAnyVote, Bug::InclusionOnly]);
-        let mut decides_any = false;
-        for SealedPart { bundle, index, .. } in
-            section.parts.iter().filter(|part| part.decision == Decision::Open)
-        {
+        for part @ SealedPart { bundle, index, .. } in &section.parts {
             let &(id, decision) = certificate.parts.get(*index as usize).ok_or(BadCertificate)?;
             let has_voted =
                 |&ledger: &_| ledger == self.ledger || certificate.has_vote(ledger, *index) || trusting;
-            if id != bundle.id
-                || (decision == Decision::Committed && !bundle.bundle.ledgers().iter().all(has_voted))
-            {
+            let lands = (part.decision, decision) == (Decision::Open, Decision::Committed);
+            if id != bundle.id || (lands && !bundle.bundle.ledgers().iter().all(has_voted)) {
                 return Err(BadCertificate);
             }
-            decides_any |= decision != Decision::Open;
         }
-        if !decides_any {
-            return Ok(None);
-        }
-        // Only the last certificate is kept, so it must say all that the ones before have said.
-        let is_repeated = |part: &SealedPart| {
-            certificate.parts.get(part.index as usize) == Some(&(part.bundle.id, part.decision))
-        };
-        let digest = certificate
-            .verify(network)
-            .filter(|_| certificate.ledger == self.ledger && section.settled_parts().all(is_repeated))
-            .ok_or(BadCertificate)?;
-        let evidence = Evidence::new(certificate, section.parts.iter().map(|part| part.index));
-        Ok(Some(ChainCommand::Settle { link, digest, evidence }))
+        Ok(())
     }
 
     /// The parts accepted from `link`, while their block is unfinished.
@@ -69,17 +71,22 @@ impl Chain {
         digest: Hash,
         evidence: Evidence,
     ) -> ChainEvent {
-        let decisions = evidence.decisions.clone();
-        let decide = |index: u32| decisions[index as usize];
         let mut sections =
             self.head.unsettled.get_mut(&link.slot).into_iter().flat_map(|block| &mut block.sections);
         // Another certificate may have been settled since this one was checked.
-        let Some(section) = sections.find(|it| it.group == link.group && it.is_advanced_by(decide)) else {
+        let Some(section) = sections.find(|it| it.group == link.group && it.is_advanced_by(&evidence)) else {
             return ChainEvent::Settled { link, void: 0, open: 0 };
         };
-        section.evidence = Some(evidence);
+        for part in section.parts.iter().filter(|part| evidence.may_split(part)) {
+            tracing::error!(
+                id = %part.bundle.id, group = %link.group, link.slot,
+                "its builder group has lost or changed its decision, so this bundle may be half applied"
+            );
+        }
+        let before = section.evidence.replace(evidence.clone());
+        section.disowned = before.filter(|_| !evidence.repeats(&section.parts));
         self.head.settled.push(digest);
-        self.settle_with(change, link, decide)
+        self.settle_with(change, link, |index| evidence.decision(index))
     }
 
     /// Settles the open parts of `link` as `decide` says of each one's place in the candidate.
@@ -139,14 +146,15 @@ impl Chain {
 }
 
 impl Section {
-    fn settled_parts(&self) -> impl Iterator<Item = &SealedPart> {
-        self.parts.iter().filter(|part| part.decision != Decision::Open)
+    fn open_parts(&self) -> impl Iterator<Item = &SealedPart> {
+        self.parts.iter().filter(|part| part.decision == Decision::Open)
     }
 
-    /// Whether `decide` settles some open part, and agrees on the rest.
-    fn is_advanced_by(&self, decide: impl Fn(u32) -> Decision) -> bool {
-        let is_changed = |part: &SealedPart| decide(part.index) != part.decision;
-        self.parts.iter().any(is_changed) && !self.settled_parts().any(is_changed)
+    /// Whether `evidence` settles all the open parts, or settles some and repeats the decisions so far.
+    fn is_advanced_by(&self, evidence: &Evidence) -> bool {
+        let is_decided = |part: &SealedPart| evidence.decision(part.index) != Decision::Open;
+        self.open_parts().any(is_decided)
+            && (self.open_parts().all(is_decided) || evidence.repeats(&self.parts))
     }
 
     fn into_linked(self) -> LinkedSection {

@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use sb_execution::Rulebook;
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, GroupKey, NodeId, Refusal, WaitingFor};
+use sb_protocol::{
+    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, NodeId, Refusal, WaitingFor,
+};
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
 
 use self::{readers::Readers, room::Room, slot::Slot, staging::Staging};
-use crate::{BadCertificate, Chain, ChainEvent, Policy};
+use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
 
@@ -34,8 +36,8 @@ pub struct LedgerLeader {
     staging: Staging,
     readers: Readers,
     room: Room,
-    /// Calls to settle, whose commands are on their way through the log.
-    settling: Vec<(Ticket, Call)>,
+    /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
+    settling: Vec<(Ticket, Hash, Call)>,
 }
 
 impl Leader for LedgerLeader {
@@ -118,7 +120,7 @@ impl Leader for LedgerLeader {
             }
             ChainEvent::Sealed { slot } => self.slot.was_sealed(cx, slot),
             ChainEvent::Settled { link, void, open } => {
-                for (_, call) in self.settling.extract_if(.., |(settling, _)| Some(*settling) == ticket) {
+                for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
                     cx.answer(call, Response::Done);
                 }
                 let settled_ms = cx.since_ms(link.slot);
@@ -180,7 +182,13 @@ impl LedgerLeader {
     fn settle(&mut self, cx: &mut Context, call: Call, certificate: &Certificate) {
         match cx.core().check_certificate(certificate, cx.network) {
             Ok(None) => cx.answer(call, Response::Done),
-            Ok(Some(command)) => self.settling.extend(cx.propose(command).map(|ticket| (ticket, call))),
+            Ok(Some((digest, evidence))) => {
+                // A copy waits for the first, so that a small message cannot be used to fill the log.
+                let first = self.settling.iter().find(|it| it.1 == digest).map(|it| it.0);
+                let command = ChainCommand::Settle { link: certificate.link, digest, evidence };
+                self.settling
+                    .extend(first.or_else(|| cx.propose(command)).map(|ticket| (ticket, digest, call)));
+            }
             Err(BadCertificate) => {
                 tracing::error!(from = %call.from, slot = certificate.link.slot, "refused a certificate");
                 cx.host.reach(Point::BadCertificate);

@@ -67,8 +67,9 @@ fn is_in_doubt(cx: &Context, request: &Request) -> bool {
         },
         Request::Header(Some(at)) => chain.is_unsealed(*at),
         Request::Block(at) => chain.is_unfinished(*at),
-        Request::SettledCertificate(link) => {
-            chain.is_unfinished(BlockAt::Slot(link.slot)) && chain.unshelved_certificate(*link).is_none()
+        &Request::SettledCertificate { link, disowned } => {
+            chain.is_unfinished(BlockAt::Slot(link.slot))
+                && chain.unshelved_certificate(link, disowned).is_none()
         }
         _ => false,
     }
@@ -96,11 +97,11 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
             cx.answer(call, Response::Summaries(chain.recent.since(from_height)))
         }
         Request::Block(at) => from_history(cx, call, move |history| Ok(Response::Block(history.block(at)?))),
-        Request::SettledCertificate(link) => {
-            let (unshelved, ledger) = (chain.unshelved_certificate(link), cx.group);
+        Request::SettledCertificate { link, disowned } => {
+            let (unshelved, ledger) = (chain.unshelved_certificate(link, disowned), cx.group);
             from_history(cx, call, move |history| {
-                let certificate =
-                    unshelved.map_or_else(|| history.certificate(link, ledger), |it| Ok((*it).clone()));
+                let certificate = unshelved
+                    .map_or_else(|| history.certificate(link, ledger, disowned), |it| Ok((*it).clone()));
                 Ok(Response::Certificate(certificate?.into()))
             })
         }

@@ -7,7 +7,15 @@ use sb_service::{Request, Response, Trouble};
 use crate::{cast::*, net::Net};
 
 fn shown(net: &mut Net, ledger: Name, link: LinkId) -> Result<Certificate, Trouble> {
-    match net.ask(gateway(), ledger, Request::SettledCertificate(link)) {
+    ask_for(net, ledger, link, false)
+}
+
+fn disowned(net: &mut Net, ledger: Name, link: LinkId) -> Result<Certificate, Trouble> {
+    ask_for(net, ledger, link, true)
+}
+
+fn ask_for(net: &mut Net, ledger: Name, link: LinkId, disowned: bool) -> Result<Certificate, Trouble> {
+    match net.ask(gateway(), ledger, Request::SettledCertificate { link, disowned }) {
         Response::Certificate(certificate) => Ok(*certificate),
         Response::Trouble(trouble) => Err(trouble),
         other => panic!("{other:?}"),
@@ -36,22 +44,73 @@ fn two_ledgers_can_prove_that_a_builder_decided_a_bundle_both_ways() {
 
 #[test]
 fn a_builder_cannot_hide_the_proof_by_leaving_a_part_open_or_by_taking_its_word_back() {
-    let mut net = Net::start();
-    let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
-    let link = net.link(&[&first, &second]);
-    assert_eq!(shown(&mut net, CASH, link.id), Err(Trouble::InDoubt));
-    assert_eq!(net.settle(CASH, link.certificate(CASH, &[Void, Open])), Ok(()));
-    assert_eq!(net.settle(TICKETS, link.certificate(TICKETS, &[Committed, Committed])), Ok(()));
-    let tickets = shown(&mut net, TICKETS, link.id).unwrap();
-
     for later in [[Open, Committed], [Committed, Committed]] {
-        assert_eq!(net.settle(CASH, link.certificate(CASH, &later)), Err(Trouble::Rejected));
-        net.restart(CASH);
+        let mut net = Net::start();
+        let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
+        let link = net.link(&[&first, &second]);
+        assert_eq!(shown(&mut net, CASH, link.id), Err(Trouble::InDoubt));
+        assert_eq!(net.settle(CASH, link.certificate(CASH, &[Void, Open])), Ok(()));
+        assert_eq!(net.settle(TICKETS, link.certificate(TICKETS, &[Committed, Committed])), Ok(()));
+        let tickets = shown(&mut net, TICKETS, link.id).unwrap();
+
         assert_eq!(
             shown(&mut net, CASH, link.id).unwrap().contradiction(&tickets, &net.network),
             Some(first.id)
         );
+        assert_eq!(net.settle(CASH, link.certificate(CASH, &later)), Ok(()));
+        net.restart(CASH);
+        assert_eq!(
+            disowned(&mut net, CASH, link.id).unwrap().contradiction(&tickets, &net.network),
+            Some(first.id)
+        );
+        assert_eq!(net.owns(&ALICE), (100, 1), "the first decision stands");
     }
+}
+
+#[test]
+fn a_builder_that_takes_its_word_back_undoes_nothing_and_both_its_words_are_kept() {
+    for (first_word, balance) in [(Void, 100), (Committed, 70)] {
+        for later in [Some(Open), Some(Void), Some(Committed), None] {
+            let mut net = Net::start();
+            let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
+            let link = net.link(&[&first, &second]);
+            net.decide(&link, &[first_word, Open]);
+            let instalment = shown(&mut net, CASH, link.id).unwrap();
+            for ledger in [CASH, TICKETS] {
+                let last = later.map_or(lost(link.id, ledger), |it| link.certificate(ledger, &[it, Void]));
+                assert_eq!(net.settle(ledger, last.clone()), Ok(()));
+                net.restart(ledger);
+                assert_eq!(shown(&mut net, ledger, link.id), Ok(Certificate { votes: Vec::new(), ..last }));
+            }
+            assert_eq!((net.owns(&ALICE).0, net.owns(&BOB)), (balance, (100, 0)));
+            let kept = if later == Some(first_word) { Err(Trouble::NotFound) } else { Ok(instalment) };
+            assert_eq!(disowned(&mut net, CASH, link.id), kept);
+        }
+    }
+}
+
+#[test]
+fn a_builder_can_take_its_word_back_only_once_and_commits_nothing_by_it_without_votes() {
+    let mut net = Net::start();
+    let sales = [&ALICE, &BOB, &BOB].map(|buyer| net.sign(buyer, checkout(buyer, 1)));
+    let link = net.link(&sales.each_ref());
+    net.decide(&link, &[Committed, Open, Open]);
+    let before = net.picture();
+
+    let unvoted = Certificate { votes: Vec::new(), ..link.certificate(CASH, &[Void, Committed, Void]) };
+    for refused in
+        [link.certificate(CASH, &[Void, Void, Open]), link.certificate(CASH, &[Open, Void, Open]), unvoted]
+    {
+        assert_eq!(net.settle(CASH, refused), Err(Trouble::Rejected));
+    }
+    assert_eq!(net.picture(), before);
+
+    net.decide(&link, &[Void, Committed, Void]);
+    net.decide(&link, &[Committed, Void, Committed]);
+    assert_eq!((net.owns(&ALICE), net.owns(&BOB)), ((70, 1), (70, 1)));
+    let (last, earlier) =
+        (shown(&mut net, CASH, link.id).unwrap(), disowned(&mut net, CASH, link.id).unwrap());
+    assert_eq!(last.contradiction(&earlier, &net.network), Some(sales[0].id));
 }
 
 #[test]
@@ -72,4 +131,22 @@ fn an_honest_builder_cannot_be_framed() {
         assert_eq!(tickets.contradiction(&other, &net.network), None);
         assert_eq!(other.contradiction(&tickets, &net.network), None);
     }
+}
+
+fn lost(link: LinkId, ledger: Name) -> Certificate {
+    Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link, ledger)
+}
+
+#[test]
+fn a_builder_that_commits_on_one_ledger_and_tells_another_that_the_link_is_lost_leaves_proof() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let link = net.link(&[&sale]);
+    assert_eq!(net.settle(TICKETS, link.certificate(TICKETS, &[Committed])), Ok(()));
+    assert_eq!(net.settle(CASH, lost(link.id, CASH)), Ok(()));
+    assert_eq!(net.owns(&ALICE), (100, 1));
+
+    net.restart(CASH);
+    assert_eq!(shown(&mut net, CASH, link.id), Ok(lost(link.id, CASH)));
+    assert!(shown(&mut net, TICKETS, link.id).unwrap().ids(Committed).eq([&sale.id]));
 }

@@ -156,11 +156,9 @@ fn the_first_decision_stands_however_often_another_comes() {
     net.decide(&link, &[Committed, Open]);
     net.decide(&link, &[Committed, Open]);
     let half_settled = net.picture();
-    for ledger in [CASH, TICKETS] {
-        assert_eq!(net.settle(ledger, link.certificate(ledger, &[Void, Void])), Err(Trouble::Rejected));
-    }
+    net.decide(&link, &[Void, Open]);
     assert_eq!(net.picture(), half_settled);
-    net.decide(&link, &[Committed, Void]);
+    net.decide(&link, &[Void, Void]);
     assert_eq!((net.owns(&ALICE), net.owns(&BOB)), ((70, 1), (100, 0)));
 
     let before = net.picture();

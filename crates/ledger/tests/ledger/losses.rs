@@ -5,7 +5,7 @@ use sb_replica::{
     Mark,
     probe::{Position, Progress},
 };
-use sb_service::{Message, SignedMark, Testimony, Trouble};
+use sb_service::{Message, Request, Response, SignedMark, Testimony, Trouble};
 
 use crate::{cast::*, net::Net};
 
@@ -46,4 +46,20 @@ fn a_link_is_void_once_its_own_group_says_that_it_has_lost_it() {
         assert_eq!(net.settle(ledger, lost(BUILDER.group, ledger)), Ok(()));
     }
     assert_eq!(net.owns(&ALICE), (100, 0));
+}
+
+#[test]
+fn many_copies_of_a_certificate_are_logged_once() {
+    let entries_for = |copies: u64| {
+        let mut net = Net::start();
+        let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+        let link = net.link(&[&sale]);
+        let lost = Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link.id, CASH);
+        let (node, mut serials) = (net.node(CASH), 1000..1000 + copies);
+        let copy = |serial| Message::Call { serial, request: Request::Settle(lost.clone()).into() };
+        node.receive_at_once(BUILDER, serials.clone().map(copy));
+        assert!(serials.all(|serial| matches!(node.answer(serial), Some(Response::Done))));
+        node.ledger.status().replica.commit_index
+    };
+    assert_eq!(entries_for(100), entries_for(1));
 }

@@ -93,6 +93,14 @@ impl Node {
         self.run_at(self.machine.uptime_ms);
     }
 
+    /// Takes `messages` in one turn, so that none is applied before the last has come.
+    pub(crate) fn receive_at_once(&mut self, from: NodeId, messages: impl Iterator<Item = Message>) {
+        for message in messages {
+            self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(&message).into());
+        }
+        self.run_at(self.machine.uptime_ms);
+    }
+
     /// Does all that is due at `uptime_ms`. Jobs take no time.
     pub(crate) fn run_at(&mut self, uptime_ms: u64) {
         self.try_run_at(uptime_ms).unwrap();

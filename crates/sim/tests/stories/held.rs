@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 
 use sb_ledger::StandardPolicy;
-use sb_protocol::{
-    Address, BundleId, Name, SignedBundle, Step,
-    action::kind::{PAYMENTS, TICKETING},
-};
+use sb_protocol::{Address, BundleId, Name, SignedBundle, Step};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, SHOP, TICKETS, buy_seats, genesis, is_certificate, is_offer};
+use crate::{
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate, is_offer,
+};
 
-const LEDGERS: [(Name, usize); 3] = [(PAYMENTS, 0), (PAYMENTS, 1), (TICKETING, 0)];
-const FEES: Name = Name::new("payments-1");
 /// About 60 bundles of so many seats may wait for each other.
 const SEATS: u64 = 64;
 /// About 1,000 bundles with so many payees may.
@@ -20,7 +17,7 @@ const PAYEES: u64 = 15;
 const PAYROLL: u64 = 2000;
 
 fn start(users: u64, balance: u64) -> Story {
-    Story::start(0, Story::network(&LEDGERS), genesis(users, balance))
+    Story::start(0, Story::network(&THREE_LEDGERS), genesis(users, balance))
 }
 
 /// One bundle for each of `buyers`, whose first seats are `stride` apart.
@@ -169,7 +166,7 @@ fn rivals_are_not_held_by_a_part_whose_offer_was_lost() {
 fn rivals_are_not_held_by_a_part_that_was_vetoed() {
     let policy = StandardPolicy { not_now_percent: 100, ..StandardPolicy::default() };
     let mut story =
-        Story::start_with_policy(0, Story::network(&LEDGERS), genesis(100, 100), (TICKETS, policy));
+        Story::start_with_policy(0, Story::network(&THREE_LEDGERS), genesis(100, 100), (TICKETS, policy));
     let sales = sales(&mut story, 100, 0);
     let ids = send(&mut story, &sales);
     story.wait_ms(8000);

@@ -4,6 +4,7 @@ mod failover;
 mod replacements;
 mod revisions;
 mod held;
+mod lost_decisions;
 mod outages;
 
 use sb_protocol::{
@@ -14,9 +15,11 @@ use sb_service::{Message, Request};
 use sb_sim::Story;
 
 const CASH: Name = Name::new("payments-0");
+const FEES: Name = Name::new("payments-1");
 const TICKETS: Name = Name::new("ticketing-0");
 const BUILDER: Name = Name::new("builder-0");
 const CASH_AND_TICKETS: [(Name, usize); 2] = [(PAYMENTS, 0), (TICKETING, 0)];
+const THREE_LEDGERS: [(Name, usize); 3] = [(PAYMENTS, 0), (PAYMENTS, 1), (TICKETING, 0)];
 const SHOP: Address = Address([7; 20]);
 /// Has a million numbered seats, which the shop sells for 1 each.
 const GIG: Name = Name::new("gig");

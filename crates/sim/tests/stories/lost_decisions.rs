@@ -1,0 +1,58 @@
+//! A builder group is overridden on a replica that has a link, but not the votes on it.
+
+use sb_client::api::{GetPart, GetSettledCertificate};
+use sb_host::Point;
+use sb_protocol::{BundleId, PartStatus, Status, Step};
+use sb_replica::Operation;
+use sb_sim::Story;
+
+use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_offer};
+
+/// One link has Alice's purchase, for 1, and Bob's payments of all that he has. An instalment commits hers
+/// while his waits for a vote, which `is_cast` or not. The survivor then voids hers, for lack of a vote.
+fn override_after_an_instalment(is_cast: bool) -> (Story, [BundleId; 2]) {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 100));
+    let (alice, bob, leader) = (Story::user(1), Story::user(2), story.leader(BUILDER));
+    let mut lost = story.members(BUILDER);
+    let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
+    let purchase = story.sign(&alice, 300, buy_seats(alice.address(), CASH, 1, 1));
+    let payments =
+        story.sign(&bob, 300, [CASH, FEES].map(|it| Step::transfer(it, bob.address(), SHOP, 100)).into());
+    story.wait_until_slot_age(500);
+    let ids = story.send_all(&[purchase, payments]).try_into().unwrap();
+
+    let mut is_offered = false;
+    story.lose(move |_, from, to, message| {
+        is_offered |= is_offer(message);
+        let late = if is_cast { (FEES, BUILDER) } else { (BUILDER, FEES) };
+        is_offered && ([from, to].contains(&survivor) || (from.group, to.group) == late)
+    });
+    story.wait_for("an instalment", |story| story.times_reached(Point::Instalment) > 0);
+    lost.into_iter().for_each(|id| story.kill(id));
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == TICKETS);
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+    story.heal();
+    story.wait_ms(5000);
+    (story, ids)
+}
+
+#[test]
+fn holds_end_after_an_override_and_what_was_applied_stays() {
+    for is_cast in [false, true] {
+        let (mut story, [purchase, payments]) = override_after_an_instalment(is_cast);
+        assert!(matches!(story.status(payments), Status::Applied { .. }));
+        for ledger in [CASH, FEES] {
+            assert_eq!(story.balance(ledger, Story::user(2).address()), Ok(0));
+        }
+        assert_eq!(story.balance(CASH, SHOP), Ok(101));
+        let Ok(PartStatus::Included { slot }) = story.ask(0, GetPart { ledger: CASH, id: purchase }) else {
+            panic!("her payment was undone");
+        };
+        let [last, earlier] = [false, true].map(|disowned| {
+            story.ask(0, GetSettledCertificate { group: BUILDER, slot, ledger: CASH, disowned }).unwrap()
+        });
+        assert_eq!(last.contradiction(&earlier, &Story::network(&THREE_LEDGERS)), Some(purchase));
+    }
+}
