@@ -37,6 +37,17 @@ so no part that it shows is the bundle's own. That alone makes the failure hones
 
 The stand-in ledger of the builder's tests now reports its last sealed slot and answers that read. Their floods and bounds are unchanged, and a flood against real ledgers is among the stories.
 
+## The flood on real processes (measured)
+
+Four ledgers, 100 honest bundles a second, and `conflicting_transfers` at 12,000 a second for 15 s. The machine was heavily loaded by other work, so the waits show no difference either way.
+
+| alternately | the flood's failed | left pending | honest refused | honest p99, ms |
+| --- | --- | --- | --- | --- |
+| before | 52,460; 63,384 | 32,618; 32,648 | 1; 0 | 1,374; 1,548 |
+| now | 56,822; 61,066 | 32,648; 32,678 | 0; 0 | 1,232; 1,426 |
+
+An earlier run of the new code, with the machine more than twice as loaded, left 32,648 pending too, refused 18 honest bundles, and had a p99 of 2,524 ms.
+
 ## Singles that expired in an outage
 
 They stay pending, since an outage looks like a wrong clock and `expired` might be false ([`way-back.md`](way-back.md)). But they also counted against the block: after 63 s down with
