@@ -7,7 +7,7 @@ use sb_protocol::{Name, NodeId};
 
 use crate::{
     dice::Dice,
-    world::{Conditions, World},
+    world::{Conditions, LongStall, World},
 };
 
 /// The furthest that a clock jumps.
@@ -66,6 +66,8 @@ pub enum FaultKind {
     CutLeader,
     /// A restart with a few sectors of the disk unreadable.
     Unreadable,
+    /// The process is frozen in the middle of a turn, between two calls on its host.
+    Stall,
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -73,6 +75,10 @@ pub enum FaultKind {
 enum Ailment {
     Down,
     Paused,
+    /// Before one call on its host in so many, until the fault ends.
+    Stalled {
+        one_in: u64,
+    },
     FailingDisk,
     /// Loses what they send to the `others` if `outward`, and what the others send them if `inward`.
     Cut {
@@ -184,6 +190,7 @@ impl Faults {
                 return tracing::info!("{} ms: a trap at {:?}", world.now_ms, world.trap);
             }
             FaultKind::Pause => Ailment::Paused,
+            FaultKind::Stall => Ailment::Stalled { one_in: dice.pick(&[5, 30, 200]) },
             FaultKind::FullDisk => {
                 nodes.retain(|id| !id.is_gateway() && !world.spared.contains(&id.group));
                 Ailment::FailingDisk
@@ -324,6 +331,9 @@ impl Fault {
         match self.ailment {
             Ailment::Down => conditions.is_down = true,
             Ailment::Paused => conditions.is_paused = true,
+            Ailment::Stalled { one_in } => {
+                conditions.stall = Some(LongStall { one_in, until_ms: self.until_ms })
+            }
             Ailment::FailingDisk => conditions.is_disk_failing = true,
             Ailment::Cut { ref others, outward, .. } => {
                 conditions.cut_from.extend(others.iter().filter(|_| outward))

@@ -8,7 +8,7 @@
 //! | `plan` | draws the network's shape, timings and policies, the traffic, and which faults are on |
 //! | `world` | delivers messages, runs jobs and wakes processes, one millisecond at a time |
 //! | `clients` | send, cancel, wait and read through the gateways' API, and keep the record |
-//! | `faults` | crashes, power loss, pauses, cuts, bad links, bad disks, clock jumps and vetoes |
+//! | `faults` | crashes, power loss, pauses, long stalls, cuts, bad links, bad disks, clock jumps and vetoes |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
 //! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts and overrides; some nodes miss a change, and old machines come back |
@@ -20,8 +20,8 @@
 //! | `story` | the same world with no dice for faults or traffic, for a test that sets one story up by hand |
 //!
 //! Outside a disaster, no more disks are harmed at once than a group can do without. Nothing else is held back: any
-//! number of nodes may be down, frozen or cut off. A process takes no simulated time over its own
-//! work, so the simulator says nothing about capacity.
+//! number of nodes may be down, frozen or cut off. A process stalls at random within its turns, but
+//! takes no longer over more work, so the simulator says nothing about capacity.
 
 mod bundle_waits;
 mod clients;

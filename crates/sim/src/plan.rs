@@ -1,6 +1,6 @@
 //! What a seed draws before its run begins: the network, its policies, the traffic and the faults.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
 use clap::ValueEnum;
 use sb_execution::size::COUNTER_BYTES;
@@ -45,6 +45,10 @@ pub struct Focus {
     /// fails too. Without this every death is silent, which costs more time.
     #[arg(long)]
     pub hang_ups: bool,
+    /// Have every process stall for a few milliseconds before one call on its host in so many, instead of
+    /// as often as a seed draws.
+    #[arg(long)]
+    pub stall_one_in: Option<NonZero<u64>>,
     /// Give every seed clocks that are far off, or a week with every machine off, as one in twenty has anyway.
     #[arg(long)]
     pub wrong_clocks: bool,
@@ -77,6 +81,8 @@ pub(crate) struct Plan {
     pub(crate) has_tiny_files: bool,
     /// The longest that a healthy disk takes over a job.
     pub(crate) disk_ms: u64,
+    /// Every process stalls briefly before one call on its host in so many.
+    pub(crate) short_stalls_one_in: Option<u64>,
     /// For how long there are traffic and faults.
     pub(crate) storm_ms: u64,
     pub(crate) transactions_per_s: u64,
@@ -135,10 +141,11 @@ impl Plan {
             wallets,
             has_tiny_files: dice.percent(85),
             disk_ms: dice.pick(&[1, 3, 10]),
+            short_stalls_one_in: None,
             storm_ms: dice.within(10_000..=22_000),
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
-            faults: dice.some_of(kinds.copied(), share_of_faults),
+            faults: dice.some_of(kinds.copied().filter(|&kind| kind != FaultKind::Stall), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
             episode: None,
@@ -149,6 +156,7 @@ impl Plan {
                 .map(|_| dice.pick(&Change::value_variants()[..=Change::Override as usize]))
                 .collect(),
         }
+        .with_stalls(focus)
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
@@ -164,6 +172,7 @@ impl Plan {
             policies: BTreeMap::new(),
             has_tiny_files: false,
             disk_ms: 2,
+            short_stalls_one_in: None,
             storm_ms: 0,
             transactions_per_s: 0,
             singles_percent: 0,
@@ -175,6 +184,19 @@ impl Plan {
             liar: None,
             has_disaster: false,
         }
+    }
+
+    /// They have dice of their own, so that a seed keeps the rest of its plan. One that is run as it was
+    /// found before there were stalls has none.
+    fn with_stalls(mut self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "plan of stalls");
+        if focus.fault_kinds.is_none_or(|kinds| kinds > FaultKind::Stall as usize) {
+            self.short_stalls_one_in = dice.pick(&[None, Some(2000), Some(500), Some(200), Some(100)]);
+            if !self.faults.is_empty() && dice.percent(50) {
+                self.faults.push(FaultKind::Stall);
+            }
+        }
+        Self { short_stalls_one_in: focus.stall_one_in.map(u64::from).or(self.short_stalls_one_in), ..self }
     }
 
     /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.
@@ -258,6 +280,9 @@ impl fmt::Display for Plan {
         write!(f, "{openness}, state cap {} bytes; ", self.genesis.state_cap_bytes)?;
         write!(f, "{} tx/s for {} ms; ", self.transactions_per_s, self.storm_ms)?;
         write!(f, "{:?} every {} ms; changes {:?}", self.faults, self.fault_gap_ms, self.changes)?;
+        self.short_stalls_one_in
+            .iter()
+            .try_for_each(|calls| write!(f, "; a short stall in {calls} calls"))?;
         self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))?;
         self.liar.iter().try_for_each(|liar| write!(f, "; {liar}"))
     }

@@ -189,6 +189,11 @@ impl Story {
         self.world.move_clock(id, by_ms);
     }
 
+    /// From now on, every process stalls for a few milliseconds before one call on its host in `calls`.
+    pub fn stall_one_in(&mut self, calls: u64) {
+        self.world.short_stalls_one_in = Some(calls);
+    }
+
     /// From now on, loses what `loses` picks by the time, the sender, the receiver and the message. It is
     /// shown no message for Raft's own traffic. It replaces the last such rule.
     pub fn lose(&mut self, loses: impl FnMut(u64, NodeId, NodeId, Option<&Message>) -> bool + 'static) {

@@ -78,8 +78,7 @@ impl World {
         let place = self.places[&id];
         let node = &mut self.nodes[place];
         let before = mem::replace(&mut node.conditions, conditions);
-        let Conditions { is_targeted, is_down, is_paused, is_disk_failing, not_now_percent, .. } =
-            node.conditions;
+        let Conditions { is_targeted, is_down, is_disk_failing, not_now_percent, .. } = node.conditions;
         match (before.is_disk_failing, is_disk_failing) {
             (false, true) => node.disk.fail_after(self.dice.mostly_small(40)),
             // The process may have yet to hear of a failure, and must not outlive it.
@@ -93,8 +92,10 @@ impl World {
             self.start(place);
         }
         let node = &mut self.nodes[place];
+        // The healing cannot cut a stall short.
+        let free_ms = node.busy_until_ms().filter(|_| before.stall.is_some()).unwrap_or(self.now_ms);
         let Some(running) = &mut node.running else { return };
-        node.undisturbed_since_ms = node.undisturbed_since_ms.or(Some(self.now_ms)).filter(|_| !is_targeted);
+        node.undisturbed_since_ms = node.undisturbed_since_ms.or(Some(free_ms)).filter(|_| !is_targeted);
         if let Role::Ledger(ledger) = &mut running.role {
             let mut policy = self.plan.policy(id.group);
             if not_now_percent > 0 {
@@ -102,15 +103,7 @@ impl World {
             }
             ledger.settings_mut().policy = Box::new(policy);
         }
-        if !is_paused {
-            // Ahead of all that is queued, so that each lane's jobs keep their order.
-            let (life, due) = (node.life, self.queue.entry(self.now_ms).or_default());
-            running
-                .deferred
-                .drain(..)
-                .rev()
-                .for_each(|input| due.push_front(super::Event { place, life, input }));
-        }
+        self.release_deferred(place);
     }
 
     fn replace_failed_disk(&mut self, id: NodeId) {
@@ -127,10 +120,18 @@ impl World {
         node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
         let (plan, identity, disk) = (self.plan.clone(), (node.id, node.file.clone()), node.disk.clone());
-        let started = Role::start(&mut self.host(place, booted_ms), &plan, identity, disk).map(|role| {
+        let started = self.host(place, booted_ms).take(|host| Role::start(host, &plan, identity, disk));
+        let started = started.map(|role| {
             let (jobs, lanes_free_ms, deferred) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-            self.nodes[place].running =
-                Some(Running { role, booted_ms, wake_ms: u64::MAX, jobs, lanes_free_ms, deferred });
+            self.nodes[place].running = Some(Running {
+                role,
+                booted_ms,
+                wake_ms: u64::MAX,
+                jobs,
+                lanes_free_ms,
+                busy: None,
+                deferred,
+            });
         });
         self.conclude(place, started);
         self.wake(place, self.now_ms);
@@ -216,7 +217,7 @@ impl World {
     /// Gives a replica an operator's command, and says whether it took it.
     pub(crate) fn operate(&mut self, id: NodeId, operation: Operation) -> bool {
         let place = self.places[&id];
-        if self.nodes[place].conditions.is_paused {
+        if self.nodes[place].conditions.is_paused || self.nodes[place].busy_until_ms().is_some() {
             return false;
         }
         let answer = self.turn(place, |role, host| Ok(role.operate(host, operation)));

@@ -3,6 +3,7 @@
 mod control;
 mod node;
 mod role;
+mod stalls;
 mod turn;
 
 use std::{
@@ -18,8 +19,13 @@ use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
 use sb_protocol::{BuilderInfo, Name, Network, NodeId, wire};
 use sb_service::Message;
+pub(crate) use stalls::LongStall;
 
-use self::turn::{Effects, Turn};
+use self::{
+    node::Running,
+    stalls::Stalls,
+    turn::{Effects, Outbox, Turn},
+};
 use crate::{
     Breach, Check, Plan,
     dice::Dice,
@@ -34,6 +40,8 @@ const MAX_EVENTS_PER_MS: usize = 200_000;
 /// What can reach a process.
 enum Input {
     Wake,
+    /// The end of a turn that has stalled.
+    Resume,
     Message(NodeId, Channel, Bytes),
     HangUp(NodeId),
     Job(u64),
@@ -82,6 +90,8 @@ pub(crate) struct World {
     pub(crate) changing: BTreeSet<Name>,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
+    /// Every process stalls briefly before one call on its host in so many.
+    pub(crate) short_stalls_one_in: Option<u64>,
     pub(crate) reached: BTreeMap<Point, u64>,
     pub(crate) breaches: Vec<Breach>,
     /// Covers every message delivered: when, to whom, and its bytes.
@@ -92,6 +102,7 @@ pub(crate) struct World {
     jobs_spawned: u64,
     effects: Effects,
     dice: Dice,
+    stall_dice: Dice,
 }
 
 impl World {
@@ -110,6 +121,7 @@ impl World {
             changing: BTreeSet::new(),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
             loses: None,
+            short_stalls_one_in: plan.short_stalls_one_in,
             reached: BTreeMap::new(),
             breaches: Vec::new(),
             trace: crc32fast::Hasher::new(),
@@ -119,6 +131,7 @@ impl World {
             jobs_spawned: 0,
             effects: Effects::default(),
             dice: Dice::new(plan.seed, "world"),
+            stall_dice: Dice::new(plan.seed, "stalls"),
             plan,
         };
         world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
@@ -165,7 +178,10 @@ impl World {
         let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_let_in) else { return };
         match input {
             Input::Wake if running.wake_ms > self.now_ms => return,
-            input if node.conditions.is_paused => return running.deferred.push(input),
+            Input::Resume => return self.resume(place),
+            input if node.conditions.is_paused || running.busy.is_some() => {
+                return running.deferred.push(input);
+            }
             Input::Wake => return self.advance(place),
             Input::Message(from, channel, message) => {
                 tracing::trace!("{} ms: {from} to {}: {}", self.now_ms, node.id, describe(channel, &message));
@@ -201,14 +217,35 @@ impl World {
 
     fn advance(&mut self, place: usize) {
         let Some(uptime_ms) = self.turn(place, |role, host| role.process().advance(host)) else { return };
-        let node = &mut self.nodes[place];
-        let running = node.running.as_mut().expect("it has survived its turn");
-        if let Role::Gateway(gateway) = &mut running.role {
-            self.news.extend(gateway.take_outputs().into_iter().map(|it| (node.id.number, News::Output(it))));
-        }
+        self.answer_clients(place);
+        let running = self.nodes[place].running.as_mut().expect("it has survived its turn");
         running.wake_ms = u64::MAX;
         let wait_ms = uptime_ms.saturating_sub(self.now_ms.wrapping_sub(running.booted_ms));
         self.wake(place, self.now_ms.saturating_add(wait_ms.max(1)));
+    }
+
+    fn answer_clients(&mut self, place: usize) {
+        let node = &mut self.nodes[place];
+        if let Some(Running { role: Role::Gateway(gateway), busy: None, .. }) = &mut node.running {
+            self.news.extend(gateway.take_outputs().into_iter().map(|it| (node.id.number, News::Output(it))));
+        }
+    }
+
+    /// Ends a turn that has stalled.
+    fn resume(&mut self, place: usize) {
+        let busy = self.nodes[place].running.as_mut().and_then(|running| running.busy.take());
+        self.carry_out(place, &mut busy.expect("a stall ends once").1);
+        self.answer_clients(place);
+        self.release_deferred(place);
+    }
+
+    /// Queues what a process has had to wait for, ahead of all else, so that each lane's jobs keep their order.
+    fn release_deferred(&mut self, place: usize) {
+        let node = &mut self.nodes[place];
+        if let Some(running) = node.running.as_mut().filter(|_| !node.conditions.is_paused) {
+            let (life, due) = (node.life, self.queue.entry(self.now_ms).or_default());
+            running.deferred.drain(..).rev().for_each(|input| due.push_front(Event { place, life, input }));
+        }
     }
 
     /// Calls into a running process, and carries out what it did. `None` if it did not survive.
@@ -218,7 +255,7 @@ impl World {
         act: impl FnOnce(&mut Role, &mut dyn Host) -> Result<T, Fatal>,
     ) -> Option<T> {
         let mut running = self.nodes[place].running.take()?;
-        let result = act(&mut running.role, &mut self.host(place, running.booted_ms));
+        let result = self.host(place, running.booted_ms).take(|host| act(&mut running.role, host));
         self.nodes[place].running = Some(running);
         self.conclude(place, result)
     }
@@ -229,6 +266,12 @@ impl World {
             uptime_ms: self.now_ms.wrapping_sub(booted_ms),
             wall_ms: (EPOCH_MS + self.now_ms)
                 .saturating_add_signed(node.clock_error_ms + node.conditions.skew_ms),
+            stalls: Stalls::new(
+                self.now_ms,
+                self.short_stalls_one_in,
+                &node.conditions,
+                &mut self.stall_dice,
+            ),
             dice: &mut self.dice,
             disk: &node.disk,
             trap: self
@@ -244,18 +287,12 @@ impl World {
             tracing::debug!("{} ms: {id} {}", self.now_ms, point.name());
             *self.reached.entry(point).or_default() += 1;
         }
-        effects
-            .messages
-            .drain(..)
-            .for_each(|(to, channel, bytes)| self.send(place, Letter { from: id, to, channel, bytes }));
-        for (lane, job) in effects.jobs.drain(..) {
-            let node = &mut self.nodes[place];
-            if let Some(running) = &mut node.running {
-                self.jobs_spawned += 1;
-                running.jobs.insert(self.jobs_spawned, (lane, job));
-                let at_ms = node.finish_ms(lane, self.now_ms, self.plan.disk_ms, &mut self.dice);
-                self.schedule(at_ms, place, Input::Job(self.jobs_spawned));
-            }
+        self.carry_out(place, &mut effects.before_stall);
+        let (until_ms, outbox) = (self.now_ms + effects.stalled_ms, mem::take(&mut effects.after_stall));
+        if let Some(running) = self.nodes[place].running.as_mut().filter(|_| until_ms > self.now_ms) {
+            tracing::trace!("{} ms: {id} stalls until {until_ms} ms", self.now_ms);
+            running.busy = Some((until_ms, outbox));
+            self.schedule(until_ms, place, Input::Resume);
         }
         let sprung = effects.sprung.take();
         self.effects = effects;
@@ -270,6 +307,23 @@ impl World {
         }
         self.stop(id);
         None
+    }
+
+    fn carry_out(&mut self, place: usize, outbox: &mut Outbox) {
+        let id = self.nodes[place].id;
+        outbox
+            .messages
+            .drain(..)
+            .for_each(|(to, channel, bytes)| self.send(place, Letter { from: id, to, channel, bytes }));
+        for (lane, job) in outbox.jobs.drain(..) {
+            let node = &mut self.nodes[place];
+            if let Some(running) = &mut node.running {
+                self.jobs_spawned += 1;
+                running.jobs.insert(self.jobs_spawned, (lane, job));
+                let at_ms = node.finish_ms(lane, self.now_ms, self.plan.disk_ms, &mut self.dice);
+                self.schedule(at_ms, place, Input::Job(self.jobs_spawned));
+            }
+        }
     }
 
     /// Takes what a process sends.

@@ -10,7 +10,7 @@ use sb_protocol::{Network, NodeId};
 use sb_replica::ReplicaStatus;
 use sb_service::Configuration;
 
-use super::{Input, Role};
+use super::{Input, LongStall, Role, turn::Outbox};
 use crate::dice::Dice;
 
 /// What the present faults do to one node. The default is a healthy one.
@@ -20,6 +20,7 @@ pub(crate) struct Conditions {
     pub(crate) is_targeted: bool,
     pub(crate) is_down: bool,
     pub(crate) is_paused: bool,
+    pub(crate) stall: Option<LongStall>,
     pub(crate) is_disk_failing: bool,
     /// The nodes to which all that it sends is lost.
     pub(crate) cut_from: BTreeSet<NodeId>,
@@ -65,7 +66,9 @@ pub(super) struct Running {
     pub(super) jobs: BTreeMap<u64, (Lane, Job)>,
     /// When each serial lane will have done all that it has.
     pub(super) lanes_free_ms: BTreeMap<Lane, u64>,
-    /// What has come during a pause.
+    /// If its turn has stalled, when that ends, and what it has done after the stall.
+    pub(super) busy: Option<(u64, Outbox)>,
+    /// What has come during a pause or a stall.
     pub(super) deferred: Vec<Input>,
 }
 
@@ -81,6 +84,11 @@ impl Node {
     /// The revision by which it finds its peers and lets them in.
     pub(super) fn routed_by(&self) -> &Network {
         &self.role().and_then(Role::newest).unwrap_or(&self.file).network
+    }
+
+    /// When its present turn ends, if that has stalled.
+    pub(super) fn busy_until_ms(&self) -> Option<u64> {
+        Some(self.running.as_ref()?.busy.as_ref()?.0)
     }
 
     /// When a job that is spawned now will be done.

@@ -3,11 +3,14 @@
 use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point};
 use sb_protocol::NodeId;
 
+use super::stalls::Stalls;
 use crate::dice::Dice;
 
 pub(super) struct Turn<'a> {
+    /// The clocks as the turn begins.
     pub(super) uptime_ms: u64,
     pub(super) wall_ms: u64,
+    pub(super) stalls: Stalls<'a>,
     pub(super) dice: &'a mut Dice,
     pub(super) disk: &'a MemoryDisk,
     /// The point at which the process is to die.
@@ -15,11 +18,21 @@ pub(super) struct Turn<'a> {
     pub(super) effects: &'a mut Effects,
 }
 
+/// What a process has sent and spawned.
+#[derive(Default)]
+pub(super) struct Outbox {
+    pub(super) messages: Vec<(NodeId, Channel, Bytes)>,
+    pub(super) jobs: Vec<(Lane, Job)>,
+}
+
 /// What a process did in its turn.
 #[derive(Default)]
 pub(super) struct Effects {
-    pub(super) messages: Vec<(NodeId, Channel, Bytes)>,
-    pub(super) jobs: Vec<(Lane, Job)>,
+    pub(super) before_stall: Outbox,
+    /// This takes effect when the turn ends, and never if the process is killed before.
+    pub(super) after_stall: Outbox,
+    /// How long the turn took.
+    pub(super) stalled_ms: u64,
     pub(super) points: Vec<Point>,
     /// The disk as it was when the trap sprang. The call runs on, but nothing after that counts.
     pub(super) sprung: Option<MemoryDisk>,
@@ -29,15 +42,29 @@ impl Turn<'_> {
     fn is_alive(&self) -> bool {
         self.effects.sprung.is_none()
     }
+
+    fn outbox(&mut self) -> &mut Outbox {
+        match self.stalls.before_call() {
+            0 => &mut self.effects.before_stall,
+            _ => &mut self.effects.after_stall,
+        }
+    }
+
+    /// Lets `act` call on this host, and notes how long that took.
+    pub(super) fn take<T>(mut self, act: impl FnOnce(&mut dyn Host) -> T) -> T {
+        let result = act(&mut self);
+        self.effects.stalled_ms = self.stalls.lost_ms();
+        result
+    }
 }
 
 impl Host for Turn<'_> {
     fn uptime_ms(&self) -> u64 {
-        self.uptime_ms
+        self.uptime_ms + self.stalls.before_call()
     }
 
     fn wall_ms(&self) -> u64 {
-        self.wall_ms
+        self.wall_ms + self.stalls.before_call()
     }
 
     fn random(&mut self) -> u64 {
@@ -46,13 +73,13 @@ impl Host for Turn<'_> {
 
     fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
         if self.is_alive() {
-            self.effects.messages.push((to, channel, message));
+            self.outbox().messages.push((to, channel, message));
         }
     }
 
     fn spawn(&mut self, lane: Lane, job: Job) {
         if self.is_alive() {
-            self.effects.jobs.push((lane, job));
+            self.outbox().jobs.push((lane, job));
         }
     }
 
