@@ -301,3 +301,41 @@ fn missed_slot(plan: &Plan, blocks: &[Block]) -> Option<Breach> {
     let Header { ledger, slot, .. } = pair[0].seal.header;
     Some(Breach { check: Check::EverySlot, detail: format!("{ledger} has no block in slot {}", slot + 1) })
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::{Hash, Name, SignedHeader};
+
+    use super::*;
+    use crate::LiarRole;
+
+    /// Whether a gap is found between two blocks that are so far apart in their numbers and their time.
+    fn is_missed(liar: LiarRole, slots: u64, seconds: u64) -> bool {
+        let plan = Plan::draw(0, &Focus { liar: Some(liar), delay_ms: Some(0), ..Focus::default() });
+        let block = |height, slots, seconds| {
+            let header = Header {
+                network: plan.network.name,
+                ledger: Name::new("payments-0"),
+                height,
+                slot: EPOCH_MS / 1000 + slots,
+                slot_offset: slots - seconds,
+                sealed_at_ms: EPOCH_MS + seconds * 1000 + 40,
+                parent: Hash::default(),
+                own: Hash::default(),
+                links: Vec::new(),
+                settled: Hash::default(),
+                effects: Hash::default(),
+            };
+            let seal = SignedHeader { hash: header.hash(), signature: Default::default(), header };
+            Block { seal, own: Vec::new(), linked: Vec::new() }
+        };
+        missed_slot(&plan, &[block(1, 0, 0), block(2, slots, seconds)]).is_some()
+    }
+
+    #[test]
+    fn slot_numbers_that_a_liar_made_skip_are_no_missed_slot() {
+        assert!(!is_missed(LiarRole::Ledger, 1000, 1), "only the numbers skip");
+        assert!(is_missed(LiarRole::Ledger, 1000, 2), "a second has no block");
+        assert!(is_missed(LiarRole::Nobody, 1000, 1), "nobody may renumber");
+    }
+}

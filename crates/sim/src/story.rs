@@ -87,10 +87,19 @@ impl Story {
         Self::of(Plan { policies: [(ledger, policy)].into(), ..Plan::calm(seed, network, genesis) })
     }
 
+    /// The same, but no time has passed yet.
+    pub fn found(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::new(Plan::calm(seed, network, genesis))
+    }
+
     pub(crate) fn of(plan: Plan) -> Self {
-        let mut story = Self { world: World::new(Arc::new(plan)), counter: 0, answers: BTreeMap::new() };
+        let mut story = Self::new(plan);
         story.wait_ms(START_MS);
         story
+    }
+
+    fn new(plan: Plan) -> Self {
+        Self { world: World::new(Arc::new(plan)), counter: 0, answers: BTreeMap::new() }
     }
 }
 

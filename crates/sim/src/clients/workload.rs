@@ -271,3 +271,23 @@ impl Workload {
 fn idle_step(ledger: &LedgerInfo, issuer: Address) -> Step {
     Step { to: NOBODY, ..Step::new(ledger.name, action::REVOKE, issuer) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Focus, world::EPOCH_MS};
+
+    #[test]
+    fn a_liar_that_flips_one_bit_cannot_mend_a_bad_signature() {
+        let plan = Arc::new(Plan::draw(0, &Focus::default()));
+        let (network, mut workload) = (plan.network.clone(), Workload::new(plan, "test"));
+        let mut transactions = std::iter::repeat_with(|| workload.next(&network, EPOCH_MS));
+        let (spoilt, _) = transactions.find(|(_, flaw)| *flaw == Some(Flaw::BadSignature)).expect("no end");
+        assert!(spoilt.bundle.check_form(&network).is_ok(), "only its signature is wrong");
+        for bit in 0..8 * spoilt.signatures[0].0.len() {
+            let mut altered = spoilt.clone();
+            altered.signatures[0].0[bit / 8] ^= 1 << (bit % 8);
+            assert!(altered.check(&network).is_err(), "flipping bit {bit} mends it");
+        }
+    }
+}

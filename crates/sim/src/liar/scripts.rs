@@ -220,3 +220,38 @@ pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) 
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::action::kind::PAYMENTS;
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_liar_that_relents_repeats_what_its_instalment_decided_and_voids_the_rest() {
+        let network = Story::network(&[(PAYMENTS, 0)]);
+        let (group, ledger, slot) = (network.builders[0].name, network.ledgers[0].name, 7);
+        let (first, second) = (BundleId([1; 32]), BundleId([2; 32]));
+        let offer = Request::Offer { base: Base { slot, digest: root([first]) }, parts: vec![first, second] };
+        let instalment = Request::Settle(Certificate {
+            link: LinkId { slot, group },
+            ledger,
+            parts: vec![(first, Decision::Committed), (second, Decision::Open)],
+            votes: Vec::new(),
+            signature: Default::default(),
+        });
+        let mut scripts = Scripts::new(group);
+        for request in [offer, instalment] {
+            scripts.note_sent(&wire::encode(&Message::Call { serial: 0, request: Arc::new(request) }));
+        }
+
+        let decisions = |request| match request {
+            Request::Settle(certificate) => certificate.parts.iter().map(|part| part.1).collect::<Vec<_>>(),
+            other => panic!("{other:?} is no certificate"),
+        };
+        let sent: Vec<_> = scripts.void_all(&network, slot, ledger).into_iter().map(decisions).collect();
+        // A ledger that took the instalment refuses the first of these, and one that lost it takes it.
+        assert_eq!(sent, [[Decision::Void, Decision::Void], [Decision::Committed, Decision::Void]]);
+    }
+}

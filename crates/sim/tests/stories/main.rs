@@ -6,6 +6,8 @@ mod revisions;
 mod held;
 mod lost_decisions;
 mod outages;
+mod founding;
+mod lost_groups;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,
