@@ -4,6 +4,8 @@
 //! raises its offset to stay clear of numbers that it has used, and the others follow. Nothing but the
 //! numbers hangs on the offset: no group's time is ever moved by another's.
 
+use std::cell::Cell;
+
 use sb_protocol::slot_start_ms;
 
 use crate::{Context, Leader};
@@ -17,8 +19,8 @@ const MAX_OFFSET_PER_MS: u64 = 500;
 
 /// What a leader keeps of the time.
 pub(crate) struct LeaderClock {
-    /// The group's time, and the uptime at which it was taken.
-    taken: (u64, u64),
+    /// The last time that was taken from the replicas, and the uptime then.
+    taken: Cell<(u64, u64)>,
     /// How far ahead of the group's time the slots begin.
     shift_ms: i64,
     offset: u64,
@@ -29,27 +31,32 @@ pub(crate) struct LeaderClock {
 impl LeaderClock {
     /// Goes on from the time and the offset in the log.
     pub(crate) fn new(time_ms: u64, offset: u64, uptime_ms: u64) -> Self {
-        Self { taken: (time_ms, uptime_ms), shift_ms: 0, offset, coming: (0, 0) }
+        Self { taken: Cell::new((time_ms, uptime_ms)), shift_ms: 0, offset, coming: (0, 0) }
     }
 }
 
 impl<L: Leader> Context<'_, L> {
-    /// The group's time. It goes back only between two turns of [`Leader::advance`].
+    /// The group's time. It goes back only between two turns of [`Leader::advance`], in a step that is logged.
     pub fn time_ms(&self) -> u64 {
-        let (time_ms, at_ms) = self.office.clock.taken;
-        self.replica.time_ms(self.host).max(time_ms + (self.host.uptime_ms() - at_ms) * 19 / 20)
+        let now_ms = self.host.uptime_ms();
+        let (time_ms, at_ms) = self.office.clock.taken.get();
+        let (agreed_ms, slowed_ms) = (self.replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
+        // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.
+        if agreed_ms >= slowed_ms {
+            self.office.clock.taken.set((agreed_ms, now_ms));
+        }
+        agreed_ms.max(slowed_ms)
     }
 
-    /// Takes the replicas' time, unless it is running slow to meet that.
+    /// Steps back to the replicas' time, if that is too far behind to be met by running slow.
     pub(crate) fn keep_time(&mut self) {
-        let agreed_ms = self.replica.time_ms(self.host);
-        let ahead_ms = self.time_ms().saturating_sub(agreed_ms);
+        self.office.clock.offset = self.slot_offset();
+        let (time_ms, now_ms) = (self.time_ms(), self.host.uptime_ms());
+        let agreed_ms = self.replica.time_at(now_ms);
+        let ahead_ms = time_ms.saturating_sub(agreed_ms);
         if ahead_ms > MAX_SLOWED_MS {
             tracing::warn!(by_ms = ahead_ms, "the group's time goes back to its replicas' clocks");
-        }
-        self.office.clock.offset = self.slot_offset();
-        if ahead_ms == 0 || ahead_ms > MAX_SLOWED_MS {
-            self.office.clock.taken = (agreed_ms, self.host.uptime_ms());
+            self.office.clock.taken.set((agreed_ms, now_ms));
         }
     }
 

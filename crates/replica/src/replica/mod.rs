@@ -303,8 +303,12 @@ impl<M: Machine> Replica<M> {
 
     /// The group's time (rule 8), in Unix ms. It may step back a little, as when a sample arrives.
     pub fn time_ms(&self, host: &dyn Host) -> u64 {
-        let now_ms = host.uptime_ms();
-        now_ms.saturating_add_signed(self.consensus.group_offset_ms(now_ms))
+        self.time_at(host.uptime_ms())
+    }
+
+    /// The same, at an uptime that has just been read.
+    pub fn time_at(&self, uptime_ms: u64) -> u64 {
+        uptime_ms.saturating_add_signed(self.consensus.group_offset_ms(uptime_ms))
     }
 
     /// Begins a checkpoint if one is due. Call it at a quiet moment of each slot, on every replica.
@@ -338,7 +342,8 @@ impl<M: Machine> Replica<M> {
             waiting_for: status::waiting_for(consensus, local, self.keeper.bytes_to_fetch()),
             disputed_by: consensus.disputed_by(),
             stoppage: consensus.stoppage().cloned(),
-            leading: self.is_leading(),
+            // A message may have moved it on to its successor's term since the last poll.
+            leading: self.tenure.as_ref().is_some_and(|tenure| consensus.opening() == Some(tenure.opening)),
             leader: self.leader(),
             term: self.term(),
             members: status::members(consensus, self.config.id.number, now_ms),

@@ -8,6 +8,7 @@ mod lost_decisions;
 mod outages;
 mod founding;
 mod lost_groups;
+mod stalls;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,
