@@ -22,7 +22,7 @@ use sb_service::Message;
 use crate::{
     Plan,
     plan::{builder_info, ledger_info},
-    world::{Conditions, EPOCH_MS, News, World},
+    world::{Conditions, EPOCH_MS, LongStall, News, World},
 };
 
 /// Long enough for new groups to elect leaders, and for their callers to find them.
@@ -201,6 +201,12 @@ impl Story {
     /// From now on, every process stalls for a few milliseconds before one call on its host in `calls`.
     pub fn stall_one_in(&mut self, calls: u64) {
         self.world.short_stalls_one_in = Some(calls);
+    }
+
+    /// Freezes a process in the middle of its next turn, until `duration_ms` from now.
+    pub fn stall_for(&mut self, id: NodeId, duration_ms: u64) {
+        let stall = LongStall { one_in: 1, until_ms: self.now_ms() + duration_ms };
+        self.change_conditions(id, |it| it.stall = Some(stall));
     }
 
     /// From now on, loses what `loses` picks by the time, the sender, the receiver and the message. It is

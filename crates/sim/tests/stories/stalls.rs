@@ -3,21 +3,15 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use sb_protocol::Network;
-use sb_replica::Operation;
 use sb_service::Message;
 use sb_sim::Story;
 
 use crate::{CASH, CASH_AND_TICKETS, genesis};
 
-fn stalling(network: Network, one_in: u64) -> Story {
-    let mut story = Story::start(0, network, genesis(2, 100));
-    story.stall_one_in(one_in);
-    story
-}
-
 #[test]
 fn a_replicas_status_can_be_read_after_a_turn_that_stalled_as_it_adjusted_its_clock() {
-    let mut story = stalling(Story::network(&CASH_AND_TICKETS), 4);
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
+    story.stall_one_in(4);
     for _ in 0..20_000 {
         story.wait_ms(1);
         for id in story.members(CASH) {
@@ -29,20 +23,20 @@ fn a_replicas_status_can_be_read_after_a_turn_that_stalled_as_it_adjusted_its_cl
 
 #[test]
 fn a_deposed_leader_never_says_that_it_leads_its_successors_term() {
-    let mut story = stalling(Story::network(&CASH_AND_TICKETS), 10);
-    let mut leaders = BTreeMap::new();
-    while leaders.len() < 50 {
-        if story.now_ms().is_multiple_of(300) {
-            let leader = story.leader(CASH);
-            story.operate(leader, Operation::HandOver(None));
-        }
-        story.wait_ms(1);
-        let statuses = story.members(CASH).into_iter().filter_map(|id| story.replica(id));
-        for status in statuses.filter(|status| status.leading) {
-            assert_eq!(*leaders.entry(status.term).or_insert(status.id), status.id, "term {}", status.term);
-        }
-        assert!(story.now_ms() < 300_000, "the lead is handed over");
-    }
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
+    let deposed = story.leader(CASH);
+    let term = story.replica(deposed).expect("it runs").term;
+    story.stall_for(deposed, 2000);
+    story.wait_ms(1999);
+    assert_ne!(story.leader(CASH), deposed);
+
+    // It now takes a while over the messages that have piled up, and only then acts on them.
+    story.stall_one_in(1);
+    story.wait_for("it to step down", |story| {
+        let status = story.replica(deposed).expect("it runs");
+        assert!(!status.leading || status.term == term, "it says that it leads term {}", status.term);
+        !status.leading
+    });
 }
 
 #[test]
