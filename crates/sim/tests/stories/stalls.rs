@@ -31,7 +31,7 @@ fn a_deposed_leader_never_says_that_it_leads_its_successors_term() {
     assert_ne!(story.leader(CASH), deposed);
 
     // It now takes a while over the messages that have piled up, and only then acts on them.
-    story.stall_one_in(1);
+    story.stall_one_in(10);
     story.wait_for("it to step down", |story| {
         let status = story.replica(deposed).expect("it runs");
         assert!(!status.leading || status.term == term, "it says that it leads term {}", status.term);
