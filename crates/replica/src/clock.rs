@@ -76,8 +76,10 @@ pub(crate) fn median(mut offsets_ms: Vec<i64>, agreed_ms: Option<i64>) -> Option
     middle.iter().copied().min_by_key(|offset_ms| agreed_ms.map(|it| it.abs_diff(*offset_ms)))
 }
 
+/// A stall between the two readings makes the offset too low by its length, so this takes the higher of two.
 fn wall_offset_ms(host: &dyn Host) -> i64 {
-    host.wall_ms() as i64 - host.uptime_ms() as i64
+    let read = || host.wall_ms() as i64 - host.uptime_ms() as i64;
+    read().max(read())
 }
 
 #[cfg(test)]

@@ -203,9 +203,9 @@ impl Story {
         self.world.short_stalls_one_in = Some(calls);
     }
 
-    /// Freezes a process in the middle of its next turn, until `duration_ms` from now.
-    pub fn stall_for(&mut self, id: NodeId, duration_ms: u64) {
-        let stall = LongStall { one_in: 1, until_ms: self.now_ms() + duration_ms };
+    /// Freezes a process before one call on its host in `one_in`, until `duration_ms` from now.
+    pub fn stall_for(&mut self, id: NodeId, one_in: u64, duration_ms: u64) {
+        let stall = LongStall { one_in, until_ms: self.now_ms() + duration_ms };
         self.change_conditions(id, |it| it.stall = Some(stall));
     }
 

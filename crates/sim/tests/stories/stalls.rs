@@ -26,7 +26,7 @@ fn a_deposed_leader_never_says_that_it_leads_its_successors_term() {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
     let deposed = story.leader(CASH);
     let term = story.replica(deposed).expect("it runs").term;
-    story.stall_for(deposed, 2000);
+    story.stall_for(deposed, 1, 2000);
     story.wait_ms(1999);
     assert_ne!(story.leader(CASH), deposed);
 
@@ -57,4 +57,27 @@ fn a_leaders_time_never_falls_while_all_clocks_are_right() {
     });
     story.wait_ms(120_000);
     assert!(latest_ms.borrow().len() >= ledgers.len());
+}
+
+#[test]
+fn a_replica_that_stalls_as_it_starts_has_the_right_time() {
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
+    let replicas = story.members(CASH);
+    // Enough starts for a stall to fall between each two of the first calls.
+    for _ in 0..50 {
+        for &id in &replicas {
+            story.kill(id);
+            story.stall_for(id, 5, 1500);
+            story.boot(id);
+        }
+        story.wait_ms(2500);
+        for status in replicas.iter().filter_map(|&id| story.replica(id)) {
+            let ahead_ms = status.clock_ahead_of_group_ms + status.group_ahead_of_wall_ms;
+            assert!(
+                ahead_ms.abs() < 100,
+                "the time of {} is {ahead_ms} ms ahead of its wall clock",
+                status.id
+            );
+        }
+    }
 }
