@@ -15,9 +15,10 @@ use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
     feeds::Feeds,
     group::Group,
-    inquiries::{Computed, Inquiry, Place},
+    inquiries::{Computed, Inquiry},
     outcomes::Waits,
     plans,
+    reads::Read,
     senders::Senders,
     sends::{Sending, Slip},
     wait_counts::WaitCounts,
@@ -39,7 +40,7 @@ pub struct GatewayConfig {
 pub(crate) enum Purpose {
     Save(Vec<Slip>),
     Watch(Question),
-    Inquiry(Place),
+    Inquiry(Read),
 }
 
 /// A gateway.
@@ -225,7 +226,7 @@ impl Gateway {
         match why {
             Purpose::Save(slips) => self.saved(group, slips, response, unsure),
             Purpose::Watch(question) => self.watched(host, group, &question, response),
-            Purpose::Inquiry(place) => self.inquired(host, group, place, response),
+            Purpose::Inquiry(read) => self.inquired(host, group, read, response),
         }
     }
 

@@ -3,7 +3,7 @@
 use sb_protocol::Network;
 
 use crate::{
-    Seed, backlog::Backlog, inquiries::Reads, outcomes::HeightWait, probation::Probation, reach::Reach,
+    Seed, backlog::Backlog, outcomes::HeightWait, probation::Probation, reach::Reach, reads::Reads,
     sends::Batch, shares::Shares, watches::Watches,
 };
 

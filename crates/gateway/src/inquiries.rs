@@ -1,35 +1,17 @@
 //! Carries out [`Plan`]s.
 
-use std::net::IpAddr;
-
 use sb_client::{ApiError, api::Reply};
 use sb_host::{Host, Lane, Point};
 use sb_protocol::Name;
-use sb_service::{FairQueue, Request, Response, Trouble};
+use sb_service::{Response, Trouble};
 
 use crate::{
     CallId, Gateway, Origin,
     gateway::Purpose,
     group::Group,
     plans::{Heard, Plan, Sequel},
+    reads::{Question, Read, Topic},
 };
-
-/// The most reads that wait for their turn at one group. Beyond that, those with the longest wait ahead fail.
-const MAX_QUEUED: usize = 8_192;
-
-/// The reads of one group.
-#[derive(Default)]
-pub(crate) struct Reads {
-    queued: FairQueue<IpAddr, Queued>,
-    /// The cost of those that the leader has been asked and has not answered.
-    under_way: usize,
-}
-
-struct Queued {
-    request: Request,
-    place: Place,
-    deadline_ms: u64,
-}
 
 /// A plan that waits for leaders' answers.
 pub(crate) struct Inquiry {
@@ -43,7 +25,6 @@ pub(crate) struct Inquiry {
 pub(crate) struct Place {
     call: CallId,
     index: usize,
-    cost: usize,
 }
 
 /// What a gateway's job hands back.
@@ -70,8 +51,9 @@ impl Gateway {
                 for (index, (name, request)) in questions.into_iter().enumerate() {
                     let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
                     let cost = request.read_cost(host.wall_ms());
-                    let read = Queued { request, place: Place { call, index, cost }, deadline_ms };
-                    self.group(name).reads.queued.push(origin.address, origin.connection, cost, read);
+                    let topic = Topic::of(&request, self.sealed_height(name));
+                    let question = Question { request, topic, cost, deadline_ms };
+                    self.group(name).reads.push(origin, question, Place { call, index });
                 }
                 self.resume(host, call, inquiry);
             }
@@ -82,18 +64,12 @@ impl Gateway {
     pub(crate) fn send_reads(&mut self, host: &mut dyn Host) {
         let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
         for (&name, Group { reads, reach, .. }) in &mut self.groups {
-            let overdue = reads.queued.remove_where(|read| read.deadline_ms <= now_ms || reach.is_lost());
-            while reads.under_way < Request::READ_WINDOW
-                && let Some(read) = reads.queued.pop()
-            {
-                reads.under_way += read.place.cost;
-                sent.push((name, read));
-            }
-            let excess = std::iter::from_fn(|| reads.queued.pop_excess(MAX_QUEUED));
-            failed.extend(overdue.into_iter().chain(excess).map(|read| (name, read.place)));
+            let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
+            sent.extend(std::iter::from_fn(|| reads.start_next()).map(|started| (name, started)));
+            failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
         }
-        for (name, Queued { request, place, .. }) in sent {
-            self.ask(host, name, request, Purpose::Inquiry(place));
+        for (name, (request, read)) in sent {
+            self.ask(host, name, request, Purpose::Inquiry(read));
         }
         failed.into_iter().for_each(|(name, place)| self.take_answer(host, name, &place, None));
     }
@@ -102,11 +78,13 @@ impl Gateway {
         &mut self,
         host: &mut dyn Host,
         group: Name,
-        place: Place,
+        read: Read,
         response: Option<Response>,
     ) {
-        self.group(group).reads.under_way -= place.cost;
-        self.take_answer(host, group, &place, response);
+        let places = self.group(group).reads.finish(read);
+        for (response, place) in std::iter::repeat_n(response, places.len()).zip(places) {
+            self.take_answer(host, group, &place, response);
+        }
     }
 
     fn take_answer(&mut self, host: &mut dyn Host, group: Name, place: &Place, response: Option<Response>) {

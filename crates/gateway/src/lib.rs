@@ -19,6 +19,7 @@
 //!   whom nothing is known yet share one small window at each leader.
 //! - **No client takes all.** Waits are held for long, so each client has a share of the room for them.
 //!   Reads are brief, so they queue for a window at each leader, and clients take turns by their cost.
+//!   Those who ask for the same header or block, as a chain's subscribers do, share one read of it.
 
 mod backlog;
 mod feeds;
@@ -29,6 +30,7 @@ mod outcomes;
 mod plans;
 mod probation;
 mod reach;
+mod reads;
 mod senders;
 mod sends;
 mod shares;

@@ -252,7 +252,7 @@ impl Gateway {
         groups.iter().for_each(|&group| self.end_height_waits(group, |_| true, &Err(ApiError::Unavailable)));
     }
 
-    fn sealed_height(&self, ledger: Name) -> u64 {
+    pub(crate) fn sealed_height(&self, ledger: Name) -> u64 {
         self.caller.pulse(ledger).map_or(0, |pulse| pulse.height)
     }
 }

@@ -70,7 +70,10 @@ pub(super) fn block(
 
 pub(super) fn encoded_block(network: &Network, call: &GetEncodedBlock) -> Result<Plan, ApiError> {
     ask_ledger(network, call.ledger, Request::Block(BlockAt::Height(call.height)), |heard| match heard? {
-        Response::Block(bytes) => reply(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))),
+        // Many calls may share these bytes, and each gets a copy.
+        Response::Block(bytes) => {
+            Ok(Plan::Compute(Box::new(move || Ok(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))))))
+        }
         _ => Err(MISFIT),
     })
 }

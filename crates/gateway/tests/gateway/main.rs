@@ -9,3 +9,4 @@ mod reads;
 mod sends;
 mod sharing;
 mod stage;
+mod subscribers;

@@ -25,7 +25,7 @@ pub(super) struct Room {
     calls: Semaphore,
     /// For whole blocks and certificates, which are large though the requests for them are small.
     blocks: Semaphore,
-    /// For subscriptions to blocks or headers, each of which costs a read in every slot.
+    /// For subscriptions to blocks or headers, each of which costs two calls and a notification in every slot.
     followers: Semaphore,
 }
 
