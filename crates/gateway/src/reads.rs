@@ -9,7 +9,7 @@ use sb_service::{BlockAt, FairQueue, Request, Turn};
 
 use crate::{Origin, inquiries::Place};
 
-/// The most reads that wait for their turn at one group. Beyond that, those with the longest wait ahead fail.
+/// The most reads that wait for their turn at one group. Beyond that, the clients who have queued most lose their newest.
 const MAX_QUEUED: usize = 8_192;
 
 /// What several calls can share a read of.

@@ -1,6 +1,6 @@
 //! Weighted fair queueing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An item's place in a [`FairQueue`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,6 +17,8 @@ pub struct Turn {
 /// each of their items counts as many times as the party has flows waiting.
 pub struct FairQueue<P, T> {
     items: BTreeMap<Turn, Item<P, T>>,
+    /// The same items, by how much each party will have been served when their service starts.
+    starts: BTreeSet<(u64, Turn)>,
     /// Only those with something waiting.
     flows: BTreeMap<P, BTreeMap<u64, Flow>>,
     /// That of the last item served.
@@ -40,7 +42,7 @@ struct Flow {
 
 impl<P, T> Default for FairQueue<P, T> {
     fn default() -> Self {
-        Self { items: BTreeMap::new(), flows: BTreeMap::new(), finish: 0, pushed: 0 }
+        Self { items: BTreeMap::new(), starts: BTreeSet::new(), flows: BTreeMap::new(), finish: 0, pushed: 0 }
     }
 }
 
@@ -55,6 +57,7 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         self.pushed += 1;
         let turn = Turn { finish: own.finish, serial: self.pushed };
         self.items.insert(turn, Item { party, flow, start, value });
+        self.starts.insert((start, turn));
         turn
     }
 
@@ -65,9 +68,10 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
         self.remove(turn)
     }
 
-    /// Takes the item that would be served last, if more than `most` are waiting.
+    /// If more than `most` are waiting, takes the item with the most of its own flow's cost ahead of it.
+    /// Its own cost does not count, or a flood of cheap items would push out a flow's only one.
     pub fn pop_excess(&mut self, most: usize) -> Option<T> {
-        let (&turn, _) = self.items.last_key_value().filter(|_| self.items.len() > most)?;
+        let &(_, turn) = self.starts.last().filter(|_| self.items.len() > most)?;
         self.remove(turn)
     }
 
@@ -81,6 +85,7 @@ impl<P: Ord + Copy, T> FairQueue<P, T> {
     /// Takes out one item, unless it has left already.
     pub fn remove(&mut self, turn: Turn) -> Option<T> {
         let Item { party, flow, start, value } = self.items.remove(&turn)?;
+        self.starts.remove(&(start, turn));
         let flows = self.flows.get_mut(&party).expect("a waiting item's party");
         let own = flows.get_mut(&flow).expect("a waiting item's flow");
         own.waiting -= 1;

@@ -2,7 +2,7 @@
 
 use sb_client::{
     ApiError, Report,
-    api::{GetBalance, GetBlock, MAX_ITEMS, WaitForHeight, WaitForOutcome, WatchOutcomes},
+    api::{GetBalance, GetBlock, GetReceipt, MAX_ITEMS, WaitForHeight, WaitForOutcome, WatchOutcomes},
 };
 use sb_gateway::Origin;
 use sb_protocol::{BundleId, Status};
@@ -156,6 +156,19 @@ fn many_connections_from_one_address_read_no_more_than_one_from_another() {
     stage.origin = client(2, 2);
     stage.call(GetBlock { ledger: MONEY, height: 7 });
     assert!(reads_before(&mut stage, |request| matches!(request, Request::Block(BlockAt::Height(7)))) < 20);
+}
+
+#[test]
+fn a_full_queue_drops_the_reads_of_those_who_have_many_waiting_and_not_one_costly_read() {
+    let mut stage = Stage::new();
+    for read in 0..16_384 {
+        stage.origin = client(10 + read % 2_048, (read % 32) as u8);
+        stage.call(GetBalance { ledger: MONEY, account: ALICE });
+    }
+    stage.origin = client(2, 1);
+    let receipt = stage.call(GetReceipt { id: id_of(&payment(1)) });
+    assert_eq!(stage.answer(&receipt), None, "it was turned away");
+    reads_before(&mut stage, |request| matches!(request, Request::PartProof(_)));
 }
 
 #[test]
