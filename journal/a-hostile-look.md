@@ -70,6 +70,7 @@ The fixes were made side by side, and most of what failed afterwards lay between
 
 Six tests of real networks failed together once, while the machine's load average was about 250: transactions were not saved within 30 s. All six passed in each later run, apart from the
 simulator, as `scripts/test` now runs them. We take it for starvation, since signatures are checked at a low priority. **That was not shown**: 300 busy loops beside a small network on 8 cores delayed nothing past 1.6 s.
+A [later look](starved-machines.md) reproduced the failure.
 
 ## What an independent review of the changed checks left open
 
@@ -80,4 +81,4 @@ The mends of two false alarms excuse more than they should. No seed is known to 
   The time should also have to reach that date again, and a test should show a false `held` being caught.
 
 The review also noted that adding `Renumber` to the liar's plans changed how about 60% of the kept liar seeds replay, and that `more-attacks.toml` had lost its 500 connections from 32 addresses.
-Those are back. With all three floods of subscriptions the scenario **fails** `driver.receipts_failed`, with 97; every wait holds. That the floods take a gateway's connections is a guess.
+Those are back. With all three floods of subscriptions the scenario **fails** `driver.receipts_failed`, with 97; every wait holds. That the floods take a gateway's connections was a [wrong guess](shared-reads.md).
