@@ -65,10 +65,10 @@ impl Gateway {
     /// How it is doing.
     pub fn status(&self, host: &dyn Host) -> GatewayStatus {
         let groups = self.config.network.groups();
-        let revisions =
+        let mut revisions =
             self.groups.keys().filter_map(|&name| Some((name, self.caller.pulse(name)?.revision)));
         GatewayStatus {
-            behind: revisions.filter(|&(_, revision)| revision > self.config.network.revision).next_back(),
+            behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
             groups: self.groups.len(),
             leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
             counts: self.counts,

@@ -1,13 +1,13 @@
 //! Bugs that were found once, each kept as the story that brings it out.
 
 mod failover;
-mod replacements;
-mod revisions;
+mod founding;
 mod held;
 mod lost_decisions;
-mod outages;
-mod founding;
 mod lost_groups;
+mod outages;
+mod replacements;
+mod revisions;
 mod stalls;
 
 use sb_protocol::{
