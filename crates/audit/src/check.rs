@@ -22,7 +22,7 @@ pub struct Options {
     pub window_ms: Option<Range<u64>>,
     /// A group that has lied to the others, and whose own word is not in the record. What it has the
     /// power to break is excused: a builder group may leave its own bundles half applied, and a ledger
-    /// may leave out its own part of a bundle, or be blamed for a failure that never was.
+    /// may leave out its own part of a bundle, or have one of its own steps blamed for a failure that never was.
     pub liar: Option<Name>,
 }
 
@@ -106,12 +106,16 @@ impl Audit<'_> {
 
     fn clock_error_ms(&self, id: &BundleId, from_ms: u64, to_ms: u64, sign: i64) -> u64 {
         let allowances = &self.setting.allowances;
-        let wrong = allowances.wrong_times.iter().filter(|it| {
-            self.network.home(id) == Some(it.group)
-                && it.during_ms.start <= to_ms
-                && from_ms < it.during_ms.end
-        });
-        let wrong_ms = wrong.map(|it| it.ahead_ms.saturating_mul(sign)).fold(0, i64::max).unsigned_abs();
+        let wrong_ms = self.wrong_by_ms(self.network.home(id), from_ms, to_ms, sign);
         allowances.group_clocks_ms.saturating_add(allowances.client_clocks_ms).saturating_add(wrong_ms)
+    }
+
+    /// How far wrong clocks may have put the time of `group` ahead between two times, or with a `sign` of
+    /// -1 behind.
+    pub(crate) fn wrong_by_ms(&self, group: Option<Name>, from_ms: u64, to_ms: u64, sign: i64) -> u64 {
+        let wrong = self.setting.allowances.wrong_times.iter().filter(|it| {
+            group == Some(it.group) && it.during_ms.start <= to_ms && from_ms < it.during_ms.end
+        });
+        wrong.map(|it| it.ahead_ms.saturating_mul(sign)).fold(0, i64::max).unsigned_abs()
     }
 }

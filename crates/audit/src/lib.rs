@@ -8,7 +8,7 @@
 //! | `index` | sums the record up for each transaction, and notes the keys that were read or blamed |
 //! | `replay` | checks each chain's seals, and runs its transactions on the small `model` of the rules |
 //! | `progress` | works out, from all that anyone saw, by when each ledger had reached each point |
-//! | `judge` | holds each call, each outcome and each chain's pace against all that |
+//! | `judge` | holds each call, each outcome and each chain's pace and time against all that |
 //!
 //! No node's clock is compared with the clients', except to judge expiry. A moment in a chain is
 //! bounded by cause and effect alone: it is after its transactions were sent, and before anyone saw it.

@@ -29,11 +29,14 @@ pub struct Setting {
 pub struct Allowances {
     /// How far two of the clients' clocks may differ. Zero if they are one clock.
     pub client_clocks_ms: u64,
-    /// How far a group's time may differ from the clients'. It matters only for expiry.
+    /// How far a group's time may differ from the clients'. It matters for expiry, and for how far a time may go back.
     pub group_clocks_ms: u64,
-    /// The groups whose time may have been further off than that for a while.
+    /// The groups whose time may have been further off than that for a while. Only theirs may go back.
     #[serde(default)]
     pub wrong_times: Vec<WrongTime>,
+    /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
+    #[serde(default)]
+    pub unrecorded_clocks: bool,
     /// Wrong clocks or a lying group may have made slot numbers run ahead of the time.
     #[serde(default)]
     pub slot_offsets: bool,

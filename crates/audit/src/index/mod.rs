@@ -4,7 +4,7 @@ mod transactions;
 
 use std::{io, sync::Mutex};
 
-use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status};
+use sb_protocol::{AsOf, BundleId, Failure, Name, PartStatus, Reason, Status, action::SET_CAP};
 pub(crate) use transactions::{Index, NEVER, Transaction, fingerprint};
 
 use crate::{
@@ -24,6 +24,8 @@ pub(crate) struct Watch {
     pub(crate) keys: Map<Key, Progress>,
     /// Whether a single failed as `held`, so that it matters what was open when.
     pub(crate) holds: bool,
+    /// Whether, besides, the state may have come near its cap. Then the past of every key is needed.
+    pub(crate) room: bool,
     /// When the block at each height was first seen whole.
     pub(crate) whole_blocks_ms: Map<u64, u64>,
     /// What reads and sightings show of the ledger's progress.
@@ -40,7 +42,41 @@ pub(crate) fn build(audit: &Audit) -> io::Result<Vec<Watch>> {
     let calls = audit.each_call(|call| indexer.note_call(call))?;
     audit.findings.update(|verdict| verdict.calls = calls);
     audit.index.each_shard(|shard| shard.values().try_for_each(|known| indexer.watch_failure(known)))?;
-    Ok(indexer.watches.iter().map(|watch| std::mem::take(&mut *lock(watch))).collect())
+    let mut watches: Vec<Watch> =
+        indexer.watches.iter().map(|watch| std::mem::take(&mut *lock(watch))).collect();
+    if watches.iter().any(|watch| watch.holds) {
+        for (watch, is_in_reach) in watches.iter_mut().zip(caps_in_reach(audit)?) {
+            watch.room = watch.holds && is_in_reach;
+        }
+    }
+    Ok(watches)
+}
+
+/// For each ledger, whether all that was sent could together fill it to the lowest cap that it may have had.
+fn caps_in_reach(audit: &Audit) -> io::Result<Vec<bool>> {
+    let (ledgers, sent) = (&audit.network.ledgers, &audit.record.sent);
+    let segments = parallel::run(audit.options.threads, sent.segment_count(), |segment| {
+        let mut totals = vec![(0, audit.setting.genesis.state_cap_bytes); ledgers.len()];
+        sent.read_segment(segment, |_, Sent { signed, .. }| {
+            for step in &signed.bundle.steps {
+                let Some(place) = audit.network.ledger_place(step.ledger) else { continue };
+                let (added, cap) = &mut totals[place];
+                *added += model::most_added(&signed.bundle, step);
+                if step.action == SET_CAP {
+                    *cap = step.amount.min(*cap);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(totals)
+    })?;
+    let is_in_reach = |(place, ledger)| {
+        let totals = segments.iter().map(|totals: &Vec<(u64, u64)>| totals[place]);
+        let opening = audit.opening.value(ledger, &Key::Size).count().unsigned_abs();
+        let size = opening + totals.clone().map(|(added, _)| added).sum::<u64>();
+        totals.into_iter().any(|(_, cap)| size > cap)
+    };
+    Ok(ledgers.iter().enumerate().map(is_in_reach).collect())
 }
 
 struct Indexer<'a> {

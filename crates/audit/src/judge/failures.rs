@@ -6,7 +6,7 @@
 
 use std::{io, ops::RangeInclusive};
 
-use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason, slot_start_ms};
+use sb_protocol::{AsOf, Bundle, BundleId, Failure, Name, Reason};
 
 use super::Judge;
 use crate::{
@@ -14,24 +14,25 @@ use crate::{
     findings::Gap,
     index::Transaction,
     model::{self, Key, Run, Use},
-    replay::{Mark, Trace},
+    replay::Trace,
 };
 
 /// How much of a pending transaction's life a step of its home's time may take.
 const BELIEVED_STEP_MS: u64 = 10_000;
 
-struct Window {
+pub(super) struct Window {
     /// The ledger's place.
-    place: usize,
-    opens: AsOf,
-    positions: RangeInclusive<u64>,
+    pub(super) place: usize,
+    /// The last block that is known to have been sealed before the transaction was sent, or 0.
+    pub(super) sealed_height: u64,
+    pub(super) positions: RangeInclusive<u64>,
 }
 
 impl Judge<'_> {
     pub(super) fn failure(&self, id: BundleId, known: &Transaction, failure: Failure) -> io::Result<()> {
         let (audit, allowances) = (self.audit, &self.audit.setting.allowances);
         let is_true = match (failure.reason, known.body) {
-            _ if failure.ledger.is_some() && failure.ledger == audit.options.liar => return Ok(()),
+            _ if self.is_liars_word(known, failure)? => return Ok(()),
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
             (Reason::Vetoed, _) => Some(allowances.never_policy),
             (_, None) => None,
@@ -66,6 +67,27 @@ impl Judge<'_> {
         Ok(())
     }
 
+    /// Whether the failure blames a step on the lying ledger, for a reason that only that ledger can know.
+    fn is_liars_word(&self, known: &Transaction, failure: Failure) -> io::Result<bool> {
+        let liar = self.audit.options.liar.filter(|&liar| failure.ledger == Some(liar));
+        let (Some(liar), Some(body)) = (liar, known.body) else { return Ok(false) };
+        let bundle = self.audit.record.sent.get(body)?.signed.bundle;
+        let is_its_step = bundle.part(liar).any(|(number, _)| Some(number) == failure.step);
+        Ok(is_its_step
+            && match failure.reason {
+                Reason::Expired | Reason::Cancelled => false,
+                Reason::Held => self.may_fail_as_held(known, &bundle),
+                _ => true,
+            })
+    }
+
+    /// A builder fails a bundle as `held` only when too many are waiting.
+    fn may_fail_as_held(&self, known: &Transaction, bundle: &Bundle) -> bool {
+        bundle.only_ledger().is_some()
+            || self.audit.setting.allowances.other_clients
+            || self.crowds.was_crowded_out(known)
+    }
+
     /// Its life is counted by its home's time when it was saved. A later step cuts little off it (rule 8).
     fn had_expired(&self, id: BundleId, known: &Transaction) -> bool {
         let ahead_until = |to_ms| self.audit.ahead_ms(&id, known.sent_ms, to_ms);
@@ -81,7 +103,8 @@ impl Judge<'_> {
         let seen = self.progress[place].reached_before(self.audit.surely_before(known.sent_ms));
         let opens = seen.unwrap_or(AsOf { height: 0, sealed: true });
         let last = trace.furthest_by(self.audit.surely_after(known.outcome_ms));
-        Some(Window { place, opens, positions: trace.position(opens)?..=last })
+        let sealed_height = opens.height.saturating_sub((!opens.sealed).into());
+        Some(Window { place, sealed_height, positions: trace.position(opens)?..=last })
     }
 
     /// Whether, on some state in the window, the part gets as far as the blamed step and fails there for
@@ -137,51 +160,18 @@ impl Judge<'_> {
     /// Whether a part may have been open in the window that touches one of its keys on the blamed ledger,
     /// or that could decide whether there is room for a single.
     fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
-        let is_crowded = self.audit.setting.allowances.other_clients || self.crowds.was_crowded_out(known);
-        let crowded_on = failure.ledger.filter(|_| is_crowded);
-        let Some(ledger) = bundle.only_ledger().or(crowded_on) else { return Some(false) };
+        let blamed = failure.ledger.filter(|_| self.may_fail_as_held(known, bundle));
+        let Some(ledger) = bundle.only_ledger().or(blamed) else { return Some(false) };
         let window = self.window(known, ledger)?;
-        let (trace, opens) = (&self.traces[window.place], window.opens);
-        // The ledger's own time, at the last seal that is known to have come before the single was sent.
-        let last_sealed = trace.block(opens.height.saturating_sub((!opens.sealed).into()));
-        let opens_at_ms = last_sealed.map_or(0, |last| {
-            // If that time went back within the window, what was settled afterwards is dated earlier.
-            let later = trace
-                .blocks
-                .iter()
-                .filter(|it| it.height > last.height && it.own_end <= *window.positions.end());
-            let slot_ms = self.audit.setting.network.slot_ms;
-            let renumbered = later.filter(|it| it.slot_offset > last.slot_offset);
-            renumbered
-                .map(|it| slot_start_ms(it.slot, it.slot_offset, slot_ms))
-                .fold(last.sealed_at_ms, u64::min)
-        });
+        let trace = &self.traces[window.place];
         let was_open = |&at: &usize| {
             let block = &trace.blocks[at];
-            // If the time later went back to before the date of its settling, that may have been after the step.
-            let stepped_back_before = |pair: &[Mark]| {
-                let resumed_ms =
-                    slot_start_ms(pair[1].slot, pair[1].slot_offset, self.audit.setting.network.slot_ms);
-                pair[1].sealed_at_ms < pair[0].sealed_at_ms
-                    && (block.settled_at_ms < block.sealed_at_ms || resumed_ms <= block.settled_at_ms)
-            };
-            let outlasted_step = last_sealed.is_some_and(|last| block.slot_offset >= last.slot_offset)
-                && trace.blocks[at..].windows(2).any(stepped_back_before);
-            block.own_end <= *window.positions.end() && (block.settled_at_ms >= opens_at_ms || outlasted_step)
+            block.own_end <= *window.positions.end() && block.may_be_open_after(window.sealed_height)
         };
         let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));
-        let lacks_room = || {
-            let claimed: u64 = trace.claims.iter().filter(|(at, _)| was_open(at)).map(|(_, it)| it).sum();
-            let wanted = (claimed + model::most_added(bundle, ledger)) as i64;
-            let is_near_cap = |position| {
-                let count = |key| self.value(window.place, &key, position).count();
-                count(Key::Size) + wanted > count(Key::Cap)
-            };
-            claimed > 0 && self.at_some_point(&window, &[Key::Size, Key::Cap], is_near_cap)
-        };
         let mut keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step));
         let found = keys.any(|(key, _)| is_held(key))
-            || bundle.only_ledger().is_some() && (is_held(Key::Cap) || lacks_room());
+            || bundle.only_ledger().is_some() && self.was_room_in_doubt(&window, bundle);
         (found || !self.audit.setting.allowances.other_clients).then_some(found)
     }
 }

@@ -5,6 +5,7 @@ mod crowds;
 mod failures;
 mod outcomes;
 mod reads;
+mod room;
 
 use std::io;
 
@@ -42,7 +43,10 @@ impl Judge<'_> {
                 as u64)
         })?;
         self.audit.findings.update(|verdict| verdict.transactions = counts.iter().sum());
-        self.traces.iter().zip(self.progress).for_each(|(trace, progress)| self.pace(trace, progress));
+        for (trace, progress) in self.traces.iter().zip(self.progress) {
+            self.pace(trace, progress);
+            self.steps_back(trace, progress);
+        }
         Ok(())
     }
 
@@ -62,6 +66,32 @@ impl Judge<'_> {
                 return self.broken(Promise::Sovereignty, None, detail);
             }
             origin_ms = origin_ms.max(i128::from(block.last_sent_ms) - height * block_ms);
+        }
+    }
+
+    /// A ledger's time may go back only as far as its own clocks were wrong, and only while they were.
+    fn steps_back(&self, trace: &Trace, progress: &Progress) {
+        let allowances = &self.audit.setting.allowances;
+        for (at, pair) in trace.blocks.windows(2).enumerate() {
+            let step_ms = pair[0].sealed_at_ms.saturating_sub(pair[1].sealed_at_ms);
+            if step_ms == 0 || allowances.unrecorded_clocks {
+                continue;
+            }
+            // The first block's date may be that of its cut, which came after the seal before it.
+            let sent_ms = at.checked_sub(1).map_or(0, |before| trace.blocks[before].last_sent_ms);
+            let seen_ms = progress.reached_ms(AsOf { height: pair[1].height, sealed: true });
+            let (from_ms, to_ms) = (self.audit.surely_before(sent_ms), self.audit.surely_after(seen_ms));
+            let [ahead_ms, behind_ms] =
+                [1, -1].map(|sign| self.audit.wrong_by_ms(Some(trace.ledger), from_ms, to_ms, sign));
+            let wrong_ms = ahead_ms.saturating_add(behind_ms);
+            if wrong_ms == 0 || step_ms > wrong_ms.saturating_add(allowances.group_clocks_ms) {
+                let (ledger, height) = (trace.ledger, pair[1].height);
+                let detail = format_args!(
+                    "the time of {ledger} goes back by {step_ms} ms at block {height}, \
+                     though its clocks were wrong by {wrong_ms} ms at most"
+                );
+                self.broken(Promise::Sovereignty, None, detail);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ pub(crate) use form::{defect, is_built_in};
 pub(crate) use opening::Opening;
 pub(crate) use rules::{Run, Use, keys};
 use sb_protocol::{Address, Name};
-pub(crate) use size::most_added;
+pub(crate) use size::{bytes, most_added};
 
 use crate::Fact;
 
@@ -35,6 +35,16 @@ pub(crate) enum Key {
     Cap,
     /// The size of all the other entries.
     Size,
+}
+
+impl Key {
+    /// Whether steps add to it and take from it, rather than set it.
+    pub(crate) fn is_counter(self) -> bool {
+        matches!(
+            self,
+            Self::Balance(_) | Self::SeatsLeft(_) | Self::Tickets(..) | Self::Owned(..) | Self::Listed(..)
+        )
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

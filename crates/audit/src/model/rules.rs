@@ -133,16 +133,21 @@ impl<S: Fn(&Key) -> Value> Run<S> {
                 self.set(Key::Listing(item, seller), Value::Nothing);
             }
         }
-        let change = |(key, value): &(Key, Value)| {
-            size::bytes(key, value) as i64 - size::bytes(key, &(self.state)(key)) as i64
-        };
-        let growth: i64 = self.writes.iter().map(change).sum();
+        let growth = self.growth();
         if growth == 0 {
             return true;
         }
         let size = (self.state)(&Key::Size).count() + growth;
         self.set(Key::Size, Value::Count(size));
         growth < 0 || size <= (self.state)(&Key::Cap).count()
+    }
+
+    /// By how many bytes the writes so far change the state's size.
+    pub(crate) fn growth(&self) -> i64 {
+        let change = |(key, value): &(Key, Value)| {
+            size::bytes(key, value) as i64 - size::bytes(key, &(self.state)(key)) as i64
+        };
+        self.writes.iter().map(change).sum()
     }
 
     fn earn(&mut self, earner: Address, payment: Payment) {

@@ -1,6 +1,6 @@
 //! The size of a state, as `docs/protocol.md` defines it.
 
-use sb_protocol::{Bundle, Name};
+use sb_protocol::{Bundle, Step};
 
 use super::{Key, Terms, Value, keys};
 
@@ -12,7 +12,7 @@ pub(super) const ADDRESS_CELL_BYTES: u64 = CELL_BYTES + 21;
 const LARGEST_BYTES: u64 = ADDRESS_CELL_BYTES + 8 + 1 + 8 * 24 + 8 + 1;
 
 /// The size of one entry.
-pub(super) fn bytes(key: &Key, value: &Value) -> u64 {
+pub(crate) fn bytes(key: &Key, value: &Value) -> u64 {
     match (key, value) {
         (Key::Size, _) | (_, Value::Nothing | Value::Count(0)) => 0,
         (Key::Grant(_), _) => CELL_BYTES + 1,
@@ -35,12 +35,12 @@ fn number_bytes(number: u64) -> u64 {
     u64::from(number.max(1).ilog2() / 7 + 1)
 }
 
-/// A bound on what the part of `bundle` on `ledger` adds to any state.
-pub(crate) fn most_added(bundle: &Bundle, ledger: Name) -> u64 {
+/// A bound on what one step of `bundle` adds to any state.
+pub(crate) fn most_added(bundle: &Bundle, step: &Step) -> u64 {
     let largest = |(key, _)| match key {
         Key::Event(_) | Key::Programme(_) | Key::Listing(..) => LARGEST_BYTES,
         Key::Seat(..) | Key::Item(_) | Key::Grant(_) | Key::Cap => ADDRESS_CELL_BYTES,
         _ => COUNTER_BYTES,
     };
-    bundle.part(ledger).flat_map(|(_, step)| keys(bundle, step)).map(largest).sum()
+    keys(bundle, step).into_iter().map(largest).sum()
 }

@@ -10,7 +10,7 @@ use sales::Sales;
 use sb_protocol::{
     AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason,
 };
-pub(crate) use trace::{Mark, Trace};
+pub(crate) use trace::{Mark, OtherFate, Trace};
 
 use crate::{
     Chains, Map, Promise, Sighting,
@@ -81,20 +81,22 @@ impl<'a> Replay<'a> {
         block.own.iter().for_each(|single| self.part(single, block, None));
         let own_end = self.position;
         for section in &block.linked {
-            section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
             if self.watch.holds {
                 self.note_holds(section)?;
             }
+            section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
         }
         let was_seen_whole = self.watch.whole_blocks_ms.contains_key(&header.height);
         self.trace.blocks.push(Mark {
             height: header.height,
             slot: header.slot,
+            start_ms: header.start_ms(network.slot_ms),
             slot_offset: header.slot_offset,
             hash: block.seal.hash,
             contents: was_seen_whole.then(|| Sighting::of_block(block).contents).flatten(),
             sealed_at_ms: header.sealed_at_ms,
             settled_at_ms: block.linked.iter().map(|section| section.settled_at_ms).max().unwrap_or(0),
+            open_until: None,
             own_end,
             end: self.position,
             last_sent_ms: self.last_sent_ms(),
@@ -202,10 +204,11 @@ impl<'a> Replay<'a> {
     }
 
     fn write(&mut self, writer: BundleId, point: AsOf, key: Key, value: Value) {
-        if let Some(reads) = self.watch.keys.get(&key).filter(|_| value != self.value(&key)) {
+        let reads = self.watch.keys.get(&key);
+        if (reads.is_some() || self.watch.room) && value != self.value(&key) {
             self.trace.versions.entry(key).or_default().push((self.position, value.clone()));
             // Whoever read the key from this point on has seen that the writer landed.
-            let read_ms = reads.reached_ms(point);
+            let read_ms = reads.map_or(NEVER, |reads| reads.reached_ms(point));
             if read_ms != NEVER {
                 self.audit
                     .index
@@ -215,20 +218,21 @@ impl<'a> Replay<'a> {
         self.state.insert(key, value);
     }
 
-    /// Notes the watched keys that the section's parts touched while they were open.
+    /// Notes what the section's parts held while they were open. Call it before they are run.
     fn note_holds(&mut self, section: &LinkedSection) -> io::Result<()> {
-        section.committed.iter().for_each(|part| self.note_hold(&part.bundle));
+        section.committed.iter().for_each(|part| self.note_hold(&part.bundle, true));
         for &(_, id) in &section.void {
             if let Some(body) = self.audit.index.with(id, |known| known.body) {
-                self.note_hold(&self.audit.record.sent.get(body)?.signed.bundle);
+                self.note_hold(&self.audit.record.sent.get(body)?.signed.bundle, false);
             }
         }
         Ok(())
     }
 
-    fn note_hold(&mut self, bundle: &Bundle) {
-        *self.trace.claims.entry(self.trace.blocks.len()).or_default() +=
-            model::most_added(bundle, self.ledger.name);
+    fn note_hold(&mut self, bundle: &Bundle, is_committed: bool) {
+        if self.watch.room {
+            self.trace.other_fates.push((self.trace.blocks.len(), self.other_fates(bundle, is_committed)));
+        }
         let keys = bundle.part(self.ledger.name).flat_map(|(_, step)| model::keys(bundle, step));
         for (key, _) in keys.filter(|(key, _)| self.watch.keys.contains_key(key)) {
             let blocks = self.trace.holds.entry(key).or_default();
@@ -238,7 +242,32 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn finish(self) -> (Trace, Sales) {
+    /// A sealed part does the same whichever way the others go, so it is run without those of its link.
+    fn other_fates(&self, bundle: &Bundle, is_committed: bool) -> Vec<OtherFate> {
+        let mut run = Run::new(self.audit.setting.genesis.issuer, |key| self.value(key));
+        bundle.part(self.ledger.name).for_each(|(_, step)| drop(run.step(bundle, step)));
+        let mut fates = Vec::new();
+        for (key, written) in run.writes {
+            let before = self.value(&key);
+            let (actual, other) = if is_committed { (written, before) } else { (before, written) };
+            if key.is_counter() {
+                fates.push(OtherFate::Adds(key, other.count().saturating_sub(actual.count())));
+            } else {
+                fates.push(OtherFate::Leaves(key, other));
+            }
+            // While items may be left, so may their listing.
+            if let Key::Listed(item, seller) = key {
+                let listing = Key::Listing(item, seller);
+                fates.push(OtherFate::Leaves(listing, self.value(&listing)));
+            }
+        }
+        fates
+    }
+
+    fn finish(mut self) -> (Trace, Sales) {
+        if self.watch.holds {
+            self.trace.place_settlements();
+        }
         let (findings, name) = (&self.audit.findings, self.ledger.name);
         for (key, change) in &self.unbacked {
             let left = i128::from(self.value(key).count()) + change;

@@ -18,6 +18,8 @@ use crate::{
 pub(crate) struct Mark {
     pub(crate) height: u64,
     pub(crate) slot: u64,
+    /// When its slot began, by the ledger's time.
+    pub(crate) start_ms: u64,
     pub(crate) slot_offset: u64,
     pub(crate) hash: Hash,
     /// As [`crate::Sighting::contents`], if someone saw the block whole.
@@ -26,11 +28,27 @@ pub(crate) struct Mark {
     pub(crate) sealed_at_ms: u64,
     /// When its last link was settled, by the ledger's time.
     pub(crate) settled_at_ms: u64,
+    /// The height of the last block that can have been sealed before that. See [`Trace::place_settlements`].
+    pub(crate) open_until: Option<u64>,
     /// The positions after its own section, and after all of it.
     pub(crate) own_end: u64,
     pub(crate) end: u64,
     /// When the last of the transactions up to its end was sent: it was sealed no earlier.
     pub(crate) last_sent_ms: u64,
+}
+
+impl Mark {
+    /// Whether its parts may still have been open once the block at `height` was sealed.
+    pub(crate) fn may_be_open_after(&self, height: u64) -> bool {
+        self.open_until.is_some_and(|until| until >= height)
+    }
+}
+
+/// How one key would differ from the replay if a part had been void instead of committed, or the reverse.
+#[derive(Debug)]
+pub(crate) enum OtherFate {
+    Adds(Key, i64),
+    Leaves(Key, Value),
 }
 
 #[derive(Debug, Default)]
@@ -43,8 +61,8 @@ pub(crate) struct Trace {
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
     /// For each watched key, the places in `blocks` of those that sealed a part touching it.
     pub(crate) holds: Map<Key, Vec<usize>>,
-    /// By place in `blocks`, a bound on how far its sealed parts could change the state's size.
-    pub(crate) claims: Map<usize, u64>,
+    /// With a place in `blocks`, the other fate of a part that it sealed. Kept only if the cap is in reach.
+    pub(crate) other_fates: Vec<(usize, Vec<OtherFate>)>,
     /// The position before each transaction that was sent later than all before it, and that time.
     pub(crate) arrivals: Vec<(u64, u64)>,
 }
@@ -96,6 +114,36 @@ impl Trace {
     pub(crate) fn version(&self, key: &Key, position: u64) -> Option<&(u64, Value)> {
         let versions = self.versions.get(key)?;
         versions[..versions.partition_point(|&(since, _)| since <= position)].last()
+    }
+
+    /// Works out each block's [`Mark::open_until`] from the date of its settling.
+    ///
+    /// After a step back the ledger's time passes some dates twice, and the later counts. A date that it
+    /// does not reach again was before the step. No link is believed to stay open through two steps.
+    pub(crate) fn place_settlements(&mut self) {
+        let is_step = |pair: &[Mark]| pair[1].sealed_at_ms < pair[0].sealed_at_ms;
+        let steps: Vec<_> =
+            self.blocks.windows(2).enumerate().filter(|(_, pair)| is_step(pair)).map(|(at, _)| at).collect();
+        for at in 0..self.blocks.len() {
+            let Mark { sealed_at_ms, settled_at_ms: date_ms, .. } = self.blocks[at];
+            let later_steps = &steps[steps.partition_point(|&step| step < at)..];
+            let blocks = &self.blocks[..later_steps.get(1).map_or(self.blocks.len(), |second| second + 1)];
+            let passes_date = |pair: &&[Mark]| {
+                let (is_after, is_before) =
+                    (pair[0].sealed_at_ms <= date_ms, date_ms <= pair[1].sealed_at_ms);
+                if is_step(pair) {
+                    is_after || is_before && (pair[1].start_ms <= date_ms || date_ms < sealed_at_ms)
+                } else {
+                    is_after && is_before
+                }
+            };
+            let past_the_end =
+                blocks.last().filter(|last| later_steps.is_empty() && last.sealed_at_ms <= date_ms);
+            // A block with no link has no date.
+            let within = || blocks.windows(2).take_while(|_| date_ms > 0).filter(passes_date).last();
+            let before = past_the_end.or_else(|| within().map(|pair| &pair[0]));
+            self.blocks[at].open_until = before.map(|block| block.height);
+        }
     }
 
     pub(crate) fn figures(&self, window_ms: Option<&Range<u64>>) -> LedgerFigures {

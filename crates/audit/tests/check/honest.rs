@@ -142,6 +142,7 @@ fn a_hold_that_was_settled_after_its_ledgers_time_went_back_was_still_a_hold() {
     // This shows that the `held` came before the sixth block.
     story.applies(6, vec![pay(Ann, Bob, 1)]);
     story.setting.allowances.slot_offsets = true;
+    story.setting.allowances.unrecorded_clocks = true;
     story.alter_header = |header| header.slot_offset = if header.height < 9 { 0 } else { 45 };
     story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[3].linked[0].settled_at_ms -= 45_000;
     assert!(!story.verdict().is_ok(), "slots can be renumbered while no time goes back");

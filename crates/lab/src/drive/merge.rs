@@ -61,6 +61,7 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     let mut setting = setting(network, genesis, summaries[0].share, sources.clock_error_ms);
     setting.allowances.other_clients = sources.other_clients;
     setting.allowances.slot_offsets = sources.renumbered;
+    setting.allowances.unrecorded_clocks = sources.renumbered;
     let record = Arc::new(record);
     let verdict = chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us).await?;
     let mut findings = Findings { verdict, outages: sources.outages.clone(), ..Findings::default() };

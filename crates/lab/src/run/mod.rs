@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use room::Needs;
-use sb_audit::{Allowances, Record, Setting};
+use sb_audit::{Allowances, Record, Setting, WrongTime};
 use sb_protocol::{Genesis, Name, NodeId};
 use tokio::{task::spawn_blocking, time::sleep};
 use workspace::Keep;
@@ -167,20 +167,23 @@ impl Run<'_> {
 
     /// A group's time is the median of its clocks, so it takes half of them to move it.
     fn allowances(&self, struck: &[Struck]) -> Allowances {
-        let mut skewed: BTreeMap<Name, (BTreeSet<u16>, u64)> = BTreeMap::new();
+        let mut skewed: BTreeMap<Name, (BTreeSet<u16>, BTreeSet<i64>)> = BTreeMap::new();
         for (fault, skew_ms) in struck.iter().filter_map(|fault| Some((fault, fault.skew_ms?))) {
             for node in fault.nodes.iter().filter(|node| !node.is_gateway()) {
-                let (replicas, most_ms) = skewed.entry(node.group).or_default();
+                let (replicas, skews_ms) = skewed.entry(node.group).or_default();
                 replicas.insert(node.number);
-                *most_ms = skew_ms.unsigned_abs().max(*most_ms);
+                skews_ms.insert(skew_ms);
             }
         }
         let moved = skewed
-            .values()
-            .filter(|(replicas, _)| 2 * replicas.len() >= self.scenario.network.replicas.into());
-        let skew_ms = moved.map(|&(_, most_ms)| most_ms).max().unwrap_or(0);
+            .iter()
+            .filter(|(_, (replicas, _))| 2 * replicas.len() >= self.scenario.network.replicas.into());
+        let wrong_times = moved.flat_map(|(&group, (_, skews_ms))| {
+            skews_ms.iter().map(move |&ahead_ms| WrongTime { group, during_ms: 0..u64::MAX, ahead_ms })
+        });
         Allowances {
-            group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms + skew_ms,
+            group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms,
+            wrong_times: wrong_times.collect(),
             slot_offsets: !skewed.is_empty(),
             ..Allowances::default()
         }

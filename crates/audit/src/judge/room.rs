@@ -1,0 +1,101 @@
+//! Whether open parts decided if there was room for a single under the state's cap.
+
+use sb_protocol::Bundle;
+
+use super::{Judge, failures::Window};
+use crate::{
+    Map,
+    model::{self, Key, Run, Value},
+    replay::OtherFate,
+};
+
+/// The least and the most that something may turn out to be.
+#[derive(Clone, Copy)]
+struct Bounds {
+    low: i64,
+    high: i64,
+}
+
+impl Bounds {
+    fn exactly(value: i64) -> Self {
+        Self { low: value, high: value }
+    }
+
+    fn include(&mut self, value: i64) {
+        *self = Self { low: self.low.min(value), high: self.high.max(value) };
+    }
+}
+
+impl Judge<'_> {
+    /// Whether, during some cut in the window, the single's steps succeed and grow the state, and it
+    /// fits or not depending on the parts that may have been open then.
+    pub(super) fn was_room_in_doubt(&self, window: &Window, single: &Bundle) -> bool {
+        let trace = &self.traces[window.place];
+        let cuts = trace.blocks.windows(2).filter(|pair| pair[0].height >= window.sealed_height);
+        cuts.take_while(|pair| pair[0].end <= *window.positions.end()).any(|pair| {
+            let (sealed, cut) = (&pair[0], &pair[1]);
+            let open = trace.other_fates.iter().filter(|(at, _)| {
+                trace.blocks[*at].height < cut.height && trace.blocks[*at].may_be_open_after(sealed.height)
+            });
+            let open: Vec<_> = open.flat_map(|(_, fates)| fates).collect();
+            let mut positions = (sealed.end..=cut.own_end).filter(|it| window.positions.contains(it));
+            !open.is_empty()
+                && positions.any(|position| {
+                    is_room_in_doubt(self, single, &open, |key| self.value(window.place, key, position))
+                })
+        })
+    }
+}
+
+fn is_room_in_doubt(
+    judge: &Judge,
+    single: &Bundle,
+    open: &[&OtherFate],
+    state: impl Fn(&Key) -> Value,
+) -> bool {
+    let mut run = Run::new(judge.audit.setting.genesis.issuer, &state);
+    if !single.steps.iter().all(|step| run.step(single, step).is_empty()) {
+        return false;
+    }
+    run.finish();
+    let (growth, (size, cap)) = (run.growth(), size_and_cap(open, &state));
+    growth > 0 && size.high + growth > cap.low && size.low + growth <= cap.high
+}
+
+/// The state's size and its cap, whichever way the `open` parts go. Each key is bounded by itself.
+fn size_and_cap(open: &[&OtherFate], state: &impl Fn(&Key) -> Value) -> (Bounds, Bounds) {
+    let bytes = |key: &Key, value: &Value| model::bytes(key, value) as i64;
+    let bytes_now = |key: &Key| Bounds::exactly(bytes(key, &state(key)));
+    let mut cap = Bounds::exactly(state(&Key::Cap).count());
+    let (mut counts, mut sizes) = (Map::<Key, Bounds>::default(), Map::<Key, Bounds>::default());
+    for fate in open {
+        match fate {
+            OtherFate::Adds(key, change) => {
+                let count = counts.entry(*key).or_insert_with(|| Bounds::exactly(state(key).count()));
+                let bound = if *change < 0 { &mut count.low } else { &mut count.high };
+                *bound = bound.saturating_add(*change);
+            }
+            OtherFate::Leaves(key, value) => {
+                sizes.entry(*key).or_insert_with(|| bytes_now(key)).include(bytes(key, value));
+                if *key == Key::Cap {
+                    cap.include(value.count());
+                }
+            }
+        }
+    }
+    for (key, count) in counts {
+        let [low, high] = [count.low, count.high].map(|count| bytes(&key, &Value::Count(count.max(0))));
+        sizes.insert(key, Bounds { low, high });
+        // A listing goes with its last item.
+        if let (Key::Listed(item, seller), 0) = (key, low) {
+            let listing = Key::Listing(item, seller);
+            sizes.entry(listing).or_insert_with(|| bytes_now(&listing)).include(0);
+        }
+    }
+    let mut size = Bounds::exactly(state(&Key::Size).count());
+    for (key, bounds) in sizes {
+        let now = bytes(&key, &state(&key));
+        size = Bounds { low: size.low + bounds.low - now, high: size.high + bounds.high - now };
+    }
+    (size, cap)
+}
