@@ -15,6 +15,7 @@
 //! | `monitor` | checks all along that replicas agree, and that healthy singles are final in 2 s |
 //! | `bundle_waits` | times bundles whose builder group and ledgers are healthy |
 //! | `clock_errors` | works out how far the wrong clocks can have put each group's time off |
+//! | `wrong_times` | the same for the check of the record, with the clocks that are far off too |
 //! | `disaster` | after the check, on some seeds: most of a group's disks are lost, and it must not go back in silence |
 //! | `run` | the storm; then the healing, after which all must come to rest; then `sb-audit`'s check |
 //! | `story` | the same world with no dice for faults or traffic, for a test that sets one story up by hand |
@@ -39,6 +40,7 @@ mod story;
 mod waits;
 mod world;
 mod wrong_clocks;
+mod wrong_times;
 
 use std::{
     any::Any,

@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
 use clap::ValueEnum;
-use sb_execution::size::COUNTER_BYTES;
+use sb_execution::size::{COUNTER_BYTES, cell_bytes};
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
-    BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, NodeId, ScarceEvent, Wallet,
+    Address, BuilderInfo, Genesis, GroupKey, Hasher, LedgerInfo, Name, Network, NodeId, ScarceEvent, Wallet,
     action::{
         ANYONE,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
+    wire,
 };
 
 use crate::{
@@ -21,6 +22,10 @@ use crate::{
     operator::Change,
     wrong_clocks::Episode,
 };
+
+/// Under a small cap, timed bundles take turns to move so many grants to and fro. That is more than a storm
+/// has of them, so that none waits for another.
+pub(crate) const SPARE_GRANTS: u64 = 80;
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -320,7 +325,16 @@ fn draw_limits(dice: &mut Dice, genesis: &mut Genesis) {
         // Besides its accounts a ledger opens with 700 to 2,500 bytes, so some are full from the start.
         let accounts = genesis.users.len() as u64 + genesis.least_balance * genesis.other_account_count();
         genesis.state_cap_bytes = accounts * COUNTER_BYTES + dice.within(700..=3000);
+        genesis.creators.extend((0..SPARE_GRANTS).map(spare_account));
+        genesis.state_cap_bytes += SPARE_GRANTS * cell_bytes(&wire::encode(&true));
     }
+}
+
+/// An account that only the timed bundles touch.
+pub(crate) fn spare_account(number: u64) -> Address {
+    let mut address = [1; 20];
+    address[..8].copy_from_slice(&number.to_be_bytes());
+    Address(address)
 }
 
 fn draw_policy(dice: &mut Dice, genesis: &Genesis) -> StandardPolicy {

@@ -11,19 +11,20 @@ use crate::{
     bundle_waits::BundleWaits,
     clients::Clients,
     disaster::Disaster,
-    faults::{FaultKind, Faults, MAX_SKEW_MS},
+    faults::{FaultKind, Faults},
     liar::Liar,
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
     wrong_clocks::{Episode, NORMAL_WITHIN_MS, WrongClocks},
+    wrong_times::wrong_times,
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
 const PATIENCE_MS: u64 = 120_000;
 /// Between two looks at whether a step is over. It shares no factor with any slot's length.
 const LOOK_EVERY_MS: u64 = 37;
-/// How far a group's time may be from the true one when no clock has jumped.
+/// How far a group's time may be from the true one when most of its clocks are right.
 const CLOCK_SLACK_MS: u64 = 1000;
 /// After this long, what expired early in the run has been pruned.
 const UNTIL_PRUNED_MS: u64 = 4000;
@@ -244,12 +245,10 @@ impl Run {
     fn check(self) -> Outcome {
         let Self { mut world, mut clients, mut operator, monitor, bundle_waits, clocks, .. } = self;
         let plan = &world.plan;
-        let (has_jumps, wrong_times) =
-            (plan.faults.contains(&FaultKind::ClockJump), clocks.wrong_times(&world));
         let allowances = Allowances {
-            group_clocks_ms: CLOCK_SLACK_MS + u64::from(has_jumps) * MAX_SKEW_MS,
-            slot_offsets: has_jumps || !wrong_times.is_empty() || plan.lying_group().is_some(),
-            wrong_times,
+            group_clocks_ms: CLOCK_SLACK_MS,
+            wrong_times: wrong_times(&world),
+            slot_offsets: world.clock_moves.keys().any(|id| !id.is_gateway()) || plan.lying_group().is_some(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

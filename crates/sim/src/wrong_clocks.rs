@@ -1,16 +1,11 @@
 //! Clocks that are far off, and a network that is off for a week, which to its nodes looks the same.
 //!
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
-//! only the singles whose ledger and gateways it spares are timed.
+//! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
-use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::{
-    FaultKind,
-    dice::Dice,
-    world::{EPOCH_MS, World},
-};
+use crate::{dice::Dice, world::World};
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
@@ -59,7 +54,8 @@ impl Episode {
 #[derive(Default)]
 pub(crate) struct WrongClocks {
     nodes: Vec<NodeId>,
-    has_begun: bool,
+    /// The groups of which those are a majority. Fewer cannot move a group's time (rule 8).
+    misled: Vec<Name>,
     ended_ms: Option<u64>,
     /// How far some wallets' clocks are ahead now.
     pub(crate) wallets_ahead_ms: i64,
@@ -74,42 +70,29 @@ impl WrongClocks {
 
     /// Whether the episode excuses nothing now.
     pub(crate) fn is_normal(&self, world: &World) -> bool {
-        !self.has_begun || self.ended_ms.is_some_and(|ended_ms| world.now_ms >= ended_ms + NORMAL_WITHIN_MS)
+        self.misled.is_empty()
+            || self.ended_ms.is_some_and(|ended_ms| world.now_ms >= ended_ms + NORMAL_WITHIN_MS)
     }
 
-    /// Whether it leaves the home of `id` and all the gateways alone.
+    /// Whether it leaves most clocks of the home of `id` alone.
     pub(crate) fn spares(&self, world: &World, id: &BundleId) -> bool {
-        self.nodes.iter().all(|node| !node.is_gateway() && world.network.home(id) != Some(node.group))
-    }
-
-    /// What the check of the record must allow for.
-    pub(crate) fn wrong_times(&self, world: &World) -> Vec<WrongTime> {
-        let Some(Episode::Wrong { from_ms, for_ms, error_ms, .. }) = world.plan.episode else {
-            return Vec::new();
-        };
-        // Clocks that other faults keep setting are not right, or steady, until the storm is over.
-        let jumps_until_ms =
-            if world.plan.faults.contains(&FaultKind::ClockJump) { world.plan.storm_ms } else { 0 };
-        let during_ms =
-            EPOCH_MS + from_ms..EPOCH_MS + jumps_until_ms.max(from_ms + for_ms) + NORMAL_WITHIN_MS;
-        let groups = world.network.groups().filter(|&group| self.nodes.iter().any(|it| it.group == group));
-        groups.map(|group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms: error_ms }).collect()
+        self.misled.iter().all(|&group| world.network.home(id) != Some(group))
     }
 
     /// Call it before each millisecond.
     pub(crate) fn tick(&mut self, world: &mut World) {
         match world.plan.episode {
-            Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_begun => {
-                self.nodes = world.ids();
+            Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_ended() => {
+                self.strike(world, world.ids());
                 self.nodes.iter().for_each(|&id| world.stop(id));
                 world.now_ms += WEEK_MS;
                 reboot(world, &self.nodes);
-                (self.has_begun, self.ended_ms, self.skipped_ms) = (true, Some(world.now_ms), WEEK_MS);
+                (self.ended_ms, self.skipped_ms) = (Some(world.now_ms), WEEK_MS);
             }
             Some(Episode::Wrong { from_ms, error_ms, reboots, wallets_too, .. })
                 if world.now_ms == from_ms =>
             {
-                (self.nodes, self.has_begun) = (draw_nodes(world), true);
+                self.strike(world, draw_nodes(world));
                 // A group that has never known the right time takes its wallets' word for it (rule 8).
                 if wallets_too && world.network.groups().all(|group| has_kept_time(world, group)) {
                     self.wallets_ahead_ms = error_ms;
@@ -124,6 +107,14 @@ impl WrongClocks {
             }
             _ => {}
         }
+    }
+
+    fn strike(&mut self, world: &World, nodes: Vec<NodeId>) {
+        let is_misled = |&group: &Name| {
+            2 * nodes.iter().filter(|node| node.group == group).count() > world.members(group).len()
+        };
+        self.misled = world.network.groups().filter(is_misled).collect();
+        self.nodes = nodes;
     }
 
     fn move_clocks(&self, world: &mut World, by_ms: i64, reboots: bool) {
@@ -166,5 +157,29 @@ fn reboot(world: &mut World, nodes: &[NodeId]) {
     for &id in nodes {
         world.stop(id);
         world.impose(id, world.node(id).conditions.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_audit::Sent;
+    use sb_protocol::{Step, action::kind::PAYMENTS};
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_ledger_is_timed_unless_most_of_its_clocks_are_wrong() {
+        let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0)]), Story::genesis(2, 1));
+        let (ledger, user) = (story.world.network.ledgers[0].name, Story::user(1));
+        let single =
+            story.sign(&user, 60, vec![Step::transfer(ledger, user.address(), Story::user(0).address(), 1)]);
+        let (world, mut clocks) = (&story.world, WrongClocks::default());
+        let id = Sent::id_of(&single.bundle, &world.network);
+        for (wrong, is_timed) in [(1, true), (2, false)] {
+            clocks
+                .strike(world, [&world.members(ledger)[..wrong], &world.members(NodeId::GATEWAYS)].concat());
+            assert_eq!((clocks.spares(world, &id), clocks.is_normal(world)), (is_timed, is_timed));
+        }
     }
 }

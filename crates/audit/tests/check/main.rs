@@ -1,7 +1,7 @@
 //! The check passes histories that keep the promises, and catches each way of breaking one.
 
-mod false_alarms;
 mod excuses;
+mod false_alarms;
 mod honest;
 mod mutations;
 mod rules;

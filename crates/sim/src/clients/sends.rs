@@ -74,13 +74,13 @@ impl Clients {
     /// Sends a bundle that nothing but a fault can keep from landing.
     pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
         let signed =
-            self.workload.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
+            self.probes.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
         self.send(world, signed, None)
     }
 
     /// The same on these ledgers, and sure to land in the next slot.
     pub(crate) fn send_uncontended(&mut self, world: &mut World, ledgers: &[LedgerInfo]) -> BundleId {
-        let signed = self.workload.uncontended(&world.network, ledgers, EPOCH_MS + world.now_ms);
+        let signed = self.probes.uncontended(&world.network, ledgers, EPOCH_MS + world.now_ms);
         self.send(world, signed, None)
     }
 

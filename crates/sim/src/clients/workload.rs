@@ -1,6 +1,6 @@
 //! What clients send: every action, among so few accounts, seats and items that they contend.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_audit::Flaw;
 use sb_protocol::{
@@ -9,12 +9,14 @@ use sb_protocol::{
     eip712,
 };
 
-use crate::{Plan, dice::Dice};
+use crate::{
+    Plan,
+    dice::Dice,
+    plan::{SPARE_GRANTS, spare_account},
+};
 
 /// How many events, and how many items, users may create.
 const CREATABLE: u64 = 3;
-/// An account that is never granted anything.
-const NOBODY: Address = Address([1; 20]);
 
 /// Something for sale, on the terms that everyone expects.
 #[derive(Clone, Copy)]
@@ -30,6 +32,8 @@ pub(super) struct Workload {
     plan: Arc<Plan>,
     /// Of the plan's wallets.
     addresses: Vec<Address>,
+    /// How many spare grants it has moved on each ledger.
+    grants_moved: BTreeMap<Name, u64>,
     pub(super) dice: Dice,
 }
 
@@ -37,7 +41,7 @@ impl Workload {
     pub(super) fn new(plan: Arc<Plan>, purpose: &str) -> Self {
         let Genesis { issuer, users, merchants, .. } = &*plan.genesis;
         let addresses = [&[*issuer], &users[..], merchants].concat();
-        Self { addresses, dice: Dice::new(plan.seed, purpose), plan }
+        Self { addresses, grants_moved: BTreeMap::new(), dice: Dice::new(plan.seed, purpose), plan }
     }
 
     pub(super) fn wallet(&self, address: Address) -> &Wallet {
@@ -73,39 +77,62 @@ impl Workload {
         (signed, flaw)
     }
 
-    /// A bundle with a part on each of `ledgers`, which no state and no deny list can stop.
+    /// A bundle that changes the state of each of `ledgers`, and that no state and no deny list can stop.
     pub(super) fn sure_to_land(
         &mut self,
         network: &Network,
         ledgers: &[LedgerInfo],
         wall_ms: u64,
     ) -> SignedBundle {
-        let (issuer, asset) = (self.plan.genesis.issuer, Name::new(&format!("new-{:x}", self.dice.roll())));
-        let has_small_cap = self.plan.has_small_cap();
-        let step = |ledger: &LedgerInfo| {
-            let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
-            match ledger.kind {
-                _ if has_small_cap => idle_step(ledger, issuer),
-                kind::MARKETPLACE => Step { asset, ..step(action::CREATE_ITEM) },
-                kind::TICKETING => {
-                    Step { asset, price: 1, accepts: vec![kind::PAYMENTS], ..step(action::CREATE_EVENT) }
-                }
-                _ => Step { to: issuer, ..step(action::ISSUE) },
-            }
-        };
-        let expiry_s = wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1;
-        let bundle = self.bundle(network, ledgers.iter().map(step).collect(), expiry_s);
-        self.sign(bundle)
+        self.by_issuer(network, ledgers, wall_ms, true)
     }
 
-    /// The same, which no other transaction can cost a slot either. Creating can, by a change of grants.
+    /// The same, which no other transaction can cost a slot either. Creating can, where grants change.
     pub(super) fn uncontended(
         &mut self,
         network: &Network,
         ledgers: &[LedgerInfo],
         wall_ms: u64,
     ) -> SignedBundle {
-        let steps = ledgers.iter().map(|ledger| idle_step(ledger, self.plan.genesis.issuer)).collect();
+        self.by_issuer(network, ledgers, wall_ms, !self.plan.is_closed())
+    }
+
+    fn by_issuer(
+        &mut self,
+        network: &Network,
+        ledgers: &[LedgerInfo],
+        wall_ms: u64,
+        may_create: bool,
+    ) -> SignedBundle {
+        let (issuer, fresh) = (self.plan.genesis.issuer, self.dice.roll());
+        let (asset, mut steps) = (Name::new(&format!("new-{fresh:x}")), Vec::new());
+        for ledger in ledgers {
+            let step = |action| Step { amount: 1, ..Step::new(ledger.name, action, issuer) };
+            let grant = |action, to| Step { to, ..Step::new(ledger.name, action, issuer) };
+            match ledger.kind {
+                // Moving a grant from one spare account to another needs no room.
+                _ if self.plan.has_small_cap() => {
+                    let moved = self.grants_moved.entry(ledger.name).or_default();
+                    let [from, to] =
+                        [*moved, *moved + SPARE_GRANTS].map(|it| spare_account(it % (2 * SPARE_GRANTS)));
+                    *moved += 1;
+                    steps.extend([grant(action::REVOKE, from), grant(action::GRANT, to)]);
+                }
+                kind::MARKETPLACE | kind::TICKETING if !may_create => {
+                    steps.push(grant(action::GRANT, spare_account(fresh)));
+                }
+                kind::MARKETPLACE => steps.push(Step { asset, ..step(action::CREATE_ITEM) }),
+                kind::TICKETING => {
+                    steps.push(Step {
+                        asset,
+                        price: 1,
+                        accepts: vec![kind::PAYMENTS],
+                        ..step(action::CREATE_EVENT)
+                    });
+                }
+                _ => steps.push(Step { to: issuer, ..step(action::ISSUE) }),
+            }
+        }
         let bundle = self.bundle(network, steps, wall_ms / 1000 + u64::from(network.max_lifetime_s) - 1);
         self.sign(bundle)
     }
@@ -267,9 +294,64 @@ impl Workload {
     }
 }
 
-/// Succeeds, and changes nothing.
-fn idle_step(ledger: &LedgerInfo, issuer: Address) -> Step {
-    Step { to: NOBODY, ..Step::new(ledger.name, action::REVOKE, issuer) }
+#[cfg(test)]
+mod tests {
+    use sb_execution::{CellView, Effect, Key, Range, Rulebook, State, Verdict, run, size::cell_bytes};
+    use sb_host::Bytes;
+
+    use super::*;
+    use crate::Focus;
+
+    /// A ledger's cells. Its counters are all zero.
+    struct Cells(Vec<(Key, Bytes)>);
+
+    impl State for Cells {
+        fn counter(&self, _: &Key) -> Range {
+            Range::default()
+        }
+
+        fn cell(&self, key: &Key) -> CellView {
+            let newest = self.0.iter().rfind(|(written, _)| written == key);
+            CellView {
+                value: newest.map(|(_, value)| value.clone()).unwrap_or_default(),
+                ..CellView::default()
+            }
+        }
+    }
+
+    /// Otherwise a ledger that held up only the parts which change something would pass.
+    #[test]
+    fn every_timed_part_changes_the_state_and_needs_no_room_under_a_small_cap() {
+        let (rulebook, mut settings) = (Rulebook::standard(), std::collections::BTreeSet::new());
+        for plan in (0..30).map(|seed| Arc::new(Plan::draw(seed, &Focus::default()))) {
+            settings.insert((plan.has_small_cap(), plan.is_closed()));
+            let (network, mut workload) = (&plan.network, Workload::new(plan.clone(), "probes"));
+            for ledger in network.ledgers.chunks(1) {
+                let (name, rules) = (ledger[0].name, rulebook.of(network, ledger[0].name).unwrap());
+                let mut cells = Cells(rules.opening(&plan.genesis, name).cells);
+                for make in [Workload::sure_to_land, Workload::uncontended].repeat(SPARE_GRANTS as usize + 1)
+                {
+                    let bundle = make(&mut workload, network, ledger, 0).bundle;
+                    let Verdict::Yes(effects) = run(&**rules, &bundle, name, &cells) else {
+                        panic!("{bundle:?} fails")
+                    };
+                    let (mut changes, mut growth) = (false, 0);
+                    for (key, effect) in effects {
+                        if let Effect::Write(value) = effect {
+                            let before = cells.cell(&key).value;
+                            changes |= before != value;
+                            growth += cell_bytes(&value) as i64 - cell_bytes(&before) as i64;
+                            cells.0.push((key, value));
+                        } else if let Effect::Add(amount @ 1..) = effect {
+                            (changes, growth) = (true, growth + amount);
+                        }
+                    }
+                    assert!(changes && (growth == 0 || !plan.has_small_cap()), "{bundle:?}");
+                }
+            }
+        }
+        assert_eq!(settings.len(), 4, "with and without a small cap, open and closed");
+    }
 }
 
 #[cfg(test)]

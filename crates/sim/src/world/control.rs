@@ -79,6 +79,12 @@ impl World {
         let node = &mut self.nodes[place];
         let before = mem::replace(&mut node.conditions, conditions);
         let Conditions { is_targeted, is_down, is_disk_failing, not_now_percent, .. } = node.conditions;
+        if node.conditions.skew_ms != before.skew_ms {
+            self.clock_moves
+                .entry(id)
+                .or_default()
+                .push((self.now_ms, node.conditions.skew_ms - before.skew_ms));
+        }
         match (before.is_disk_failing, is_disk_failing) {
             (false, true) => node.disk.fail_after(self.dice.mostly_small(40)),
             // The process may have yet to hear of a failure, and must not outlive it.
@@ -164,6 +170,7 @@ impl World {
     /// Sets a machine's wall clock forward, or back.
     pub(crate) fn move_clock(&mut self, id: NodeId, by_ms: i64) {
         self.nodes[self.places[&id]].clock_error_ms += by_ms;
+        self.clock_moves.entry(id).or_default().push((self.now_ms, by_ms));
     }
 
     /// Makes the operator's next revision.

@@ -94,6 +94,8 @@ pub(crate) struct World {
     pub(crate) short_stalls_one_in: Option<u64>,
     pub(crate) reached: BTreeMap<Point, u64>,
     pub(crate) breaches: Vec<Breach>,
+    /// Each time that a machine's wall clock was set, and by how much.
+    pub(crate) clock_moves: BTreeMap<NodeId, Vec<(u64, i64)>>,
     /// Covers every message delivered: when, to whom, and its bytes.
     pub(crate) trace: crc32fast::Hasher,
     nodes: Vec<Node>,
@@ -124,6 +126,7 @@ impl World {
             short_stalls_one_in: plan.short_stalls_one_in,
             reached: BTreeMap::new(),
             breaches: Vec::new(),
+            clock_moves: BTreeMap::new(),
             trace: crc32fast::Hasher::new(),
             nodes: Vec::new(),
             places: BTreeMap::new(),

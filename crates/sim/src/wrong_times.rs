@@ -1,0 +1,116 @@
+//! When each group's time may have been wrong, and how far, for the check of the record.
+//!
+//! It is worked out from the clocks that the simulator really set, by rule 8. No node is asked.
+
+use std::collections::BTreeSet;
+
+use sb_audit::WrongTime;
+use sb_protocol::Name;
+
+use crate::{
+    Change,
+    world::{EPOCH_MS, World},
+    wrong_clocks::NORMAL_WITHIN_MS,
+};
+
+pub(crate) fn wrong_times(world: &World) -> Vec<WrongTime> {
+    world.network.groups().flat_map(|group| of_group(world, group)).collect()
+}
+
+fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
+    let clocks = world.clock_moves.iter().filter(|(id, _)| id.group == group).map(|(_, moves)| moves);
+    let changes_ms = clocks.clone().flatten().flat_map(|&(at_ms, _)| [at_ms, at_ms + NORMAL_WITHIN_MS]);
+    let changes_ms = Vec::from_iter(changes_ms.collect::<BTreeSet<_>>());
+    let (needed, mut found) = (clocks_needed(world, group), Vec::new());
+    for (at, &from_ms) in changes_ms.iter().enumerate() {
+        let until_ms = changes_ms.get(at + 1).map_or(u64::MAX, |next_ms| EPOCH_MS + next_ms);
+        for sign in [1, -1] {
+            let mut errors_ms: Vec<_> =
+                clocks.clone().map(|moves| most_off_ms(moves, from_ms, sign)).collect();
+            errors_ms.sort_unstable();
+            if let Some(error_ms) =
+                errors_ms.into_iter().nth_back(needed - 1).filter(|&error_ms| error_ms > 0)
+            {
+                found.push(WrongTime {
+                    group,
+                    during_ms: EPOCH_MS + from_ms..until_ms,
+                    ahead_ms: sign * error_ms,
+                });
+            }
+        }
+    }
+    found
+}
+
+/// How many wrong clocks it takes to move the group's time: a majority, unless it has been short of voters.
+fn clocks_needed(world: &World, group: Name) -> usize {
+    let members = world.network.members(group).expect("it is a group");
+    let founders = world.plan.network.members(group).unwrap_or(members);
+    let has_shrunk = founders.iter().any(|founder| !members.contains(founder))
+        || world.plan.changes.contains(&Change::Override);
+    if has_shrunk { 1 } else { founders.len() / 2 + 1 }
+}
+
+/// How far ahead a replica's clock may be at `now_ms`, or with a `sign` of -1 how far behind. It may still
+/// show any error that its wall clock has had since that was last left alone for long enough.
+fn most_off_ms(moves: &[(u64, i64)], now_ms: u64, sign: i64) -> i64 {
+    let (mut wall_ms, mut most_ms, mut steady_from_ms) = (0, 0, 0);
+    for &(at_ms, by_ms) in moves.iter().take_while(|&&(at_ms, _)| at_ms <= now_ms) {
+        if at_ms >= steady_from_ms {
+            most_ms = wall_ms;
+        }
+        wall_ms += sign * by_ms;
+        (most_ms, steady_from_ms) = (most_ms.max(wall_ms), at_ms + NORMAL_WITHIN_MS);
+    }
+    if now_ms >= steady_from_ms { wall_ms } else { most_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::{NodeId, action::kind::PAYMENTS};
+
+    use super::*;
+    use crate::{FaultKind, Plan, Story, world::Conditions};
+
+    const LEDGER: Name = Name::new("payments-0");
+    const BUILDER: Name = Name::new("builder-0");
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// So many of the ledger's three clocks are an hour ahead from 1 s to 5 s, in a storm of 20 s with jumps.
+    fn after_episode(wrong: u16) -> World {
+        let calm = Plan::calm(0, Story::network(&[(PAYMENTS, 0)]), Story::genesis(1, 1));
+        let mut world =
+            World::new(Plan { faults: vec![FaultKind::ClockJump], storm_ms: 20_000, ..calm }.into());
+        for (at_ms, by_ms) in [(1000, HOUR_MS), (5000, -HOUR_MS)] {
+            world.now_ms = at_ms;
+            (0..wrong).for_each(|number| world.move_clock(NodeId { group: LEDGER, number }, by_ms));
+        }
+        world
+    }
+
+    /// When the last excuse for being an hour ahead ends.
+    fn excused_until_ms(world: &World) -> Option<u64> {
+        let ahead = wrong_times(world).into_iter().filter(|it| it.group == LEDGER && it.ahead_ms >= HOUR_MS);
+        ahead.map(|it| it.during_ms.end - EPOCH_MS).max()
+    }
+
+    #[test]
+    fn one_wrong_clock_of_three_excuses_nothing() {
+        assert_eq!(wrong_times(&after_episode(1)), []);
+        assert_eq!(excused_until_ms(&after_episode(2)), Some(35_000));
+    }
+
+    #[test]
+    fn only_jumps_of_the_same_clocks_prolong_the_excuse() {
+        for (jumping, until_ms) in [(BUILDER, 35_000), (LEDGER, 42_000)] {
+            let mut world = after_episode(2);
+            for (at_ms, skew_ms) in [(10_000, 500), (12_000, 0)] {
+                world.now_ms = at_ms;
+                for id in world.members(jumping) {
+                    world.impose(id, Conditions { skew_ms, ..Conditions::default() });
+                }
+            }
+            assert_eq!(excused_until_ms(&world), Some(until_ms));
+        }
+    }
+}
