@@ -74,7 +74,7 @@ A [later look](starved-machines.md) reproduced the failure.
 
 ## What an independent review of the changed checks left open
 
-The mends of two false alarms excuse more than they should. No seed is known to hide behind them.
+The mends of two false alarms excuse more than they should. No seed is known to hide behind them. Both have since been [tightened](tighter-checks.md).
 
 - **Seed 90001848** (`sim/src/wrong_clocks.rs`). A group's wrong time is excused until the storm ends if clock jumps are *planned* at all. Only that group's own jumps should extend it.
 - **Seed 100005569** (`audit/src/judge/failures.rs`). After a step back of a ledger's time, a `held` is excused by any hold that is dated after the point that the time went back to.
