@@ -300,7 +300,7 @@ mod tests {
     use sb_host::Bytes;
 
     use super::*;
-    use crate::Focus;
+    use crate::{Focus, world::EPOCH_MS};
 
     /// A ledger's cells. Its counters are all zero.
     struct Cells(Vec<(Key, Bytes)>);
@@ -352,12 +352,6 @@ mod tests {
         }
         assert_eq!(settings.len(), 4, "with and without a small cap, open and closed");
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Focus, world::EPOCH_MS};
 
     #[test]
     fn a_liar_that_flips_one_bit_cannot_mend_a_bad_signature() {
