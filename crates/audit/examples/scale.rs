@@ -119,7 +119,6 @@ fn extend(chain: &mut Vec<Block>, network: Name, ledger: Name, parts: &[Arc<Chec
         ledger,
         height,
         slot: height,
-        slot_offset: 0,
         sealed_at_ms: height * 1000,
         parent: chain.last().map(|parent| parent.seal.hash).unwrap_or_default(),
         own: root(own.iter().map(|single| single.id)),

@@ -43,8 +43,8 @@ pub(crate) fn of_ledgers(audit: &Audit, watches: &[Watch], traces: &[Trace]) -> 
         for (_, known) in
             shard.iter().filter(|(id, known)| known.seen_landed_ms != NEVER && !audit.has_lying_home(id))
         {
-            for place in known.landed_on.iter().map(|&place| usize::from(place)) {
-                if let Some(point) = traces[place].landing(known) {
+            for place in known.landed_on.iter().map(|&(place, _)| usize::from(place)) {
+                if let Some(point) = traces[place].landing(known, place) {
                     ledgers[place].note(point, known.seen_landed_ms);
                 }
             }

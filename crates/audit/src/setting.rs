@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::{at, damaged};
 
 /// The version of all the files in a saved directory.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 const SETTING_FILE: &str = "setting.json";
 const GENESIS_FILE: &str = "genesis.bin";
 
@@ -37,9 +37,6 @@ pub struct Allowances {
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,
-    /// Wrong clocks or a lying group may have made slot numbers run ahead of the time.
-    #[serde(default)]
-    pub slot_offsets: bool,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, Hash,
-    LinkId, Name, Network, Share, Tree, Veto, Vote, root, sabotage::Bug,
+    LinkAt, Name, Network, Share, Tree, Veto, Vote, root, sabotage::Bug,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -81,8 +81,11 @@ struct Commits {
 /// One slot's bundles, the votes on them, and the decisions so far.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Link {
-    /// Its name.
-    pub id: LinkId,
+    group: Name,
+    /// Its group's epoch and counter.
+    pub number: u64,
+    /// The slot of all its bases.
+    pub slot: u64,
     bundles: Vec<Linked>,
     /// By name.
     candidates: Vec<Candidate>,
@@ -91,7 +94,7 @@ pub struct Link {
 impl Link {
     /// Links `bundles`, which were simulated on `bases`.
     pub(crate) fn new<'a>(
-        id: LinkId,
+        (group, number, slot): (Name, u64, u64),
         bases: BTreeMap<Name, Base>,
         bundles: impl Iterator<Item = &'a CheckedBundle>,
     ) -> Self {
@@ -104,8 +107,13 @@ impl Link {
             tree: OnceLock::new(),
             commits: OnceLock::new(),
         };
-        let mut link =
-            Self { id, bundles: Vec::new(), candidates: bases.into_iter().map(candidate).collect() };
+        let mut link = Self {
+            group,
+            number,
+            slot,
+            bundles: Vec::new(),
+            candidates: bases.into_iter().map(candidate).collect(),
+        };
         for (index, bundle) in (0..).zip(bundles) {
             let mut ledgers = SmallVec::new();
             for ledger in bundle.bundle.ledgers() {
@@ -121,6 +129,20 @@ impl Link {
 
     fn place_of(&self, ledger: Name) -> Option<usize> {
         self.candidates.binary_search_by_key(&ledger, |candidate| candidate.ledger).ok()
+    }
+
+    /// The link as each of its ledgers knows it.
+    pub fn ledgers(&self) -> impl Iterator<Item = (Name, LinkAt)> {
+        (0..self.candidates.len()).map(|place| (self.candidates[place].ledger, self.at_place(place)))
+    }
+
+    /// The link as `ledger` knows it.
+    pub fn at(&self, ledger: Name) -> Option<LinkAt> {
+        self.place_of(ledger).map(|place| self.at_place(place))
+    }
+
+    fn at_place(&self, place: usize) -> LinkAt {
+        LinkAt::on(&self.candidates[place].base, self.group, self.number)
     }
 
     /// Whether every bundle is decided.
@@ -144,7 +166,7 @@ impl Link {
     /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, and its shares list all the rest.
     pub fn check_vote(&self, network: &Network, ledger: Name, vote: Vote) -> Option<CheckedVote> {
         let is_genuine = self.shares_after(self.place_of(ledger)?, &vote.vetoes)? == vote.shares
-            && (vote.is_signed_by(network, ledger, self.id) || Bug::LogForgedVote.is_planted());
+            && (vote.is_signed_by(network, ledger, self.at(ledger)?) || Bug::LogForgedVote.is_planted());
         is_genuine.then_some(CheckedVote(vote))
     }
 
@@ -222,13 +244,17 @@ impl Link {
             voters.for_each(|(_, &voter)| shared[usize::from(voter)].push(part));
         }
         let votes = self.candidates.iter().zip(shared).filter_map(|(voter, accepted)| match &voter.ballot {
-            Ballot::Voted(vote) if voter.ledger != ledger => {
-                vote.for_peer(voter.tree.get_or_init(|| vote.tree()), voter.ledger, ledger, accepted)
-            }
+            Ballot::Voted(vote) if voter.ledger != ledger => vote.for_peer(
+                voter.tree.get_or_init(|| vote.tree()),
+                (voter.ledger, voter.base.height),
+                ledger,
+                accepted,
+            ),
             _ => None,
         });
         let signature = GroupSignature::default();
-        let mut certificate = Certificate { link: self.id, ledger, parts, votes: votes.collect(), signature };
+        let mut certificate =
+            Certificate { link: self.at_place(place), ledger, parts, votes: votes.collect(), signature };
         certificate.signature = key.sign(&certificate.digest(network));
         Some(certificate)
     }
@@ -252,6 +278,7 @@ impl Link {
         });
         let Commits { ref ids, ref tree, void, signature } = *commits;
         let proof = tree.proof(ids.iter().position(|&committed| committed == id)?);
-        Some((ledgers, CommitProof { link: self.id, proof, void, signature }))
+        let link = self.at_place(bundle.ledgers[0].into());
+        Some((ledgers, CommitProof { link, proof, void, signature }))
     }
 }

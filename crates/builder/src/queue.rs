@@ -4,13 +4,17 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_protocol::{
-    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkId, Name, Reason, Status, Veto, sabotage::Bug, wire,
+    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto, sabotage::Bug, wire,
 };
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckedVote, Link, link::Fate};
+
+/// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
+/// of the shortest slots, and every JSON reader holds it exactly.
+const COUNTER_BITS: u32 = 40;
 
 /// What every replica of a builder group must agree on before the first command.
 #[derive(Clone)]
@@ -27,18 +31,16 @@ pub struct QueueSetup {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum QueueCommand {
-    /// Opens the link of `slot`, of the bundles with these `turns`, simulated on `bases`.
-    Open { slot: u64, turns: Vec<u64>, bases: BTreeMap<Name, Base> },
-    /// Records the `vote` of `ledger` on the link of `slot`, or that it gave no good one.
-    Vote { slot: u64, ledger: Name, vote: Option<CheckedVote> },
-    /// Voids what is undecided in the link of `slot`.
-    Close { slot: u64 },
+    /// Opens the next link of this `epoch`, of the bundles with these `turns`, simulated on the `bases` of `slot`.
+    Open { epoch: u64, slot: u64, turns: Vec<u64>, bases: BTreeMap<Name, Base> },
+    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
+    Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+    /// Voids what is undecided in the link with this `number`.
+    Close { number: u64 },
     /// Fails these bundles, but for any that is in an open link.
     Fail(Vec<(BundleId, Failure)>),
-    /// No ledger lacks a certificate on a link `before` this slot.
-    Settled { before: u64 },
-    /// Opens no link up to this `slot` from now on, so that one which a ledger holds is surely lost.
-    Skip { slot: u64 },
+    /// Each of these ledgers lacks no certificate on a link below that number.
+    Release(Vec<(Name, u64)>),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -49,7 +51,7 @@ pub enum QueueEvent {
     Opened,
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
     /// With `any_missed`, some are void and back in their old turns.
-    Decided { slot: u64, ledgers: Vec<Name>, any_missed: bool },
+    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool },
     /// Nothing that the leader waits for.
     Other,
 }
@@ -64,16 +66,24 @@ struct Pending {
     was_missed: bool,
 }
 
+/// The links on which one ledger may still lack a certificate.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Unreleased {
+    first: u64,
+    last: LinkAt,
+}
+
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
     /// By turn: the order of arrival, but that a *not now* or a second miss sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
     next_turn: u64,
-    /// The links that are not wholly decided, by slot. Rule 4 allows one.
+    /// The links that are not wholly decided, by number. Rule 4 allows one.
     open: BTreeMap<u64, Link>,
-    last_slot: u64,
-    settled_before: u64,
+    /// The number and the slot of the last link.
+    last: (u64, u64),
+    unreleased: BTreeMap<Name, Unreleased>,
 }
 
 /// A builder group's pending bundles and links.
@@ -129,11 +139,11 @@ impl Core for Queue {
         !self.is_linked(id) && self.take(id).is_some()
     }
 
-    fn last_slot(&self) -> u64 {
-        self.head.last_slot
+    fn last_record(&self) -> u64 {
+        self.head.last.0
     }
 
-    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64) {
+    fn tidy(&mut self, change: &mut Change, prune_before: u64) {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
@@ -141,21 +151,20 @@ impl Core for Queue {
             self.take(&id);
             change.finish(id, Status::Failed(Failure::whole(Reason::Expired)));
         }
-        let oldest_needed =
-            self.head.open.keys().fold(self.head.settled_before, |oldest, &slot| oldest.min(slot));
-        self.decided.prune_below(change.store, oldest_needed.min(prune_before_slot));
+        let needed = self.head.open.keys().chain(self.head.unreleased.values().map(|it| &it.first));
+        self.decided.prune_below(change.store, needed.copied().fold(prune_before, u64::min));
     }
 
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
         match command {
-            QueueCommand::Open { slot, turns, bases } => {
-                self.open_link(slot, &turns, bases);
+            QueueCommand::Open { epoch, slot, turns, bases } => {
+                self.open_link(epoch, slot, &turns, bases);
                 return QueueEvent::Opened;
             }
-            QueueCommand::Vote { slot, ledger, vote } => {
-                return self.decide(change, slot, |link| link.record(ledger, vote));
+            QueueCommand::Vote { number, ledger, vote } => {
+                return self.decide(change, number, |link| link.record(ledger, vote));
             }
-            QueueCommand::Close { slot } => return self.decide(change, slot, Link::close),
+            QueueCommand::Close { number } => return self.decide(change, number, Link::close),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
                     if self.withdraw(&id) {
@@ -163,9 +172,11 @@ impl Core for Queue {
                     }
                 }
             }
-            QueueCommand::Skip { slot } => self.head.last_slot = self.head.last_slot.max(slot),
-            QueueCommand::Settled { before } => {
-                self.head.settled_before = self.head.settled_before.max(before)
+            QueueCommand::Release(ledgers) => {
+                for (ledger, below) in ledgers {
+                    self.head.unreleased.entry(ledger).and_modify(|it| it.first = it.first.max(below));
+                }
+                self.head.unreleased.retain(|_, it| it.first <= it.last.number);
             }
         }
         QueueEvent::Other
@@ -190,8 +201,8 @@ impl Queue {
     }
 
     /// A bundle that was cancelled since the simulation is left out, which rule 2 makes harmless.
-    fn open_link(&mut self, slot: u64, turns: &[u64], bases: BTreeMap<Name, Base>) {
-        if slot <= self.head.last_slot || !self.may_open() {
+    fn open_link(&mut self, epoch: u64, slot: u64, turns: &[u64], bases: BTreeMap<Name, Base>) {
+        if !self.may_open() {
             return;
         }
         let mut bundles = Vec::with_capacity(turns.len());
@@ -203,37 +214,43 @@ impl Queue {
             }
         }
         if !bundles.is_empty() {
-            let id = LinkId { slot, group: self.setup.group };
-            self.head.open.insert(slot, Link::new(id, bases, bundles.iter().map(Arc::as_ref)));
-            self.head.last_slot = slot;
+            let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
+            let link = Link::new((self.setup.group, number, slot), bases, bundles.iter().map(Arc::as_ref));
+            for (ledger, last) in link.ledgers() {
+                self.head.unreleased.entry(ledger).or_insert(Unreleased { first: number, last }).last = last;
+            }
+            self.head.open.insert(number, link);
+            self.head.last = (number, slot);
         }
     }
 
     fn decide(
         &mut self,
         change: &mut Change,
-        slot: u64,
+        number: u64,
         decide: impl FnOnce(&mut Link) -> Vec<(BundleId, Fate)>,
     ) -> QueueEvent {
-        let Some(mut link) = self.head.open.remove(&slot) else { return QueueEvent::Other };
+        let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
             any_missed |= fate == Fate::Missed;
-            self.meet_fate(change, slot, id, fate);
+            self.meet_fate(change, number, id, fate);
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
+        let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
+        let slot = link.slot;
         if link.is_decided() {
-            self.decided.put(change.store, slot, wire::encode(&link).into());
+            self.decided.put(change.store, number, wire::encode(&link).into());
             self.last_decided = Some(link);
         } else {
-            self.head.open.insert(slot, link);
+            self.head.open.insert(number, link);
         }
         QueueEvent::Decided { slot, ledgers, any_missed }
     }
 
-    fn meet_fate(&mut self, change: &mut Change, slot: u64, id: BundleId, fate: Fate) {
+    fn meet_fate(&mut self, change: &mut Change, number: u64, id: BundleId, fate: Fate) {
         let Some(turn) = self.turns.get(&id) else {
             return assert!(Bug::any_planted(Bug::ALL), "a linked bundle is pending");
         };
@@ -252,7 +269,7 @@ impl Queue {
                 let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 change.finish(id, Status::Failed(Failure::at(step, ledger, reason)));
             }
-            Fate::Committed => change.finish(id, Status::Applied { slot }),
+            Fate::Committed => change.finish(id, Status::Applied { at: number }),
         }
     }
 
@@ -297,9 +314,24 @@ impl Queue {
         self.head.open.values().next_back()
     }
 
-    /// The link of `slot`, if it is in memory.
-    pub fn recent(&self, slot: u64) -> Option<&Link> {
-        self.head.open.get(&slot).or(self.last_decided.as_ref().filter(|link| link.id.slot == slot))
+    /// The link with this `number`, if it is in memory.
+    pub fn recent(&self, number: u64) -> Option<&Link> {
+        self.head.open.get(&number).or(self.last_decided.as_ref().filter(|link| link.number == number))
+    }
+
+    /// The slot of the last link.
+    pub fn last_slot(&self) -> u64 {
+        self.head.last.1
+    }
+
+    /// The last link of each ledger that may still lack a certificate.
+    pub(crate) fn unreleased(&self) -> impl Iterator<Item = (Name, LinkAt)> {
+        self.head.unreleased.iter().map(|(&ledger, it)| (ledger, it.last))
+    }
+
+    /// Whether a link with this `number` could only have been opened before `epoch` began.
+    pub(crate) fn is_before(number: u64, epoch: u64) -> bool {
+        number >> COUNTER_BITS < epoch
     }
 
     /// For the links that [`Queue::recent`] does not have.
@@ -326,17 +358,17 @@ impl Pending {
 pub struct Archive(ShelfReader, Cache<u64, Link>);
 
 impl Archive {
-    /// The link of `slot`. This may read the disk.
-    pub fn get(&self, slot: u64) -> Result<Found<Arc<Link>>, StoreError> {
+    /// The link with this `number`. This may read the disk.
+    pub fn get(&self, number: u64) -> Result<Found<Arc<Link>>, StoreError> {
         let Self(shelf, cache) = self;
-        if let Some(link) = cache.get(&slot).filter(|_| !shelf.is_pruned(slot)) {
+        if let Some(link) = cache.get(&number).filter(|_| !shelf.is_pruned(number)) {
             return Ok(Found::Present(link));
         }
-        Ok(match shelf.get(slot)? {
+        Ok(match shelf.get(number)? {
             Found::Present(record) => {
                 let link = wire::decode(&record).expect("a checked record");
                 // With its trees, it takes about three times its encoding.
-                Found::Present(cache.insert(slot, link, 3 * record.len()))
+                Found::Present(cache.insert(number, link, 3 * record.len()))
             }
             Found::Absent => Found::Absent,
             Found::Pruned => Found::Pruned,

@@ -15,9 +15,6 @@ pub(crate) struct Arguments {
     ledger: Name,
     /// The block's height. The default is the newest.
     height: Option<u64>,
-    /// The block's slot, as in an applied bundle's status.
-    #[arg(long, conflicts_with = "height")]
-    slot: Option<u64>,
     #[command(flatten)]
     gateways: Gateways,
     #[command(flatten)]
@@ -25,16 +22,13 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { ledger, height, slot, gateways, format } = arguments;
+    let Arguments { ledger, height, gateways, format } = arguments;
     let client = gateways.client();
-    let block = match (height, slot) {
-        (Some(height), _) => client.call(api::GetBlock { ledger, height }).await?,
-        (_, Some(slot)) => client.call(api::GetBlockBySlot { ledger, slot }).await?,
-        _ => {
-            let height = client.call(api::GetHead { ledger }).await?.height;
-            client.call(api::GetBlock { ledger, height }).await?
-        }
+    let height = match height {
+        Some(height) => height,
+        None => client.call(api::GetHead { ledger }).await?.height,
     };
+    let block = client.call(api::GetBlock { ledger, height }).await?;
     format.print(&block, in_words(&block))?;
     Ok(ExitCode::SUCCESS)
 }

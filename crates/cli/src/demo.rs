@@ -6,7 +6,9 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Result, bail, ensure};
 use sb_client::{Client, Report, api};
 use sb_lab::local::{LocalNetwork, Shape, Site};
-use sb_protocol::{Bundle, BundleId, Failure, Name, Reason, Salt, ScarceEvent, Status, Step, Wallet};
+use sb_protocol::{
+    Bundle, BundleId, Failure, Name, PartStatus, Reason, Salt, ScarceEvent, Status, Step, Wallet,
+};
 
 use crate::stop::until_stopped;
 use crate::up::{self, READY_PATIENCE};
@@ -50,15 +52,15 @@ impl Demo {
         let alice = up::user(0);
         let (money, _) = self.show_holdings("before", &alice).await?;
         let Report { id, status } = self.buy(&alice).await?;
-        let Status::Applied { slot } = status else { bail!("the purchase ended as {status:?}") };
+        let Status::Applied { at: link } = status else { bail!("the purchase ended as {status:?}") };
         ensure!(
             self.show_holdings("after", &alice).await? == (money - price, 1),
             "only half of it was applied"
         );
 
-        println!("\n2. Both ledgers hold their part in the block of slot {slot}, tied by one link.\n");
-        self.show_block(MONEY, slot, id).await?;
-        self.show_block(ledger, slot, id).await
+        println!("\n2. Both ledgers hold their part in a block, and link {link} ties the two.\n");
+        self.show_block(MONEY, id).await?;
+        self.show_block(ledger, id).await
     }
 
     async fn come_too_late(&self) -> Result<()> {
@@ -111,14 +113,17 @@ impl Demo {
         Ok((money, tickets))
     }
 
-    async fn show_block(&self, ledger: Name, slot: u64, id: BundleId) -> Result<()> {
-        let block = self.client.call(api::GetBlockBySlot { ledger, slot }).await?;
+    async fn show_block(&self, ledger: Name, id: BundleId) -> Result<()> {
+        let PartStatus::Included { height } = self.client.call(api::GetPart { ledger, id }).await? else {
+            bail!("{ledger} lacks its part");
+        };
+        let block = self.client.call(api::GetBlock { ledger, height }).await?;
         println!("   {ledger}, block {}, hash {}", block.seal.header.height, block.seal.hash);
         for section in &block.linked {
             for part in section.committed.iter().filter(|part| part.id == id) {
                 for (number, step) in part.bundle.part(ledger) {
                     println!(
-                        "     link {}@{slot}: step {number}, {} {}",
+                        "     linked by {}: step {number}, {} {}",
                         section.group, step.action, step.amount
                     );
                 }

@@ -42,13 +42,13 @@ impl Format {
 
     /// The exit status is 0 for a bundle that is applied or pending, and 1 for any other.
     pub(crate) fn print_report(self, report: &Report) -> Result<ExitCode> {
-        self.print(report, format!("{} {}", report.id, in_words(&report.status)))?;
+        self.print(report, format!("{} {}", report.id, in_words(report)))?;
         let is_well = matches!(report.status, Status::Applied { .. } | Status::Pending(_));
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn in_words(status: &Status) -> String {
+fn in_words(Report { id, status }: &Report) -> String {
     match status {
         Status::Unknown => "was never saved".into(),
         Status::Pruned => "is older than the history that is kept".into(),
@@ -56,7 +56,8 @@ fn in_words(status: &Status) -> String {
         Status::Pending(WaitingFor::Ledger(ledger)) => format!("is pending, and waits for {ledger}"),
         Status::Pending(WaitingFor::Votes) => "is pending, and waits for its ledgers' votes".into(),
         Status::Pending(WaitingFor::Hold) => "is pending, and waits for another bundle's outcome".into(),
-        Status::Applied { slot } => format!("was applied in slot {slot}"),
+        Status::Applied { at } if id.single_on().is_some() => format!("was applied in block {at}"),
+        Status::Applied { at } => format!("was applied by link {at}"),
         Status::Failed(failure) => format!("failed: {}", failure_in_words(failure)),
     }
 }

@@ -32,9 +32,9 @@ pub(crate) struct Arguments {
     /// Others have used the network too, or an earlier run has.
     #[arg(long)]
     other_clients: bool,
-    /// Some group's clocks have been wrong since the network was founded, so slots may have been renumbered.
+    /// Some group's clocks have been wrong since the network was founded, so its time may have gone back.
     #[arg(long)]
-    renumbered: bool,
+    wrong_clocks: bool,
     /// A time in which a ledger had no sound majority, which `healthy_*` then leaves out.
     #[arg(long = "outage", value_name = "LEDGER:FROM_S:UNTIL_S")]
     outages: Vec<Outage>,
@@ -54,7 +54,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         operator,
         clock_error_ms,
         other_clients,
-        renumbered,
+        wrong_clocks,
         outages,
         output,
         keep,
@@ -69,7 +69,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         operator,
         clock_error_ms,
         other_clients,
-        renumbered,
+        wrong_clocks,
         outages,
         keep,
     };

@@ -20,7 +20,7 @@ fn statuses_have_the_codes_of_eip_5792() {
             Status::Pending(WaitingFor::Ledger(ledger)),
             json!({ "id": ID, "status": 100, "waitingFor": { "ledger": "ticketing-0" } }),
         ),
-        (Status::Applied { slot: 9 }, json!({ "id": ID, "status": 200, "slot": 9 })),
+        (Status::Applied { at: 9 }, json!({ "id": ID, "status": 200, "slot": 9 })),
         (
             Status::Failed(Failure::whole(Reason::Expired)),
             json!({ "id": ID, "status": 400, "reason": "expired" }),

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use sb_service::{BlockAt, FairQueue, Request, Turn};
+use sb_service::{FairQueue, Request, Turn};
 
 use crate::{Origin, inquiries::Place};
 
@@ -26,10 +26,8 @@ impl Topic {
     pub(crate) fn of(request: &Request, sealed_height: u64) -> Option<Self> {
         match *request {
             Request::Header(None) => Some(Self::Head),
-            Request::Header(Some(BlockAt::Height(height))) if height <= sealed_height => {
-                Some(Self::Header(height))
-            }
-            Request::Block(BlockAt::Height(height)) if height <= sealed_height => Some(Self::Block(height)),
+            Request::Header(Some(height)) if height <= sealed_height => Some(Self::Header(height)),
+            Request::Block(height) if height <= sealed_height => Some(Self::Block(height)),
             _ => None,
         }
     }

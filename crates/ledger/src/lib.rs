@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | save | as singles come | the singles |
 //! | stage | as builders send bundles ahead | the bundles, whose signatures the leader has checked |
-//! | cut | at the slot's start | the slot. Applying it runs the saved singles, which are then final, and leaves the *base* that builders read |
+//! | cut | at the slot's start | the height and the slot. Applying it runs the saved singles, which are then final, and leaves the *base* that builders read |
 //! | seal | when the offers are in, or the grace is over | the candidates' ids and the policy's verdicts. Applying it runs the parts, holds their effects, and signs the block and the votes |
 //! | settle | when a certificate has passed its check | the decisions. Applying them lands or drops the effects recorded at the seal |
 //!

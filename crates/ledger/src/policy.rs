@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sb_protocol::{Address, BundleId, CheckedBundle, Hasher, LinkId, Name, Veto};
+use sb_protocol::{Address, BundleId, CheckedBundle, Hasher, LinkAt, Name, Veto};
 use serde::{Deserialize, Serialize};
 
 /// How much one block may hold.
@@ -28,7 +28,7 @@ pub trait Policy: Send {
     fn allows(&mut self, ledger: Name, single: &CheckedBundle) -> bool;
 
     /// Whether to keep the part of this bundle out of the block of `ledger`.
-    fn review(&mut self, ledger: Name, link: LinkId, bundle: &CheckedBundle) -> Option<Veto>;
+    fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto>;
 
     /// Sorts `order`, which holds indices into `parts`, into the order in which to run them.
     fn order(&mut self, _parts: &[BundleId], _order: &mut [u32]) {}
@@ -78,11 +78,11 @@ impl Policy for StandardPolicy {
             })
     }
 
-    fn review(&mut self, ledger: Name, link: LinkId, bundle: &CheckedBundle) -> Option<Veto> {
+    fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto> {
         if !self.allows(ledger, bundle) {
             return Some(Veto::Never);
         }
-        let draw = || Hasher::new("draw").name(ledger).number(link.slot).bytes(&bundle.id.0).finish().0;
+        let draw = || Hasher::new("draw").name(ledger).number(link.height).bytes(&bundle.id.0).finish().0;
         let percentile = |[high, low, ..]: [u8; 32]| u16::from_be_bytes([high, low]) % 100;
         (self.not_now_percent > 0 && percentile(draw()) < self.not_now_percent.into()).then_some(Veto::NotNow)
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use sb_builder::{Link, Queue, QueueCommand, QueueSetup};
-use sb_protocol::{Base, Decision, Failure, Name, Reason, wire};
+use sb_protocol::{Base, Decision, Failure, LinkAt, Name, Reason, wire};
 use sb_service::{Command, Core};
 
 use crate::{
@@ -18,12 +18,14 @@ pub(crate) struct Builder {
     scenario: Rc<Scenario>,
     name: Name,
     log: Log<Queue>,
+    /// The slot of each link, from number 1 on.
+    slots: Vec<u64>,
 }
 
 impl Builder {
     pub(crate) fn new(scenario: Rc<Scenario>, name: Name) -> Self {
         let setup = QueueSetup { network: scenario.network.name, group: name, key: key_of(name) };
-        let empty = Self { scenario, name, log: Log::new(setup) };
+        let empty = Self { scenario, name, log: Log::new(setup), slots: Vec::new() };
         Self { log: empty.log.with(0, [empty.save_all()]), ..empty }
     }
 
@@ -35,17 +37,23 @@ impl Builder {
         let free = self.log.core().free_from(0);
         let (turns, bundles): (_, Vec<_>) =
             free.filter(|(_, it)| places.contains(&self.scenario.place_of(&it.id))).unzip();
-        // A ledger has one base in a slot, so the slot is enough to tell a stale one.
+        // These ledgers have a block in every slot, so the slot is enough to tell a stale one.
         let ledgers = bundles.into_iter().flat_map(|it| it.bundle.ledgers());
-        let bases = ledgers.map(|ledger| (ledger, Base { slot, ..Base::default() })).collect();
-        QueueCommand::Open { slot, turns, bases }
+        let bases = ledgers.map(|ledger| (ledger, Base { height: slot, slot, ..Base::default() })).collect();
+        QueueCommand::Open { epoch: 0, slot, turns, bases }
+    }
+
+    /// The number of the link of `slot`, or 0, which no link has.
+    fn number_in(&self, slot: u64) -> u64 {
+        self.slots.iter().position(|&own| own == slot).map_or(0, |place| place as u64 + 1)
     }
 
     /// All that a leader might send of `link` as it now stands.
     fn messages(&self, link: &Link) -> Sent {
         let (network, key) = (&self.scenario.network, key_of(self.name));
-        let offers =
-            link.offers().map(|(ledger, _, parts)| (ledger, Message::Offer { link: link.id, parts }));
+        let offers = link.offers().map(|(ledger, base, parts)| {
+            (ledger, Message::Offer { link: LinkAt::on(&base, self.name, link.number), parts })
+        });
         let certificates =
             network.ledgers.iter().filter_map(|it| link.certificate(network.name, &key, it.name));
         let certificates = certificates
@@ -57,11 +65,14 @@ impl Builder {
 
 impl Role for Builder {
     fn fingerprint(&self) -> Vec<u8> {
-        wire::encode(&(self.log.core().head(), self.fates()))
+        wire::encode(&(self.log.core().head(), &self.slots, self.fates()))
     }
 
     fn fates(&self) -> Vec<Fate> {
-        let fate = |id| Fate::of(self.log.status(id), self.log.core().pending(id).is_some());
+        let fate = |id| match Fate::of(self.log.status(id), self.log.core().pending(id).is_some()) {
+            Fate::Landed(number) => Fate::Landed(self.slots[number as usize - 1]),
+            fate => fate,
+        };
         self.scenario.sent.iter().map(|sent| fate(&sent.id)).collect()
     }
 
@@ -76,6 +87,8 @@ impl Role for Builder {
         moves.extend(own.iter().map(|&bundle| Move::Fail { bundle }));
         for slot in 1..=LAST_SLOT {
             moves.push(Move::Close { slot });
+        }
+        for slot in self.log.core().last_slot() + 1..=LAST_SLOT {
             moves.extend(subsets(&own).map(|bundles| Move::Open { slot, bundles }));
         }
         moves
@@ -85,7 +98,7 @@ impl Role for Builder {
         let own = |command| self.log.with(0, [Command::Own(command)]);
         let (log, slot) = match made {
             &Move::Open { slot, ref bundles } => (own(self.open(slot, bundles)), Some(slot)),
-            &Move::Close { slot } => (own(QueueCommand::Close { slot }), Some(slot)),
+            &Move::Close { slot } => (own(QueueCommand::Close { number: self.number_in(slot) }), Some(slot)),
             Move::Receive(message) => {
                 let Message::Vote { slot, ledger, vote } = Message::clone(message) else {
                     unreachable!("builders are sent only votes")
@@ -94,9 +107,10 @@ impl Role for Builder {
                     link.check_vote(&self.scenario.network, ledger, vote)
                         .expect("these ledgers vote honestly")
                 };
+                let number = self.number_in(slot);
                 let vote =
-                    vote.zip(self.log.core().recent(slot).filter(|link| !link.is_decided())).map(check);
-                (own(QueueCommand::Vote { slot, ledger, vote }), Some(slot))
+                    vote.zip(self.log.core().recent(number).filter(|link| !link.is_decided())).map(check);
+                (own(QueueCommand::Vote { number, ledger, vote }), Some(slot))
             }
             &Move::Fail { bundle } => {
                 let failure = (self.scenario.sent[bundle].id, Failure::whole(Reason::Cancelled));
@@ -105,18 +119,18 @@ impl Role for Builder {
             Move::Expire => (
                 self.log.with(
                     u64::from(EXPIRY_S) * 1000 + 1,
-                    [Command::Tidy(sb_service::Tidy {
-                        ran_ms: u64::from(EXPIRY_S) * 1000,
-                        ..Default::default()
-                    })],
+                    [Command::Tidy(sb_service::Tidy { ran_ms: u64::from(EXPIRY_S) * 1000 })],
                 ),
                 None,
             ),
             Move::Resend => (self.log.with(0, [self.save_all()]), None),
             Move::Cut { .. } | Move::Seal { .. } => unreachable!("those are a ledger's moves"),
         };
-        let link = slot.and_then(|slot| log.core().recent(slot));
+        let mut slots = self.slots.clone();
+        slots.resize(log.core().last_record() as usize, log.core().last_slot());
+        let next = Self { scenario: self.scenario.clone(), name: self.name, log, slots };
+        let link = slot.and_then(|slot| next.log.core().recent(next.number_in(slot)));
         let sent = link.map(|link| self.messages(link)).unwrap_or_default();
-        Ok((Rc::new(Self { scenario: self.scenario.clone(), name: self.name, log }), sent))
+        Ok((Rc::new(next), sent))
     }
 }

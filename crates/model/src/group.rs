@@ -4,14 +4,14 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use indexmap::{IndexMap, IndexSet};
-use sb_protocol::{BundleId, Certificate, LinkId, Name, Vote};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, Vote};
 
 use crate::{Promise, promises::Fate, scenario::Stance};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Message {
     Offer {
-        link: LinkId,
+        link: LinkAt,
         parts: Vec<BundleId>,
     },
     /// With no vote if the ledger sealed without the link.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use sb_execution::{Footprint, Verdict, View, run};
 use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup, Delivery};
-use sb_protocol::{CheckedBundle, LinkId, Name, wire};
+use sb_protocol::{CheckedBundle, LinkAt, Name, wire};
 use sb_service::{Command, Core};
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ struct Entry {
     bundle: usize,
     slot: u64,
     /// While it is open: its link, and its place in the candidate.
-    open: Option<(LinkId, u32)>,
+    open: Option<(LinkAt, u32)>,
 }
 
 pub(crate) struct Ledger {
@@ -84,8 +84,7 @@ impl Ledger {
     /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
     fn after_cut(&self, before: Option<Command<ChainCommand>>, after: Option<ChainCommand>) -> Log<Chain> {
         let slot = self.next_slot();
-        let cut =
-            ChainCommand::Cut { slot, slot_offset: 0, max_singles: u32::MAX, patient_from_ms: u64::MAX };
+        let cut = ChainCommand::Cut { height: slot, slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
         self.log
             .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
     }
@@ -97,13 +96,15 @@ impl Ledger {
         // As real leaders do, take the groups in an order that rotates with the slot.
         candidates
             .sort_by_key(|it| groups.iter().cycle().skip(slot as usize).position(|&group| group == it.group));
-        let seal = ChainCommand::Seal { slot, max_parts: u32::MAX, candidates: candidates.clone() };
+        let seal = ChainCommand::Seal { height: slot, max_parts: u32::MAX, candidates: candidates.clone() };
         let log = self.after_cut(None, Some(seal));
 
-        let mut accepted = Vec::new();
-        for Candidate { group, parts, order, .. } in candidates {
-            let link = LinkId { slot, group };
-            let vetoes = &log.core().vote(link).expect("a vote on each candidate").vetoes;
+        let base = self.after_cut(None, None).core().base().expect("it has been cut");
+        let (mut accepted, mut votes) = (Vec::new(), BTreeMap::new());
+        for Candidate { group, number, parts, order, .. } in candidates {
+            let link = LinkAt::on(&base, group, number);
+            let vote = log.core().vote(group, number, base).expect("a vote on each candidate");
+            let vetoes = &votes.entry(group).or_insert(vote).vetoes;
             for index in order.into_iter().filter(|&index| vetoes.iter().all(|veto| veto.0 != index)) {
                 accepted.push(Entry {
                     bundle: scenario.place_of(&parts[index as usize]),
@@ -112,11 +113,8 @@ impl Ledger {
                 });
             }
         }
-        let vote = |group| Message::Vote {
-            slot,
-            ledger: *name,
-            vote: log.core().vote(LinkId { slot, group }).cloned(),
-        };
+        let vote =
+            |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).map(|&vote| vote.clone()) };
         let votes = groups.iter().map(|&group| (group, Rc::new(vote(group)))).collect();
         (log, accepted, votes)
     }
@@ -239,5 +237,5 @@ fn candidate(offer: &Message, stance: Stance) -> Candidate {
         Stance::Reversed => order.reverse(),
         Stance::VetoFirst(veto) => vetoes.push((order.remove(0), veto)),
     }
-    Candidate { group: link.group, parts, vetoes, order }
+    Candidate { group: link.group, number: link.number, parts, vetoes, order }
 }

@@ -56,7 +56,7 @@ impl Fate {
     pub(crate) fn of(status: Status, is_pending: bool) -> Self {
         match status {
             _ if is_pending => Self::Pending,
-            Status::Applied { slot } => Self::Landed(slot),
+            Status::Applied { at } => Self::Landed(at),
             Status::Failed(_) => Self::Failed,
             _ => Self::Absent,
         }

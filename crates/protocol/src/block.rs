@@ -5,16 +5,13 @@ use std::sync::Arc;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, CheckedBundle, GroupSignature, Hash, Hasher, Name};
-
-/// When `slot` begins, in a network whose slot numbers are `slot_offset` ahead of the time.
-pub fn slot_start_ms(slot: u64, slot_offset: u64, slot_ms: u64) -> u64 {
-    slot.saturating_sub(slot_offset).saturating_mul(slot_ms)
-}
+use crate::{BundleId, CheckedBundle, GroupSignature, Hash, Hasher, LinkAt, Name};
 
 /// Names the state of a ledger just after a cut, on which builders simulate.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Base {
+    /// The height of the block that was cut.
+    pub height: u64,
     /// The slot of the cut.
     pub slot: u64,
     /// Covers the parent block and the own section.
@@ -23,8 +20,9 @@ pub struct Base {
 
 impl Base {
     /// The base of the block after `parent`, whose own section has the root `own`.
-    pub fn new(slot: u64, parent: &Hash, own: &Hash) -> Self {
-        Self { slot, digest: Hasher::new("base").number(slot).bytes(&parent.0).bytes(&own.0).finish() }
+    pub fn new(height: u64, slot: u64, parent: &Hash, own: &Hash) -> Self {
+        let digest = Hasher::new("base").number(height).number(slot).bytes(&parent.0).bytes(&own.0).finish();
+        Self { height, slot, digest }
     }
 }
 
@@ -32,8 +30,10 @@ impl Base {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SealedLink {
-    /// The builder group. The link's slot is the block's.
+    /// The builder group.
     pub group: Name,
+    /// The number that it gave the link.
+    pub number: u64,
     /// The root of the ids of the parts accepted from it, in the block's order.
     pub accepted: Hash,
 }
@@ -48,10 +48,9 @@ pub struct Header {
     pub ledger: Name,
     /// 1 for the first block, then one more for each.
     pub height: u64,
-    /// The time since 1970, in slots, plus `slotOffset`. A ledger that is down skips slots.
+    /// The ledger's time at the cut, in slots since 1970. A ledger that is down skips slots, and after its
+    /// time has gone back a slot can come again.
     pub slot: u64,
-    /// 0 until some group's time has had to go back, which slot numbers never do.
-    pub slot_offset: u64,
     /// The ledger's time at the seal.
     pub sealed_at_ms: u64,
     /// The hash of the block before, or zero.
@@ -69,17 +68,23 @@ pub struct Header {
 impl Header {
     /// When the block's slot began, by its ledger's time.
     pub fn start_ms(&self, slot_ms: u64) -> u64 {
-        slot_start_ms(self.slot, self.slot_offset, slot_ms)
+        self.slot.saturating_mul(slot_ms)
+    }
+
+    /// The link of `group` that the block has sealed, and the root of the parts that it accepted.
+    pub fn link_of(&self, group: Name) -> Option<(LinkAt, Hash)> {
+        let &SealedLink { number, accepted, .. } = self.links.iter().find(|link| link.group == group)?;
+        Some((LinkAt { height: self.height, slot: self.slot, group, number }, accepted))
     }
 
     /// The block's hash, which its ledger signs.
     pub fn hash(&self) -> Hash {
         let mut hasher = Hasher::new("block");
         hasher.name(self.network).name(self.ledger);
-        hasher.number(self.height).number(self.slot).number(self.slot_offset).number(self.sealed_at_ms);
+        hasher.number(self.height).number(self.slot).number(self.sealed_at_ms);
         hasher.bytes(&self.parent.0).bytes(&self.own.0).number(self.links.len() as u64);
         for link in &self.links {
-            hasher.name(link.group).bytes(&link.accepted.0);
+            hasher.name(link.group).number(link.number).bytes(&link.accepted.0);
         }
         hasher.bytes(&self.settled.0).bytes(&self.effects.0).finish()
     }

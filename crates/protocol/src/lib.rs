@@ -1,7 +1,7 @@
 //! The words of the protocol, as types: what is signed, what is hashed, and how. No I/O.
 //!
 //! A wallet signs a [`Bundle`] of [`Step`]s. The steps on one ledger are that ledger's *part*. A
-//! builder group ties one slot's bundles into a link ([`LinkId`]); each ledger seals its parts in a
+//! builder group ties one slot's bundles into a link ([`LinkAt`]); each ledger seals its parts in a
 //! [`Block`] and sends a [`Vote`]; the group's [`Certificate`] commits the bundles that all their
 //! ledgers voted for. A client follows its bundle's [`Status`], and may keep a [`Receipt`].
 //!
@@ -28,7 +28,7 @@ mod wallet;
 mod weight;
 pub mod wire;
 
-pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader, slot_start_ms};
+pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader};
 pub use bundle::{
     Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,
     SignedBundle, Step,
@@ -36,7 +36,7 @@ pub use bundle::{
 pub use genesis::{Genesis, ScarceEvent};
 pub use group_key::{GroupKey, GroupSignature, PublicKey};
 pub use hash::{Hash, Hasher, Proof, Tree, root};
-pub use link::{Certificate, Decision, LinkId, PeerVote, Share, Veto, Vote};
+pub use link::{Certificate, Decision, LinkAt, PeerVote, Share, Veto, Vote};
 pub use name::{BadName, Name, NodeId};
 pub use network::{BuilderInfo, LedgerInfo, Network, Timing};
 pub use pulse::Pulse;

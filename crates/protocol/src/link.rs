@@ -5,22 +5,43 @@ use std::collections::BTreeSet;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, Tree, root};
+use crate::{Base, BundleId, GroupKey, GroupSignature, Hash, Hasher, Name, Network, Proof, Tree, root};
 
-/// Names a link. A builder group opens at most one in a slot.
+/// Names a link, and the block of one ledger that it was offered to. A group that has been restored from
+/// old disks can repeat a number or a height, so all of it must match.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct LinkId {
-    /// The slot, which is also that of every block that holds one of its parts.
+pub struct LinkAt {
+    /// The height of that block.
+    pub height: u64,
+    /// The slot, which is the same for every block that holds one of the link's parts.
     pub slot: u64,
     /// The builder group.
     pub group: Name,
+    /// The number that it gave the link. It means nothing to anyone else.
+    pub number: u64,
 }
 
-impl LinkId {
+impl LinkAt {
+    /// The link that `group` has given this `number`, as it is offered on `base`.
+    pub fn on(base: &Base, group: Name, number: u64) -> Self {
+        Self { height: base.height, slot: base.slot, group, number }
+    }
+
+    /// Whether both name one link, whatever ledgers they are for.
+    pub fn is_same_link(&self, other: &Self) -> bool {
+        *self == Self { height: self.height, ..*other }
+    }
+
     fn hasher(&self, purpose: &str, network: Name, ledger: Name) -> Hasher {
         let mut hasher = Hasher::new(purpose);
-        hasher.name(network).name(self.group).number(self.slot).name(ledger);
+        hasher
+            .name(network)
+            .name(self.group)
+            .number(self.number)
+            .number(self.slot)
+            .name(ledger)
+            .number(self.height);
         hasher
     }
 
@@ -78,7 +99,7 @@ impl Vote {
     /// The vote of `voter`, whose key is `key`.
     pub fn sign(
         key: &GroupKey,
-        (network, voter, link): (Name, Name, LinkId),
+        (network, voter, link): (Name, Name, LinkAt),
         vetoes: Vec<(u32, Veto)>,
         shares: Vec<Share>,
     ) -> Self {
@@ -87,7 +108,7 @@ impl Vote {
     }
 
     /// Whether `voter` signed these shares for `link`.
-    pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkId) -> bool {
+    pub fn is_signed_by(&self, network: &Network, voter: Name, link: LinkAt) -> bool {
         let digest = link.vote_digest(network.name, voter, &root(self.shares.iter().map(Share::leaf)));
         network.ledger(voter).is_some_and(|voter| voter.key.signed(&digest, &self.signature))
     }
@@ -99,9 +120,15 @@ impl Vote {
 
     /// The piece of this vote that `peer` needs, where `tree` is [`Self::tree`] and `accepted` lists
     /// the shared bundles by their place in the peer's candidate.
-    pub fn for_peer(&self, tree: &Tree, voter: Name, peer: Name, accepted: Vec<u32>) -> Option<PeerVote> {
+    pub fn for_peer(
+        &self,
+        tree: &Tree,
+        (voter, height): (Name, u64),
+        peer: Name,
+        accepted: Vec<u32>,
+    ) -> Option<PeerVote> {
         let index = self.shares.iter().position(|share| share.peer == peer)?;
-        Some(PeerVote { voter, accepted, proof: tree.proof(index), signature: self.signature })
+        Some(PeerVote { voter, height, accepted, proof: tree.proof(index), signature: self.signature })
     }
 }
 
@@ -110,6 +137,8 @@ impl Vote {
 pub struct PeerVote {
     /// The other ledger.
     pub voter: Name,
+    /// The height of the block in which it sealed the link.
+    pub height: u64,
     /// The shared bundles that it accepted, as rising indices into [`Certificate::parts`].
     pub accepted: Vec<u32>,
     /// Leads from their [`Share`] to what the voter signed.
@@ -133,8 +162,8 @@ pub enum Decision {
 /// A builder group's decisions on one ledger's candidate. A later instalment repeats the earlier.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Certificate {
-    /// The link.
-    pub link: LinkId,
+    /// The link, and the ledger's block.
+    pub link: LinkAt,
     /// The ledger that it is for.
     pub ledger: Name,
     /// The candidate's parts in order, each with its decision.
@@ -150,7 +179,7 @@ impl Certificate {
     const LOST: [(BundleId, Decision); 1] = [(BundleId([0; 32]), Decision::Void)];
 
     /// A group's word that it has lost its record of `link`, so that all that is open of it is void.
-    pub fn of_lost_link(network: Name, key: &GroupKey, link: LinkId, ledger: Name) -> Self {
+    pub fn of_lost_link(network: Name, key: &GroupKey, link: LinkAt, ledger: Name) -> Self {
         let (votes, signature) = Default::default();
         let unsigned = Self { link, ledger, parts: Self::LOST.into(), votes, signature };
         Self { signature: key.sign(&unsigned.digest(network)), ..unsigned }
@@ -187,7 +216,8 @@ impl Certificate {
         let ids: Option<Vec<_>> =
             vote.accepted.iter().map(|&at| Some(self.parts.get(at as usize)?.0)).collect();
         let share = Share { peer: self.ledger, accepted: root(ids?) };
-        let digest = self.link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
+        let link = LinkAt { height: vote.height, ..self.link };
+        let digest = link.vote_digest(network.name, vote.voter, &vote.proof.root_with(&share.leaf().0)?);
         Some(vote.accepted.is_sorted() && network.ledger(vote.voter)?.key.signed(&digest, &vote.signature))
     }
 
@@ -199,7 +229,8 @@ impl Certificate {
             commits.ids(Decision::Committed).find(|id| void.contains(id)).copied()
         };
         let id = both_ways(self, other).or_else(|| both_ways(other, self))?;
-        (self.link == other.link && self.verify(network).and(other.verify(network)).is_some()).then_some(id)
+        (self.link.is_same_link(&other.link) && self.verify(network).and(other.verify(network)).is_some())
+            .then_some(id)
     }
 
     /// Whether it holds a vote of `voter` for the part at `index`.

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::LinkId;
+use crate::LinkAt;
 
 /// How a group is doing, by its leader's committed state.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -15,14 +15,12 @@ pub struct Pulse {
     pub height: u64,
     /// Bundles that are saved and not yet final.
     pub pending: u64,
-    /// The links with open parts, oldest first.
-    pub open: Vec<LinkId>,
+    /// The links with open parts, oldest first. A builder group names its link as one of the ledgers does.
+    pub open: Vec<LinkAt>,
     /// The revision of the network that the group has committed.
     pub revision: u64,
     /// The group's time.
     pub time_ms: u64,
-    /// How far the number of its next slot is ahead of the time since 1970, in slots.
-    pub slot_offset: u64,
     /// The replicas in good standing that the leader hears from, itself included.
     pub healthy: Vec<u16>,
 }

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, BundleId, GroupSignature, Hash, LinkId, Name, Network, Proof, SignedHeader};
+use crate::{Bundle, BundleId, GroupSignature, Hash, LinkAt, Name, Network, Proof, SignedHeader};
 
 /// Shows that a bundle has its place in one ledger's block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -19,8 +19,8 @@ pub struct PartProof {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommitProof {
-    /// The link.
-    pub link: LinkId,
+    /// The link, and that ledger's block.
+    pub link: LinkAt,
     /// Leads from the bundle's id to the root of the certificate's committed ids.
     pub proof: Proof,
     /// The root of its void ids.
@@ -66,7 +66,12 @@ impl Receipt {
         }
         let link = match (&self.commit, ledgers.len()) {
             (None, 1) => None,
-            (Some(commit), 2..) if commit.proves(&id, ledgers[0], network) == Some(true) => Some(commit.link),
+            (Some(commit), 2..)
+                if commit.link.height == self.parts[0].block.header.height
+                    && commit.proves(&id, ledgers[0], network) == Some(true) =>
+            {
+                Some(commit.link)
+            }
             _ => return Err(Forgery::Commit),
         };
         for (&ledger, part) in ledgers.iter().zip(&self.parts) {
@@ -88,12 +93,11 @@ impl CommitProof {
 }
 
 impl PartProof {
-    fn proves(&self, id: &BundleId, ledger: Name, link: Option<LinkId>, network: &Network) -> Option<bool> {
+    fn proves(&self, id: &BundleId, ledger: Name, link: Option<LinkAt>, network: &Network) -> Option<bool> {
         let SignedHeader { header, hash, signature } = &self.block;
         let section = match link {
             None => header.own,
-            Some(link) if link.slot != header.slot => return None,
-            Some(link) => header.links.iter().find(|sealed| sealed.group == link.group)?.accepted,
+            Some(link) => header.link_of(link.group).filter(|(sealed, _)| sealed.is_same_link(&link))?.1,
         };
         Some(
             (header.network, header.ledger, header.hash()) == (network.name, ledger, *hash)

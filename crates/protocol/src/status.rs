@@ -115,10 +115,10 @@ pub enum Status {
     Pruned,
     /// It is saved, and will end as one of the two below.
     Pending(WaitingFor),
-    /// It is in the block of this slot on each of its ledgers.
+    /// It is in a block of each of its ledgers.
     Applied {
-        /// The slot.
-        slot: u64,
+        /// For a single, the height of that block. For any other, the number of its home's link.
+        at: u64,
     },
     /// It is in no block, and never will be.
     Failed(Failure),
@@ -138,10 +138,10 @@ impl Status {
 pub enum PartStatus {
     /// It is not in the chain now.
     Absent,
-    /// It is in the block of this slot.
+    /// It is in the chain.
     Included {
-        /// The slot.
-        slot: u64,
+        /// The height of its block.
+        height: u64,
     },
     /// It is older than the history that is kept.
     Pruned,

@@ -7,7 +7,7 @@ use sb_protocol::{
     sabotage::Bug,
 };
 
-use crate::{BlockAt, Request, Response};
+use crate::{Request, Response};
 
 /// No chain gets this high, and every JSON reader holds it exactly.
 const MAX_HEIGHT: u64 = MAX_AMOUNT;
@@ -24,7 +24,7 @@ impl Response {
                 verdicts.len() == bundles.len()
                     && (has_true_ids(bundles, verdicts, network, code) || Bug::BelieveAnyId.is_planted())
             }
-            (Request::Block(BlockAt::Height(height)), Self::Block(_)) => *height <= MAX_HEIGHT,
+            (Request::Block(height), Self::Block(_)) => *height <= MAX_HEIGHT,
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
             (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
             _ => true,

@@ -70,7 +70,7 @@ impl Request {
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             Self::Offer { parts, .. } => is_builder && parts.len() <= max_parts(network),
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
-            Self::Pass { .. } | Self::Renumber { .. } => is_builder,
+            Self::Pass { .. } => is_builder,
             _ => is_gateway,
         }
     }

@@ -143,9 +143,9 @@ impl<L: Leader> Context<'_, L> {
         self.replica.id()
     }
 
-    /// Whether an operator has ever accepted that the group may have lost part of its log.
-    pub fn has_been_overridden(&self) -> bool {
-        self.replica.mark().is_some_and(|mark| mark.progress.epoch > 0)
+    /// Rises each time that an operator accepts that the group may have lost part of its log.
+    pub fn epoch(&self) -> u64 {
+        self.replica.epoch()
     }
 
     /// The replica's store.

@@ -1,6 +1,6 @@
 //! What a ledger or builder node tells its operator.
 
-use sb_protocol::{Name, slot_start_ms};
+use sb_protocol::{LinkAt, Name};
 use sb_replica::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
@@ -40,14 +40,16 @@ pub struct ServerStatus {
 /// A link that has been open for this long is not going to be decided as usual.
 const STUCK_LINK_MS: u64 = 3000;
 
-pub(crate) fn age_ms(pulse: &Pulse, slot: u64, slot_ms: u64) -> u64 {
-    pulse.time_ms.saturating_sub(slot_start_ms(slot, pulse.slot_offset, slot_ms))
+/// By the time, or by the blocks since if the time has gone back.
+pub(crate) fn age_ms(pulse: &Pulse, link: &LinkAt, slot_ms: u64) -> u64 {
+    let blocks = pulse.height.saturating_sub(link.height);
+    pulse.time_ms.saturating_sub(link.slot.saturating_mul(slot_ms)).max(blocks.saturating_mul(slot_ms))
 }
 
 /// What the pulse of a group shows to be amiss.
 pub(crate) fn troubles(pulse: &Pulse, slot_ms: u64) -> Vec<String> {
     let stuck = pulse.open.iter().filter_map(|link| {
-        let age_ms = age_ms(pulse, link.slot, slot_ms);
+        let age_ms = age_ms(pulse, link, slot_ms);
         (age_ms > STUCK_LINK_MS + slot_ms)
             .then(|| format!("a link of {} has been open for {age_ms} ms", link.group))
     });

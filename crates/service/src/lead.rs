@@ -301,13 +301,8 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>) {
         let healthy = cx.replica.healthy_members();
-        let pulse = Pulse {
-            time_ms: cx.time_ms(),
-            slot_offset: cx.next_slot_offset(),
-            revision: cx.network.revision,
-            healthy,
-            ..L::pulse(cx.core())
-        };
+        let pulse =
+            Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
         cx.office.desk.pong(cx.host, to, awaited, cx.replica.term(), pulse);
     }
 
@@ -359,7 +354,6 @@ impl<L: Leader> Lead<L> {
             let now_ms = cx.host.uptime_ms();
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
-                slot_offset: cx.slot_offset(),
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms

@@ -42,11 +42,11 @@ pub trait Core: Sized + Send + 'static {
     /// Drops a pending bundle, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId) -> bool;
 
-    /// The slot of the last thing that it has added to its history.
-    fn last_slot(&self) -> u64;
+    /// The number of the last thing that it has added to its history: a block's height, or a link's number.
+    fn last_record(&self) -> u64;
 
-    /// Does its housekeeping, about once a second, and drops history from before the given slot.
-    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64);
+    /// Does its housekeeping, about once a second, and drops history from before the given record.
+    fn tidy(&mut self, change: &mut Change, prune_before: u64);
 
     /// Applies one of its own commands.
     fn apply(&mut self, change: &mut Change, command: Self::Command) -> Self::Event;
@@ -83,13 +83,13 @@ pub struct Change<'a> {
 impl Change<'_> {
     /// Gives a bundle that this group saved its final status.
     pub fn finish(&mut self, id: BundleId, status: Status) {
-        self.remember(id, status);
+        self.statuses.insert(self.store, id, status);
         self.outcomes.push((id, status));
     }
 
-    /// Records the status of a bundle that another group saved.
-    pub fn remember(&mut self, id: BundleId, status: Status) {
-        self.statuses.insert(self.store, id, status);
+    /// Records that this ledger's part of a bundle, which a builder group saved, is in the block at `height`.
+    pub fn remember_part(&mut self, id: BundleId, height: u64) {
+        self.statuses.insert(self.store, id, Status::Applied { at: height });
     }
 
     /// The group's time, less the steps forward that are still in doubt.
@@ -131,8 +131,6 @@ pub struct GroupMachine<C> {
     pub statuses: Statuses,
     /// The time of the last entry.
     pub time_ms: u64,
-    /// How far slot numbers were ahead of the time at the last housekeeping.
-    pub(crate) slot_offset: u64,
     pub(crate) running: RunningTime,
     /// What the group decides by. Its first leader commits one before anything else.
     pub(crate) configuration: Option<Arc<Configuration>>,
@@ -143,7 +141,6 @@ pub struct GroupMachine<C> {
 #[derive(Default, Serialize, Deserialize)]
 struct Head<'a> {
     time_ms: u64,
-    slot_offset: u64,
     running: RunningTime,
     configuration: Option<Arc<Configuration>>,
     marks: Marks,
@@ -154,16 +151,8 @@ struct Head<'a> {
 impl<C: Core> GroupMachine<C> {
     fn open(setup: &C::Setup, store: &mut Store, head: Head) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers)?;
-        let Head { time_ms, slot_offset, running, configuration, marks, core, .. } = head;
-        Ok(Self {
-            core: C::open(setup, store, core)?,
-            statuses,
-            time_ms,
-            slot_offset,
-            running,
-            configuration,
-            marks,
-        })
+        let Head { time_ms, running, configuration, marks, core, .. } = head;
+        Ok(Self { core: C::open(setup, store, core)?, statuses, time_ms, running, configuration, marks })
     }
 
     /// Applies a command that a leader gave at `time_ms`.
@@ -195,7 +184,6 @@ impl<C: Core> GroupMachine<C> {
                 }
             }
             Command::Tidy(tidy) => {
-                self.slot_offset = tidy.slot_offset;
                 keep_house(core, &mut change, &tidy);
                 tidied = true;
             }
@@ -217,10 +205,10 @@ fn keep_house(core: &mut impl Core, change: &mut Change, tidy: &Tidy) {
     let believed_ms = change.running.advance(change.time_ms, tidy, change.statuses.count_in_memory());
     let retire_before_ms = believed_ms.saturating_sub(RETIRE_AFTER_MS);
     change.statuses.retire(change.store, retire_before_ms);
-    let present = Horizon { slot: core.last_slot() + 1, statuses: change.statuses.position(believed_ms) };
+    let present = Horizon { record: core.last_record() + 1, statuses: change.statuses.position(believed_ms) };
     let horizon = change.running.horizon(present).unwrap_or_default();
     change.statuses.prune(change.store, horizon.statuses.min(change.statuses.position(retire_before_ms)));
-    core.tidy(change, horizon.slot);
+    core.tidy(change, horizon.record);
 }
 
 impl<C: Core> Machine for GroupMachine<C> {
@@ -241,14 +229,14 @@ impl<C: Core> Machine for GroupMachine<C> {
     }
 
     fn head(&self) -> EncodeHead {
-        let Self { time_ms, slot_offset, .. } = *self;
+        let time_ms = self.time_ms;
         let (running, configuration, marks) =
             (self.running.clone(), self.configuration.clone(), self.marks.clone());
         let (ledgers, core) = (self.statuses.ledgers.clone(), self.core.head());
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));
-            wire::encode(&(time_ms, slot_offset, running, configuration, marks, ledgers, core))
+            wire::encode(&(time_ms, running, configuration, marks, ledgers, core))
         })
     }
 }

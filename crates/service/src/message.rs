@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, LinkId, Name, NodeId,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Name, NodeId,
     PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
@@ -63,15 +63,6 @@ pub struct Stamp {
     pub notices: u64,
 }
 
-/// Names a block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BlockAt {
-    /// By its height.
-    Height(u64),
-    /// By its slot.
-    Slot(u64),
-}
-
 /// What can be asked of a group's leader. Every read is linearizable. Any request may be answered
 /// with [`Response::Trouble`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -89,20 +80,20 @@ pub enum Request {
     Look { keys: Vec<Key>, patient: bool },
     /// Gateway to a ledger: whether its chain holds this bundle's part.
     Part(BundleId),
-    /// Gateway to a ledger: the header of this block, or of the last one sealed.
-    Header(Option<BlockAt>),
-    /// Gateway to a ledger: a whole block. Waits briefly for one that is cut but not sealed or settled.
-    Block(BlockAt),
+    /// Gateway to a ledger: the header of the block at this height, or of the last one sealed.
+    Header(Option<u64>),
+    /// Gateway to a ledger: the whole block at this height. Waits briefly for one that is cut but not sealed or settled.
+    Block(u64),
     /// Gateway to a ledger: the summaries that it has of its last blocks, from this height on.
     Summaries { from_height: u64 },
     /// Gateway to a ledger: its share of a receipt.
     PartProof(BundleId),
-    /// Gateway to a ledger: the last certificate that it settled on `link`, or the one that the last has
-    /// `disowned`, without the votes.
-    SettledCertificate { link: LinkId, disowned: bool },
+    /// Gateway to a ledger: the last certificate that it settled on the link of `group` in the block at
+    /// `height`, or the one that the last has `disowned`, without the votes.
+    SettledCertificate { height: u64, group: Name, disowned: bool },
 
-    /// Gateway to a builder group: its certificate for `ledger` on the link of `slot`.
-    Certificate { slot: u64, ledger: Name },
+    /// Gateway to a builder group: its certificate for `ledger` on the link with this `number`.
+    Certificate { number: u64, ledger: Name },
     /// Gateway to a builder group: its share of a receipt.
     CommitProof(BundleId),
 
@@ -112,16 +103,14 @@ pub enum Request {
     /// Builder to a ledger: these `keys` at the base of `slot`. The link is large enough to need
     /// `extra_ms` more grace, which the ledger grants within its own bound.
     Read { slot: u64, keys: Vec<Key>, extra_ms: u64 },
-    /// Builder to a ledger: its candidate, which was simulated on `base`.
-    Offer { base: Base, parts: Vec<BundleId> },
+    /// Builder to a ledger: its candidate in the link with this `number`, which was simulated on `base`.
+    Offer { number: u64, base: Base, parts: Vec<BundleId> },
     /// Builder to a ledger: it has no parts in this `slot`.
     Pass { slot: u64 },
     /// Builder to a ledger.
     Settle(Certificate),
     /// Builder to a ledger: which of these bundles it has staged lately, and need not be sent again.
     Recall(Vec<BundleId>),
-    /// Builder to a ledger: number the slots with this offset, from the next one on.
-    Renumber { slot_offset: u64 },
 }
 
 impl Request {
@@ -135,7 +124,6 @@ impl Request {
                 | Self::Recall(_)
                 | Self::Offer { .. }
                 | Self::Pass { .. }
-                | Self::Renumber { .. }
                 | Self::Settle(_)
         )
     }
@@ -175,7 +163,7 @@ pub enum Response {
     Vote(Vote),
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,
-    /// To `Pass`, `Settle` or `Renumber`.
+    /// To `Pass` or `Settle`.
     Done,
     /// There is no answer.
     Trouble(Trouble),

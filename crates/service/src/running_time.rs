@@ -25,8 +25,6 @@ const NOTES_PER_RETENTION: u64 = 256;
 pub struct Tidy {
     /// For how long it has led since the last one.
     pub ran_ms: u64,
-    /// How far its slot numbers are ahead of the time.
-    pub slot_offset: u64,
 }
 
 /// The running time at which a bundle will have had all the life that it had left when it was saved.
@@ -36,7 +34,7 @@ pub struct Deadline(u64);
 /// A point in a group's history, below which it can be pruned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Horizon {
-    pub(crate) slot: u64,
+    pub(crate) record: u64,
     pub(crate) statuses: u64,
 }
 
@@ -128,7 +126,7 @@ mod tests {
     use super::*;
 
     const WEEK_MS: u64 = 7 * DOUBTED_FOR_MS;
-    const SECOND: Tidy = Tidy { ran_ms: 1000, slot_offset: 0 };
+    const SECOND: Tidy = Tidy { ran_ms: 1000 };
 
     fn configured() -> RunningTime {
         let mut running = RunningTime::default();
@@ -165,8 +163,8 @@ mod tests {
         let mut running = configured();
         for second in 1..30_000 {
             running.advance(second * 1000, &SECOND, 0);
-            let horizon = running.horizon(Horizon { slot: second, statuses: 0 });
-            assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.slot))));
+            let horizon = running.horizon(Horizon { record: second, statuses: 0 });
+            assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.record))));
             assert!(running.notes.len() <= 258);
         }
     }

@@ -149,7 +149,7 @@ impl<L: Leader> Server<L> {
     /// The node's state.
     pub fn status(&self) -> ServerStatus {
         let (pulse, slot_ms) = (self.pulse(), self.newest.network.slot_ms);
-        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link.slot, slot_ms));
+        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link, slot_ms));
         let doubted_ms = self.replica.machine().map_or(0, |(machine, _)| machine.running.doubted_ms);
         let mut gauges = vec![
             Gauge::new("slot", pulse.slot),
@@ -157,7 +157,6 @@ impl<L: Leader> Server<L> {
             Gauge::new("pending", pulse.pending),
             Gauge::new("open_links", pulse.open.len() as u64),
             Gauge::new("oldest_open_link_ms", ages_ms.max().unwrap_or(0)),
-            Gauge::new("slot_offset", pulse.slot_offset),
             Gauge::new("doubted_time_ms", doubted_ms),
         ];
         let mut troubles = health::troubles(&pulse, slot_ms);
@@ -178,7 +177,6 @@ impl<L: Leader> Server<L> {
     fn pulse(&self) -> Pulse {
         self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
             time_ms: machine.time_ms,
-            slot_offset: machine.slot_offset,
             revision: machine.configuration.as_ref().map_or(0, |it| it.network.revision),
             ..L::pulse(&machine.core)
         })
@@ -211,7 +209,7 @@ impl<L: Leader> Server<L> {
         let network = &self.network().expect("a leader has committed a revision");
         let Self { group, settings, replica, .. } = self;
         let (logged, _) = replica.machine().expect("a leader's state is loaded");
-        let clock = LeaderClock::new(logged.time_ms, logged.slot_offset, host.uptime_ms());
+        let clock = LeaderClock::new(logged.time_ms, host.uptime_ms());
         let lobby = self.lobby.take().filter(|lobby| lobby.term == replica.term());
         let (desk, calls) = lobby.map_or_else(|| (Desk::new(host), Vec::new()), |it| (it.desk, it.calls));
         let mut office = Office { desk, checker: Checker::new(host), reads: Default::default(), clock };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sb_protocol::{BundleId, Failure, Name, Reason, Status};
 use sb_store::{Found, Mark, Registry, RegistryReader, Store, StoreError, StreamId};
 
-/// Marks a failure. No slot number has its top byte set.
+/// Marks a failure. No height or link's number has its top byte set.
 const FAILED: u8 = 0xff;
 
 /// What became of each id.
@@ -23,7 +23,7 @@ impl Statuses {
     /// Records the one final status of `id`.
     pub(crate) fn insert(&mut self, store: &mut Store, id: BundleId, status: Status) {
         let mark = match status {
-            Status::Applied { slot } => slot.to_be_bytes(),
+            Status::Applied { at } => at.to_be_bytes(),
             Status::Failed(Failure { reason, step, ledger }) => {
                 let [high, low] = ledger.map_or(0, |ledger| self.place_of(ledger)).to_be_bytes();
                 [FAILED, reason as u8, step.unwrap_or(0), high, low, 0, 0, 0]
@@ -99,7 +99,7 @@ impl StatusReader {
 
 fn status_of(mark: Mark, ledgers: &[Name]) -> Status {
     let [FAILED, reason, step, high, low, ..] = mark else {
-        return Status::Applied { slot: u64::from_be_bytes(mark) };
+        return Status::Applied { at: u64::from_be_bytes(mark) };
     };
     Status::Failed(Failure {
         reason: Reason::ALL[usize::from(reason)],

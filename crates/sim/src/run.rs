@@ -248,7 +248,6 @@ impl Run {
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS,
             wrong_times: wrong_times(&world),
-            slot_offsets: world.clock_moves.keys().any(|id| !id.is_gateway()) || plan.lying_group().is_some(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };
@@ -261,7 +260,7 @@ impl Run {
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
         if world.plan.is_calm() {
-            breaches.extend(chains.values().find_map(|blocks| missed_slot(&world.plan, blocks)));
+            breaches.extend(chains.values().find_map(|blocks| missed_slot(blocks)));
         }
         if breaches.is_empty() {
             let unchecked = verdict.unchecked.keys().cloned();
@@ -289,52 +288,8 @@ impl Run {
     }
 }
 
-fn missed_slot(plan: &Plan, blocks: &[Block]) -> Option<Breach> {
-    // Any group can have slot numbers skip ahead (rule 8), so with a liar only the time shows a gap.
-    let time_in_slots = |header: &Header| header.sealed_at_ms / plan.network.slot_ms;
-    let is_gap = |before: &Header, after: &Header| {
-        after.slot > before.slot + 1
-            && (plan.lying_group().is_none() || time_in_slots(after) > time_in_slots(before) + 1)
-    };
-    let pair = blocks.windows(2).find(|pair| is_gap(&pair[0].seal.header, &pair[1].seal.header))?;
+fn missed_slot(blocks: &[Block]) -> Option<Breach> {
+    let pair = blocks.windows(2).find(|pair| pair[1].seal.header.slot > pair[0].seal.header.slot + 1)?;
     let Header { ledger, slot, .. } = pair[0].seal.header;
     Some(Breach { check: Check::EverySlot, detail: format!("{ledger} has no block in slot {}", slot + 1) })
-}
-
-#[cfg(test)]
-mod tests {
-    use sb_protocol::{Hash, Name, SignedHeader};
-
-    use super::*;
-    use crate::LiarRole;
-
-    /// Whether a gap is found between two blocks that are so far apart in their numbers and their time.
-    fn is_missed(liar: LiarRole, slots: u64, seconds: u64) -> bool {
-        let plan = Plan::draw(0, &Focus { liar: Some(liar), delay_ms: Some(0), ..Focus::default() });
-        let block = |height, slots, seconds| {
-            let header = Header {
-                network: plan.network.name,
-                ledger: Name::new("payments-0"),
-                height,
-                slot: EPOCH_MS / 1000 + slots,
-                slot_offset: slots - seconds,
-                sealed_at_ms: EPOCH_MS + seconds * 1000 + 40,
-                parent: Hash::default(),
-                own: Hash::default(),
-                links: Vec::new(),
-                settled: Hash::default(),
-                effects: Hash::default(),
-            };
-            let seal = SignedHeader { hash: header.hash(), signature: Default::default(), header };
-            Block { seal, own: Vec::new(), linked: Vec::new() }
-        };
-        missed_slot(&plan, &[block(1, 0, 0), block(2, slots, seconds)]).is_some()
-    }
-
-    #[test]
-    fn slot_numbers_that_a_liar_made_skip_are_no_missed_slot() {
-        assert!(!is_missed(LiarRole::Ledger, 1000, 1), "only the numbers skip");
-        assert!(is_missed(LiarRole::Ledger, 1000, 2), "a second has no block");
-        assert!(is_missed(LiarRole::Nobody, 1000, 1), "nobody may renumber");
-    }
 }

@@ -126,7 +126,11 @@ fn service_is_normal_within_30_s_of_any_wrong_clocks() {
 }
 
 #[test]
-fn a_ledger_that_renumbers_the_slots_does_not_close_the_way_back_from_wrong_clocks() {
-    let (liar, lies) = (Some(LiarRole::Ledger), Some(vec![Lie::Renumber]));
-    pass(0..24, &Focus { wrong_clocks: true, faults: Some(Vec::new()), liar, lies, ..Focus::default() });
+fn no_liar_closes_the_way_back_from_wrong_clocks() {
+    for liar in [LiarRole::Ledger, LiarRole::Builder] {
+        pass(
+            0..12,
+            &Focus { wrong_clocks: true, faults: Some(Vec::new()), liar: Some(liar), ..Focus::default() },
+        );
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sb_ledger::Policy;
-use sb_protocol::{Address, CheckedBundle, LinkId, Name, Veto};
+use sb_protocol::{Address, CheckedBundle, LinkAt, Name, Veto};
 use serde::Deserialize;
 
 use crate::rules::PARK;
@@ -35,7 +35,7 @@ impl Policy for Gate {
         true
     }
 
-    fn review(&mut self, ledger: Name, link: LinkId, bundle: &CheckedBundle) -> Option<Veto> {
+    fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto> {
         let arrivals = || bundle.bundle.part(ledger).map(|(_, step)| step).filter(|step| step.action == PARK);
         if arrivals()
             .any(|car| car.asset.as_str().starts_with(STAFF_PREFIX) && !self.staff.contains(&car.from))

@@ -44,11 +44,20 @@ pub(crate) struct Transaction {
     pub(crate) seen_landed_ms: u64,
     /// How many ledgers it touches, if it has landed.
     pub(crate) parts: u8,
-    /// The places of the ledgers whose chains hold it, and the slot in one of them.
-    pub(crate) landed_on: SmallVec<[u16; 8]>,
+    /// The places of the ledgers whose chains hold it, each with the place of that block among those fetched.
+    pub(crate) landed_on: SmallVec<[(u16, u32); 2]>,
+    /// The slot of the first of those blocks, and what its status must say: a single's height, or a bundle's link.
     pub(crate) slot: u64,
+    pub(crate) at: u64,
     /// How many of its parts fail on replay.
     pub(crate) reverted: u8,
+}
+
+impl Transaction {
+    /// Which of the fetched blocks of the ledger at `place` holds it, if any does.
+    pub(crate) fn block_on(&self, place: usize) -> Option<usize> {
+        self.landed_on.iter().find(|it| usize::from(it.0) == place).map(|it| it.1 as usize)
+    }
 }
 
 impl Default for Transaction {
@@ -71,6 +80,7 @@ impl Default for Transaction {
             parts: 0,
             landed_on: SmallVec::new(),
             slot: 0,
+            at: 0,
             reverted: 0,
         }
     }

@@ -80,19 +80,20 @@ impl Judge<'_> {
 
     fn part(&self, call: &Call, id: BundleId, known: &Transaction, ledger: Name, part: PartStatus) {
         let Some(place) = self.place(ledger) else { return };
-        let (trace, is_there) = (&self.traces[place], known.landed_on.contains(&(place as u16)));
+        let trace = &self.traces[place];
+        let landing = trace.landing(known, place);
         match part {
-            PartStatus::Included { slot } if trace.is_pruned_at(slot) => {
+            PartStatus::Included { height } if trace.is_pruned_at(height) => {
                 self.audit.findings.skipped(Gap::Pruned, "parts seen in blocks that are pruned");
             }
-            // Its parts may each have landed in a slot of their own.
-            _ if is_there && self.audit.has_lying_home(&id) => {}
-            PartStatus::Included { slot } if !is_there || slot != known.slot => {
-                let said = format_args!("said that {ledger} has it in slot {slot}, which is not so");
+            // Its parts may each have landed at a time of their own.
+            PartStatus::Absent if landing.is_some() && self.audit.has_lying_home(&id) => {}
+            PartStatus::Included { height } if landing.is_none_or(|point| point.height != height) => {
+                let said = format_args!("said that {ledger} has it at height {height}, which is not so");
                 self.wrong(Promise::NeverHalf, id, call, said);
             }
-            PartStatus::Absent if is_there => {
-                let sealed_ms = trace.landing(known).map(|point| self.progress[place].reached_ms(point));
+            PartStatus::Absent => {
+                let sealed_ms = landing.map(|point| self.progress[place].reached_ms(point));
                 if sealed_ms.is_some_and(|sealed_ms| sealed_ms < self.audit.surely_before(call.asked_ms)) {
                     let said =
                         format_args!("said that {ledger} lacks it, after it was seen to have its place");

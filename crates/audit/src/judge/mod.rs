@@ -69,11 +69,13 @@ impl Judge<'_> {
         }
     }
 
-    /// A ledger's time may go back only as far as its own clocks were wrong, and only while they were.
+    /// A ledger's time and its slots may go back only as far as its own clocks were wrong, and only while they were.
     fn steps_back(&self, trace: &Trace, progress: &Progress) {
         let allowances = &self.audit.setting.allowances;
         for (at, pair) in trace.blocks.windows(2).enumerate() {
-            let step_ms = pair[0].sealed_at_ms.saturating_sub(pair[1].sealed_at_ms);
+            // A slot comes again only after a step, however small that looks from the seals.
+            let slots_back_ms = pair[0].start_ms.saturating_add(1).saturating_sub(pair[1].start_ms);
+            let step_ms = pair[0].sealed_at_ms.saturating_sub(pair[1].sealed_at_ms).max(slots_back_ms);
             if step_ms == 0 || allowances.unrecorded_clocks {
                 continue;
             }

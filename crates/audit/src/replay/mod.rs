@@ -8,7 +8,7 @@ use std::io;
 
 use sales::Sales;
 use sb_protocol::{
-    AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason,
+    AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason, SealedLink,
 };
 pub(crate) use trace::{Mark, OtherFate, Trace};
 
@@ -72,8 +72,8 @@ impl<'a> Replay<'a> {
 
     fn block(&mut self, block: &Block) -> io::Result<()> {
         let header = &block.seal.header;
-        let (network, allowances) = (self.audit.network, &self.audit.setting.allowances);
-        for fault in seal::faults(block, self.trace.blocks.last(), self.ledger, network, allowances) {
+        let network = self.audit.network;
+        for fault in seal::faults(block, self.trace.blocks.last(), self.ledger, network) {
             let detail = format_args!("block {} of {} {fault}", header.height, self.ledger.name);
             self.audit.findings.broken(Promise::Sovereignty, None, detail);
         }
@@ -86,12 +86,13 @@ impl<'a> Replay<'a> {
             }
             section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
         }
+        for SealedLink { group, number, .. } in &header.links {
+            self.trace.links.entry(*group).or_insert((*number, 0)).1 = *number;
+        }
         let was_seen_whole = self.watch.whole_blocks_ms.contains_key(&header.height);
         self.trace.blocks.push(Mark {
             height: header.height,
-            slot: header.slot,
             start_ms: header.start_ms(network.slot_ms),
-            slot_offset: header.slot_offset,
             hash: block.seal.hash,
             contents: was_seen_whole.then(|| Sighting::of_block(block).contents).flatten(),
             sealed_at_ms: header.sealed_at_ms,
@@ -108,7 +109,8 @@ impl<'a> Replay<'a> {
     fn part(&mut self, part: &CheckedBundle, block: &Block, group: Option<Name>) {
         let header = &block.seal.header;
         let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
-        let is_as_sent = self.note_landing(part, header.slot, whole_block_ms);
+        let at = group.and_then(|group| header.link_of(group)).map_or(header.height, |(link, _)| link.number);
+        let is_as_sent = self.note_landing(part, (header.slot, at), whole_block_ms);
         self.check_place(part, header, group);
         let is_sound = is_as_sent || self.check_stranger(part);
         self.position += 1;
@@ -121,24 +123,27 @@ impl<'a> Replay<'a> {
     }
 
     /// Notes that the part landed, and says whether it is exactly a valid one that was sent.
-    fn note_landing(&mut self, part: &CheckedBundle, slot: u64, seen_ms: u64) -> bool {
+    fn note_landing(&mut self, part: &CheckedBundle, (slot, at): (u64, u64), seen_ms: u64) -> bool {
         let (audit, name) = (self.audit, self.ledger.name);
+        let landing = (self.place, self.trace.blocks.len() as u32);
         let fingerprint = fingerprint(&part.bundle, &part.signatures);
         let (is_as_sent, sent_ms) = audit.index.with(part.id, |known| {
-            let first_slot = known.slot;
-            if known.landed_on.contains(&self.place) {
+            let first = (known.slot, known.at);
+            if known.block_on(self.place.into()).is_some() {
                 let detail = format_args!("it is in the chain of {name} again, in slot {slot}");
                 audit.findings.broken(Promise::Once, part.id, detail);
             } else if known.landed_on.is_empty() {
-                (known.slot, known.parts) = (slot, part.bundle.ledgers().len() as u8);
-                known.landed_on.push(self.place);
+                (known.slot, known.at, known.parts) = (slot, at, part.bundle.ledgers().len() as u8);
+                known.landed_on.push(landing);
             } else {
-                if first_slot != slot && !audit.has_lying_home(&part.id) {
-                    let detail =
-                        format_args!("it is in slot {slot} on {name}, and in slot {first_slot} elsewhere");
+                if first != (slot, at) && !audit.has_lying_home(&part.id) {
+                    let detail = format_args!(
+                        "it is in link {at} of slot {slot} on {name}, and in link {} of slot {} elsewhere",
+                        first.1, first.0
+                    );
                     audit.findings.broken(Promise::NeverHalf, part.id, detail);
                 }
-                known.landed_on.push(self.place);
+                known.landed_on.push(landing);
             }
             known.seen_landed_ms = known.seen_landed_ms.min(seen_ms);
             (known.body.is_some() && !known.is_invalid && known.fingerprint == fingerprint, known.sent_ms)

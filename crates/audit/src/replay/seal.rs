@@ -3,7 +3,6 @@
 use sb_protocol::{Block, Hash, LedgerInfo, Network, SignedHeader, root};
 
 use super::Mark;
-use crate::Allowances;
 
 /// All that is wrong with the seal of `block`.
 pub(super) fn faults(
@@ -11,7 +10,6 @@ pub(super) fn faults(
     previous: Option<&Mark>,
     ledger: &LedgerInfo,
     network: &Network,
-    allowances: &Allowances,
 ) -> impl Iterator<Item = &'static str> + use<> {
     let SignedHeader { header, hash, signature } = &block.seal;
     let may_start_here = header.height == 1 || header.height > 1 && network.retention_s.is_some();
@@ -27,18 +25,6 @@ pub(super) fn faults(
             "is not at the next height",
         ),
         (parent.is_none_or(|parent| parent == header.parent), "does not name the block before as its parent"),
-        (
-            previous.is_none_or(|previous| previous.slot < header.slot),
-            "is not in a later slot than the one before",
-        ),
-        (allowances.slot_offsets || header.slot_offset == 0, "has a slot offset, though no clock was wrong"),
-        (
-            // A ledger whose time goes back says so, by raising the offset.
-            previous.is_none_or(|it| {
-                it.sealed_at_ms <= header.sealed_at_ms || it.slot_offset < header.slot_offset
-            }),
-            "was sealed earlier than the one before",
-        ),
         (header.start_ms(network.slot_ms) <= header.sealed_at_ms, "was sealed before its slot began"),
         (
             root(block.own.iter().map(|single| single.id)) == header.own,

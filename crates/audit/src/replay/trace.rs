@@ -17,10 +17,8 @@ use crate::{
 #[derive(Debug, Clone)]
 pub(crate) struct Mark {
     pub(crate) height: u64,
-    pub(crate) slot: u64,
     /// When its slot began, by the ledger's time.
     pub(crate) start_ms: u64,
-    pub(crate) slot_offset: u64,
     pub(crate) hash: Hash,
     /// As [`crate::Sighting::contents`], if someone saw the block whole.
     pub(crate) contents: Option<Hash>,
@@ -55,6 +53,8 @@ pub(crate) enum OtherFate {
 pub(crate) struct Trace {
     pub(crate) ledger: Name,
     pub(crate) blocks: Vec<Mark>,
+    /// The numbers of each builder group's first and last links in those.
+    pub(crate) links: Map<Name, (u64, u64)>,
     /// Whether it is whole, and its rules are known, so that there are states to speak of.
     pub(crate) is_replayed: bool,
     /// Each watched key's values, with the positions from which they hold.
@@ -77,23 +77,18 @@ impl Trace {
         if self.is_pruned() { Gap::Pruned } else { Gap::Unknown }
     }
 
-    /// Whether the block of `slot`, if there was one, may have been pruned.
-    pub(crate) fn is_pruned_at(&self, slot: u64) -> bool {
-        self.is_pruned() && slot < self.blocks[0].slot
-    }
-
-    pub(crate) fn ends_before(&self, slot: u64) -> bool {
-        self.blocks.last().is_none_or(|last| last.slot < slot)
+    /// Whether the block at `height` has been pruned.
+    pub(crate) fn is_pruned_at(&self, height: u64) -> bool {
+        self.is_pruned() && height < self.blocks[0].height
     }
 
     pub(crate) fn block(&self, height: u64) -> Option<&Mark> {
         self.blocks.get(usize::try_from(height.checked_sub(self.blocks.first()?.height)?).ok()?)
     }
 
-    /// The point at which a transaction that is in this chain took its place.
-    pub(crate) fn landing(&self, known: &Transaction) -> Option<AsOf> {
-        let at = self.blocks.binary_search_by_key(&known.slot, |block| block.slot).ok()?;
-        Some(AsOf { height: self.blocks[at].height, sealed: known.parts > 1 })
+    /// The point at which a transaction took its place in this chain, which is that of the ledger at `place`.
+    pub(crate) fn landing(&self, known: &Transaction, place: usize) -> Option<AsOf> {
+        Some(AsOf { height: self.blocks[known.block_on(place)?].height, sealed: known.parts > 1 })
     }
 
     pub(crate) fn position(&self, point: AsOf) -> Option<u64> {

@@ -72,7 +72,7 @@ pub(crate) fn time_ms(since_start_ms: u64) -> u64 {
 }
 
 pub(crate) fn applied(slot: u64) -> Status {
-    Status::Applied { slot: START_S + slot }
+    Status::Applied { at: START_S + slot }
 }
 
 pub(crate) fn pay(from: Who, to: Who, amount: u64) -> Step {
@@ -238,7 +238,6 @@ impl Story {
             ledger,
             height: slot,
             slot: START_S + slot,
-            slot_offset: 0,
             sealed_at_ms: time_ms(slot * 1000 + 40),
             parent,
             own: root(own.iter().map(|place| place.part.id)),

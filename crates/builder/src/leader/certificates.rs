@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Certificate, LinkId, Name, Status};
-use sb_service::{Call, Core, Request, Response, Trouble};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, Status};
+use sb_service::{Call, Request, Response, Trouble};
 use sb_store::{Found, StoreError};
 
 use super::{Asked, Context, Ledgers};
-use crate::{Link, QueueCommand, QueueSetup};
+use crate::{Link, Queue, QueueCommand, QueueSetup};
 
 /// A certificate that a ledger has answered is not sent again within this time: a pulse that still
 /// lists its link is more likely to be old. Nor is a pulse heeded more often than this.
@@ -22,9 +22,9 @@ const RELEASE_PERIOD_MS: u64 = 5000;
 /// What one ledger is owed. It is sent one certificate at a time.
 #[derive(Default)]
 struct Owed {
-    slots: BTreeSet<u64>,
-    /// The slot of the last one sent, and how many parts it decided.
-    sent: (u64, usize),
+    links: BTreeSet<LinkAt>,
+    /// The link of the last one sent, and how many parts it decided.
+    sent: Option<(LinkAt, usize)>,
     /// `None` while that one is on its way.
     answered_ms: Option<u64>,
     /// The uptime from which its pulse is heeded again.
@@ -35,14 +35,16 @@ struct Owed {
 pub(super) struct Certificates {
     owed: BTreeMap<Name, Owed>,
     released_ms: u64,
+    /// Each ledger's last link at that time. By the next, its pulses have had time to pass that.
+    releasing: Vec<(Name, LinkAt)>,
     /// Calls for receipts that rest on the open link. Their callers' allowances bound them.
     waiting: Vec<(Call, Request)>,
 }
 
 impl Certificates {
-    pub(super) fn want(&mut self, slot: u64, ledgers: impl IntoIterator<Item = Name>) {
-        for ledger in ledgers {
-            self.owed_to(ledger).slots.insert(slot);
+    pub(super) fn want(&mut self, links: Vec<(Name, LinkAt)>) {
+        for (ledger, link) in links {
+            self.owed_to(ledger).links.insert(link);
         }
     }
 
@@ -53,17 +55,18 @@ impl Certificates {
     pub(super) fn note_pulse(&mut self, cx: &Context, ledgers: &Ledgers, ledger: Name) {
         let open = ledgers.pulse(ledger).into_iter().flat_map(|pulse| &pulse.open);
         // An instalment costs as much as the whole certificate, so it is only for when a voter is late.
-        let is_early = |slot: &u64| cx.since_ms(*slot) < cx.network.timing().grace_ms;
-        let voting = cx.core().undecided().map(|link| link.id.slot).filter(is_early);
-        let lacking = open.filter(|link| link.group == cx.group && Some(link.slot) != voting);
-        let (recent, archived): (Vec<_>, Vec<_>) =
-            lacking.map(|link| link.slot).partition(|&slot| cx.core().recent(slot).is_some());
+        let is_early = |link: &&Link| cx.since_ms(link.slot) < cx.network.timing().grace_ms;
+        let voting = cx.core().undecided().filter(is_early).map(|link| link.number);
+        let lacking = open.filter(|link| link.group == cx.group && Some(link.number) != voting);
+        let is_recent =
+            |at: &LinkAt| cx.core().recent(at.number).is_some_and(|link| link.at(ledger) == Some(*at));
+        let (recent, archived): (Vec<_>, Vec<_>) = lacking.copied().partition(is_recent);
         // The list may be made up, and an archived link costs a read from disk.
         let wanted: Vec<_> = archived.into_iter().take(1).chain(recent).collect();
         let (owed, now_ms) = (self.owed_to(ledger), cx.host.uptime_ms());
         if !wanted.is_empty() && owed.answered_ms.is_some() && now_ms >= owed.may_ask_ms {
             owed.may_ask_ms = now_ms + REPEAT_AFTER_MS;
-            owed.slots.extend(wanted);
+            owed.links.extend(wanted);
         }
     }
 
@@ -74,12 +77,12 @@ impl Certificates {
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
         for (&ledger, owed) in &mut self.owed {
             while let Some(answered_ms) = owed.answered_ms
-                && let Some(slot) = owed.slots.pop_first()
+                && let Some(link) = owed.links.pop_first()
             {
-                let stale = (cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS).then_some(owed.sent);
-                match certificate_with_news(cx, slot, ledger, stale) {
+                let stale = owed.sent.filter(|_| cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS);
+                match certificate_with_news(cx, link, ledger, stale) {
                     Ok(Some((decided, certificate))) => {
-                        (owed.sent, owed.answered_ms) = ((slot, decided), None);
+                        (owed.sent, owed.answered_ms) = (Some((link, decided)), None);
                         ledgers.call(cx.host, ledger, Request::Settle(certificate), Asked::Settle);
                     }
                     Ok(None) => {}
@@ -93,7 +96,7 @@ impl Certificates {
     /// Answers a gateway. A bundle may be applied while its link still waits for some other ledger. Its
     /// receipt then waits for the link to close, which no ledger can put off.
     pub(super) fn serve(&mut self, cx: &mut Context, call: Call, request: Request) {
-        let open = cx.core().undecided().map(|link| Status::Applied { slot: link.id.slot });
+        let open = cx.core().undecided().map(|link| Status::Applied { at: link.number });
         match request {
             // The gateway has missed a new builder group, which may have committed it.
             Request::CommitProof(id) if cx.network.home(&id) != Some(cx.group) => {
@@ -117,13 +120,15 @@ impl Certificates {
             return;
         }
         self.released_ms = cx.host.uptime_ms();
-        let oldest_needed = cx.network.ledgers.iter().map(|ledger| {
-            let pulse = ledgers.pulse(ledger.name)?;
-            let oldest_open = pulse.open.iter().find(|link| link.group == cx.group);
-            Some(oldest_open.map_or(pulse.slot.min(cx.core().last_slot()) + 1, |link| link.slot))
-        });
-        if let Some(before) = oldest_needed.min().flatten() {
-            cx.propose(QueueCommand::Settled { before });
+        let settled_below = |&(ledger, last): &(Name, LinkAt)| {
+            let pulse = ledgers.pulse(ledger).filter(|pulse| pulse.height >= last.height)?;
+            let open = pulse.open.iter().filter(|link| link.group == cx.group).map(|link| link.number);
+            Some((ledger, open.fold(last.number + 1, u64::min)))
+        };
+        let released: Vec<_> = self.releasing.iter().filter_map(settled_below).collect();
+        self.releasing = cx.core().unreleased().collect();
+        if !released.is_empty() {
+            cx.propose(QueueCommand::Release(released));
         }
     }
 }
@@ -131,50 +136,42 @@ impl Certificates {
 /// The certificate and the number of parts that it decides, unless that is none, or is `stale`.
 fn certificate_with_news(
     cx: &mut Context,
-    slot: u64,
+    at: LinkAt,
     ledger: Name,
-    stale: Option<(u64, usize)>,
+    stale: Option<(LinkAt, usize)>,
 ) -> Result<Option<(usize, Certificate)>, StoreError> {
-    let QueueSetup { network, key, .. } = &cx.core().setup;
-    let make = |link: &Link| {
-        let decided =
-            Some(link.decided_parts(ledger)).filter(|&count| count > 0 && stale != Some((slot, count)))?;
-        Some((decided, link.certificate(*network, key, ledger)?))
-    };
-    if let Some(link) = cx.core().recent(slot) {
-        return Ok(make(link));
-    }
     // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
-    Ok(match cx.core().archive(cx.store()).get(slot)? {
-        Found::Present(link) => make(&link),
-        // It was settled everywhere, so a ledger that still asks has gone back, or its pulse is old.
-        Found::Pruned => disown(cx, slot, ledger),
-        Found::Absent if cx.has_been_overridden() => disown(cx, slot, ledger),
-        Found::Absent => None,
+    let archived = match cx.core().recent(at.number) {
+        Some(_) => Found::Absent,
+        None => cx.core().archive(cx.store()).get(at.number)?,
+    };
+    let link = if let Found::Present(link) = &archived { Some(&**link) } else { cx.core().recent(at.number) };
+    let QueueSetup { network, ref key, .. } = cx.core().setup;
+    if let Some(link) = link.filter(|link| link.at(ledger) == Some(at)) {
+        let decided = link.decided_parts(ledger);
+        let is_news = decided > 0 && stale != Some((at, decided));
+        return Ok(is_news.then(|| Some((decided, link.certificate(network, key, ledger)?))).flatten());
     }
-    .filter(|&(decided, _)| stale != Some((slot, decided))))
-}
-
-/// The certificate for a link that was lost with an override. Without it, the ledger's holds would never end.
-fn disown(cx: &mut Context, slot: u64, ledger: Name) -> Option<(usize, Certificate)> {
-    // A later leader may have opened it, unless the log says that nobody can have.
-    if slot > cx.core().last_slot() {
-        if slot.saturating_add(1) < cx.slot() {
-            cx.propose(QueueCommand::Skip { slot });
-        }
-        return None;
+    // Any other link of this epoch may be a later leader's. A pruned one was settled everywhere, so a
+    // ledger that still asks has gone back, or its pulse is old.
+    let is_lost = Queue::is_before(at.number, cx.epoch()) || matches!(archived, Found::Pruned);
+    if !is_lost || stale == Some((at, 0)) {
+        return Ok(None);
     }
+    // Without this certificate, the ledger's holds would never end.
+    let certificate = Certificate::of_lost_link(network, key, at, ledger);
     cx.host.reach(Point::LostLink);
-    let QueueSetup { network, group, ref key, .. } = cx.core().setup;
-    Some((0, Certificate::of_lost_link(network, key, LinkId { slot, group }, ledger)))
+    Ok(Some((0, certificate)))
 }
 
 fn answer(cx: &mut Context, call: Call, request: &Request) {
     let QueueSetup { network, key, .. } = cx.core().setup.clone();
     match *request {
-        Request::Certificate { slot, ledger } => from_link(cx, call, Which::Slot(slot), move |link| {
-            Some(Response::Certificate(link.certificate(network, &key, ledger)?.into()))
-        }),
+        Request::Certificate { number, ledger } => {
+            from_link(cx, call, Which::Numbered(number), move |link| {
+                Some(Response::Certificate(link.certificate(network, &key, ledger)?.into()))
+            })
+        }
         Request::CommitProof(id) => from_link(cx, call, Which::Committing(id), move |link| {
             Some(Response::CommitProof(link.prove(network, &key, id)?.into()))
         }),
@@ -184,7 +181,7 @@ fn answer(cx: &mut Context, call: Call, request: &Request) {
 
 #[derive(Clone, Copy)]
 enum Which {
-    Slot(u64),
+    Numbered(u64),
     Committing(BundleId),
 }
 
@@ -196,20 +193,20 @@ fn from_link(
     show: impl FnOnce(&Link) -> Option<Response> + Send + 'static,
 ) {
     let (archive, statuses) = (cx.core().archive(cx.store()), cx.statuses().reader(cx.store()));
-    let undecided = cx.core().undecided().map(|link| link.id.slot);
+    let undecided = cx.core().undecided().map(|link| link.number);
     let in_memory = if let Which::Committing(id) = which { cx.statuses().in_memory(&id) } else { None };
     cx.answer_from_disk(call, move || {
-        let slot = match which {
-            Which::Slot(slot) => slot,
+        let number = match which {
+            Which::Numbered(number) => number,
             Which::Committing(id) => match statuses.get(&id, in_memory)? {
-                Status::Applied { slot } => slot,
+                Status::Applied { at } => at,
                 Status::Pruned => return Ok(Response::Trouble(Trouble::Pruned)),
                 _ => return Ok(Response::Trouble(Trouble::NotFound)),
             },
         };
-        Ok(match archive.get(slot)? {
+        Ok(match archive.get(number)? {
             Found::Present(link) => show(&link).unwrap_or(Response::Trouble(Trouble::NotFound)),
-            Found::Absent if undecided == Some(slot) => Response::Trouble(Trouble::InDoubt),
+            Found::Absent if undecided == Some(number) => Response::Trouble(Trouble::InDoubt),
             Found::Absent => Response::Trouble(Trouble::NotFound),
             Found::Pruned => Response::Trouble(Trouble::Pruned),
         })

@@ -7,7 +7,6 @@ mod certificates;
 mod draft;
 mod held;
 mod lookout;
-mod numbering;
 mod pace;
 mod round;
 mod simulation;
@@ -21,10 +20,7 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, GroupKey, Name, Refusal, Stat
 use sb_replica::Ticket;
 use sb_service::{Call, CallEvent, Caller, Core, Gauge, Leader, Message, Pulse, Request, Response, Route};
 
-use self::{
-    certificates::Certificates, numbering::Numbering, pace::Pace, round::Round, simulation::Doubtful,
-    staging::Staging,
-};
+use self::{certificates::Certificates, pace::Pace, round::Round, simulation::Doubtful, staging::Staging};
 use crate::{Queue, QueueEvent};
 
 type Context<'a> = sb_service::Context<'a, BuilderLeader>;
@@ -43,7 +39,6 @@ enum Asked {
     Read(usize),
     Offer,
     Pass,
-    Renumber,
     Settle,
     Judge(Doubtful),
 }
@@ -53,7 +48,6 @@ pub struct BuilderLeader {
     ledgers: Ledgers,
     staging: Staging,
     pace: Pace,
-    numbering: Numbering,
     round: Round,
     certificates: Certificates,
     revision: u64,
@@ -73,7 +67,6 @@ impl Leader for BuilderLeader {
             ledgers,
             staging: Staging::default(),
             pace: Pace::new(),
-            numbering: Numbering::default(),
             round: Round::new(cx),
             certificates: Certificates::default(),
             revision: cx.network.revision,
@@ -131,7 +124,7 @@ impl Leader for BuilderLeader {
                 if any_missed {
                     self.round.missed();
                 }
-                self.certificates.want(slot, ledgers);
+                self.certificates.want(ledgers);
                 if cx.core().undecided().is_none() {
                     self.round.decided(cx, slot);
                     self.certificates.serve_waiting(cx);
@@ -149,12 +142,11 @@ impl Leader for BuilderLeader {
     fn advance(&mut self, cx: &mut Context) -> u64 {
         self.follow_network(cx);
         cx.shift_slots(self.pace.shift_ms(cx));
-        let numbering_ms = self.numbering.advance(cx, &mut self.ledgers);
         let round_ms = self.round.advance(cx, &mut self.ledgers, &mut self.staging);
         self.staging.sweep(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
-        round_ms.min(numbering_ms).min(self.ledgers.advance(cx.host))
+        round_ms.min(self.ledgers.advance(cx.host))
     }
 
     fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {
@@ -174,7 +166,12 @@ impl Leader for BuilderLeader {
     }
 
     fn pulse(queue: &Queue) -> Pulse {
-        let open = queue.undecided().map(|link| link.id).into_iter().collect();
+        let open = queue
+            .undecided()
+            .and_then(|link| link.ledgers().next())
+            .map(|(_, link)| link)
+            .into_iter()
+            .collect();
         Pulse { slot: queue.last_slot(), pending: queue.len() as u64, open, ..Pulse::default() }
     }
 
@@ -202,7 +199,6 @@ impl BuilderLeader {
             self.round.lookout.hear(cx, leader);
             self.pace.hear(cx, ledger, pulse.time_ms);
         }
-        self.numbering.note_pulse(cx, &mut self.ledgers, ledger);
         self.certificates.note_pulse(cx, &self.ledgers, ledger);
     }
 
@@ -221,8 +217,8 @@ impl BuilderLeader {
             }
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
-            (Asked::Offer, Request::Offer { base, parts }) => {
-                self.round.voted(cx, &mut self.ledgers, (ledger, base.slot, parts), response);
+            (Asked::Offer, &Request::Offer { number, base, ref parts }) => {
+                self.round.voted(cx, &mut self.ledgers, (ledger, number, base, parts), response);
             }
             (Asked::Judge(doubtful), _) => doubtful.judge(cx, ledger, response),
             (Asked::Settle, _) => self.certificates.answered(cx, ledger),

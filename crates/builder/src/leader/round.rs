@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, mem};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, LinkId, Load, Name, Timing, Veto, sabotage::Bug};
-use sb_service::{BUNDLE_LOG, CallId, Core, Pulse, Request, Response};
+use sb_protocol::{Base, BundleId, LinkAt, Load, Name, Timing, Veto, sabotage::Bug};
+use sb_service::{BUNDLE_LOG, CallId, Pulse, Request, Response};
 
 use super::{
     Asked, Context, Ledgers,
@@ -37,7 +37,7 @@ struct Reading {
 
 /// A link whose candidates are out.
 struct Voting {
-    slot: u64,
+    number: u64,
     /// With the size of each one's candidate.
     awaited: BTreeMap<Name, usize>,
     /// The uptime at which to stop waiting. `None` once the close is on its way through the log.
@@ -176,8 +176,8 @@ impl Round {
     fn draft(&mut self, cx: &Context, ledgers: &Ledgers, staging: &mut Staging, wake_ms: &mut u64) -> bool {
         match cx.core().undecided() {
             None => (self.bundles, self.weight) = (Vec::new(), 0),
-            Some(link) if cx.since_ms(link.id.slot) < cx.network.slot_ms / 2 => {
-                *wake_ms = cx.uptime_at(link.id.slot, cx.network.slot_ms / 2).min(*wake_ms);
+            Some(link) if cx.since_ms(link.slot) < cx.network.slot_ms / 2 => {
+                *wake_ms = cx.uptime_at(link.slot, cx.network.slot_ms / 2).min(*wake_ms);
                 return false;
             }
             Some(_) => {}
@@ -289,7 +289,7 @@ impl Round {
         let unused: Vec<_> = asked.into_iter().filter(|ledger| !bases.contains_key(ledger)).collect();
         if !linked.is_empty() {
             self.opening = true;
-            cx.propose(QueueCommand::Open { slot, turns: linked, bases });
+            cx.propose(QueueCommand::Open { epoch: cx.epoch(), slot, turns: linked, bases });
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             self.caps.decided(self.weight, cx.since_ms(slot) * 100 / cx.network.slot_ms);
@@ -303,16 +303,18 @@ impl Round {
         self.held.replace(&blocked);
         for ledger in unused {
             self.pass(cx, ledgers, ledger);
-            self.fail_if_held(cx, ledgers, ledger);
+            if let Some(copy) = copies.iter().flatten().find(|copy| copy.ledger == ledger) {
+                self.fail_if_held(cx, ledgers, ledger, copy.base);
+            }
         }
     }
 
     /// Asks `ledger` about the bundles that have had their last try, once it has opened all that it will of
     /// this slot's link. An earlier link may hold their own void parts, so that must be settled there.
-    fn fail_if_held(&mut self, cx: &mut Context, ledgers: &mut Ledgers, ledger: Name) {
-        let is_other = |link: &LinkId| link.group == cx.group && link.slot != self.slot;
+    fn fail_if_held(&mut self, cx: &mut Context, ledgers: &mut Ledgers, ledger: Name, base: Base) {
+        let is_other = |link: &LinkAt| link.group == cx.group && link.height != base.height;
         let has_settled =
-            |pulse: &Pulse| pulse.slot >= self.slot.saturating_sub(1) && !pulse.open.iter().any(is_other);
+            |pulse: &Pulse| pulse.height >= base.height.saturating_sub(1) && !pulse.open.iter().any(is_other);
         if ledgers.pulse(ledger).is_some_and(has_settled) {
             let ids = self.held.take_out_of_tries(ledger);
             self.judge(cx, ledgers, ledger, ids, Moment::Open);
@@ -342,21 +344,21 @@ impl Round {
 
     /// Offers the open link if that has not been done, whoever opened it, and closes it when due.
     fn collect_votes(&mut self, cx: &mut Context, ledgers: &mut Ledgers) -> u64 {
-        let open = cx.core().undecided().map(|link| link.id.slot);
-        if let Some(over) = self.voting.take_if(|voting| Some(voting.slot) != open)
+        let open = cx.core().undecided().map(|link| link.number);
+        if let Some(over) = self.voting.take_if(|voting| Some(voting.number) != open)
             && !Bug::LinkOpenBundle.is_planted()
         {
             over.calls.into_iter().for_each(|call| drop(ledgers.cancel(call)));
         }
-        let Some(slot) = open else { return u64::MAX };
-        let voting = self.voting.get_or_insert_with(|| offer(cx, ledgers, slot, self.timing));
+        let Some(number) = open else { return u64::MAX };
+        let voting = self.voting.get_or_insert_with(|| offer(cx, ledgers, self.timing));
         if voting.close_at_ms.take_if(|due_ms| cx.host.uptime_ms() >= *due_ms).is_some()
             && !Bug::LinkOpenBundle.is_planted()
         {
             mem::take(&mut voting.awaited)
                 .into_iter()
                 .for_each(|(late, parts)| self.caps.missed(late, parts));
-            cx.propose(QueueCommand::Close { slot });
+            cx.propose(QueueCommand::Close { number });
         }
         voting.close_at_ms.unwrap_or(u64::MAX)
     }
@@ -365,13 +367,13 @@ impl Round {
         &mut self,
         cx: &mut Context,
         ledgers: &mut Ledgers,
-        (ledger, slot, parts): (Name, u64, &[BundleId]),
+        (ledger, number, base, parts): (Name, u64, Base, &[BundleId]),
         response: Response,
     ) {
         self.voting.as_mut().map(|voting| voting.awaited.remove(&ledger));
-        let Some(vote) = checked_vote(cx, ledger, slot, response) else {
+        let Some(vote) = checked_vote(cx, ledger, number, response) else {
             self.caps.missed(ledger, parts.len());
-            cx.propose(QueueCommand::Vote { slot, ledger, vote: None });
+            cx.propose(QueueCommand::Vote { number, ledger, vote: None });
             return;
         };
         self.caps.kept_up(ledger);
@@ -381,33 +383,36 @@ impl Round {
         // What another group's bundles got first may be gone for good, too.
         let mut ids = self.held.take_blocked_on(ledger);
         for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {
-            tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, ?veto, "vetoed");
+            tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, ?veto, "vetoed");
             ids.push(id);
         }
-        cx.propose(QueueCommand::Vote { slot, ledger, vote: Some(vote) });
-        self.fail_if_held(cx, ledgers, ledger);
+        cx.propose(QueueCommand::Vote { number, ledger, vote: Some(vote) });
+        self.fail_if_held(cx, ledgers, ledger, base);
         self.judge(cx, ledgers, ledger, ids, Moment::Settled);
     }
 }
 
-fn checked_vote(cx: &Context, ledger: Name, slot: u64, response: Response) -> Option<CheckedVote> {
+fn checked_vote(cx: &Context, ledger: Name, number: u64, response: Response) -> Option<CheckedVote> {
     let Response::Vote(vote) = response else { return None };
-    cx.core().recent(slot)?.check_vote(cx.network, ledger, vote).or_else(|| {
-        tracing::error!(%ledger, slot, "refused a vote");
+    cx.core().recent(number)?.check_vote(cx.network, ledger, vote).or_else(|| {
+        tracing::error!(%ledger, link = number, "refused a vote");
         None
     })
 }
 
 /// Hands out the candidates of the open link that have no vote in the log.
-fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> Voting {
-    let mut offers: Vec<_> = cx.core().undecided().expect("a link is open").offers().collect();
+fn offer(cx: &mut Context, ledgers: &mut Ledgers, timing: Timing) -> Voting {
+    let link = cx.core().undecided().expect("a link is open");
+    let (number, slot, mut offers) = (link.number, link.slot, link.offers().collect::<Vec<_>>());
     // The largest takes longest to seal.
     offers.sort_by_key(|(_, _, parts)| std::cmp::Reverse(parts.len()));
     let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeMap::new(), Vec::new());
     for (ledger, base, parts) in offers {
-        parts.iter().for_each(|id| tracing::debug!(target: BUNDLE_LOG, %id, %ledger, slot, "offered"));
+        parts
+            .iter()
+            .for_each(|id| tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, "offered"));
         awaited.insert(ledger, parts.len());
-        calls.push(ledgers.call(cx.host, ledger, Request::Offer { base, parts }, Asked::Offer));
+        calls.push(ledgers.call(cx.host, ledger, Request::Offer { number, base, parts }, Asked::Offer));
         if awaited.len() == half {
             cx.host.reach(Point::MidOffer);
         }
@@ -416,5 +421,5 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, slot: u64, timing: Timing) -> 
     // Or it may seem far ahead, to a new leader that has yet to hear the ledgers' time.
     let latest_ms = cx.host.uptime_ms() + timing.close_ms;
     let close_at_ms = cx.uptime_at(slot, timing.close_ms).clamp(latest_ms - timing.grace_ms, latest_ms);
-    Voting { slot, awaited, close_at_ms: Some(close_at_ms), calls }
+    Voting { number, awaited, close_at_ms: Some(close_at_ms), calls }
 }

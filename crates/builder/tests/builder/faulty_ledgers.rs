@@ -6,7 +6,7 @@ use sb_execution::{
     CellView, MAX_CELL_BYTES, View,
     kinds::{Programme, Terms},
 };
-use sb_protocol::{Address, BundleId, LinkId, Name, NodeId, Step, Veto, action, wire};
+use sb_protocol::{Address, BundleId, LinkAt, Name, NodeId, Step, Veto, action, wire};
 use sb_service::{Message, Request, Response};
 
 use crate::stage::{BUILDER, LEDGERS, Stage};
@@ -61,7 +61,7 @@ fn a_record_that_no_step_could_have_written_decides_nothing() {
 #[test]
 fn a_pulse_may_hold_any_numbers() {
     for (number, is_open) in [(0, true), (1 << 63, true), (u64::MAX, true), (u64::MAX, false)] {
-        let open = is_open.then_some(LinkId { slot: number, group: BUILDER.group });
+        let open = is_open.then_some(LinkAt { slot: number, group: BUILDER.group });
         let mut stage = Stage::start_with(|network| network.retention_s = Some(2));
         stage.ledger(LEDGERS[0]).pulse_lie = Box::new(move |pulse| {
             (pulse.slot, pulse.height, pulse.pending, pulse.time_ms) = (number, number, number, number);

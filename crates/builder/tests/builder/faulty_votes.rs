@@ -1,6 +1,6 @@
 //! A vote that would spoil another ledger's certificate is a miss, and costs only the voter's bundles.
 
-use sb_protocol::{Decision, Hash, LinkId, Name, Share, Veto, Vote};
+use sb_protocol::{Decision, Hash, LinkAt, Name, Share, Veto, Vote};
 use sb_service::{Request, Response};
 
 use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
@@ -8,11 +8,11 @@ use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 /// One link has a bundle of `a` and `b`, and one of `b` and `c`. The ledger `a` sends what `spoil`
 /// makes of its vote. Then `b` must get a certificate that it can accept, which commits the second.
 #[track_caller]
-fn is_a_miss(spoil: fn(&mut Vote, LinkId)) {
+fn is_a_miss(spoil: fn(&mut Vote, LinkAt)) {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(a).lie = Box::new(move |request, response| {
         if let (Request::Offer { base, .. }, Response::Vote(vote)) = (request, response) {
-            spoil(vote, LinkId { slot: base.slot, group: BUILDER.group });
+            spoil(vote, LinkAt { slot: base.slot, group: BUILDER.group });
         }
     });
     let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());
@@ -28,14 +28,14 @@ fn is_a_miss(spoil: fn(&mut Vote, LinkId)) {
     assert!(stage.waits_ms(own) < 1000);
 }
 
-fn sign_again(vote: &mut Vote, link: LinkId) {
+fn sign_again(vote: &mut Vote, link: LinkAt) {
     *vote = Vote::sign(&key(), (NETWORK, LEDGERS[0], link), vote.vetoes.clone(), vote.shares.clone());
 }
 
 #[test]
 fn a_vote_with_a_bad_signature_is_a_miss() {
     is_a_miss(|vote, _| vote.signature.0[5] ^= 1);
-    is_a_miss(|vote, link| sign_again(vote, LinkId { slot: link.slot - 1, ..link }));
+    is_a_miss(|vote, link| sign_again(vote, LinkAt { slot: link.slot - 1, ..link }));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::{Authority, CellView, Key, Range, View};
 use sb_protocol::{
-    AsOf, Base, Bundle, BundleId, Certificate, LinkId, Name, Network, NodeId, Share, Veto, Vote,
+    AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
     action::ANYONE, root, wire,
 };
 use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
@@ -154,13 +154,13 @@ impl Ledger {
             }
             Request::Offer { base, ref parts } if self.is_full => {
                 let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
-                let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
+                let signer = (network.name, self.id.group, LinkAt { slot: base.slot, group: BUILDER.group });
                 Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
             }
             Request::Offer { base, ref parts } => {
                 let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
-                let signer = (network.name, self.id.group, LinkId { slot: base.slot, group: BUILDER.group });
+                let signer = (network.name, self.id.group, LinkAt { slot: base.slot, group: BUILDER.group });
                 Response::Vote(Vote::sign(&key(), signer, vetoes, self.shares(parts)))
             }
             Request::Recall(ref ids) => {

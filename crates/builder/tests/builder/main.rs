@@ -6,6 +6,5 @@ mod faulty_ledgers;
 mod faulty_votes;
 mod ledger;
 mod load;
-mod renumbering;
 mod stage;
 mod starvation;

@@ -268,14 +268,6 @@ methods! {
         height: u64,
     } -> EncodedBlock;
 
-    /// The block of a slot, such as the one in an applied bundle's status.
-    "sb_getBlockBySlot": GetBlockBySlot {
-        /// The ledger.
-        ledger: Name,
-        /// The slot.
-        slot: u64,
-    } -> Block;
-
     /// How much each of a ledger's last blocks holds, oldest first. Its leader remembers 128 at most, and
     /// fewer after a restart. This is cheap however full the blocks are.
     "sb_getSummaries": GetSummaries {
@@ -285,12 +277,12 @@ methods! {
         from_height: u64,
     } -> Vec<BlockSummary>;
 
-    /// A builder group's decisions on what it offered one ledger in one slot.
+    /// A builder group's decisions on what it offered one ledger in one link.
     "sb_getCertificate": GetCertificate {
         /// The builder group.
         group: Name,
-        /// The slot.
-        slot: u64,
+        /// The link's number, as in an applied bundle's status.
+        link: u64,
         /// The ledger.
         ledger: Name,
     } -> Certificate;
@@ -300,8 +292,8 @@ methods! {
     "sb_getSettledCertificate": GetSettledCertificate {
         /// The builder group.
         group: Name,
-        /// The slot.
-        slot: u64,
+        /// The height of the block that sealed its link.
+        height: u64,
         /// The ledger, which is the one that answers.
         ledger: Name,
         /// Asks instead for the instalment before the last. That is kept only if the last does not repeat it.

@@ -33,9 +33,12 @@ struct ReportJson {
     /// For 100: what it waits for.
     #[serde(skip_serializing_if = "Option::is_none")]
     waiting_for: Option<WaitingFor>,
-    /// For 200: the slot of the block that holds it, on each of its ledgers.
+    /// For 200, of a single: the height of the block that holds it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    slot: Option<u64>,
+    height: Option<u64>,
+    /// For 200, of any other bundle: the number of its builder group's link. `sb_getPart` gives each part's height.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    link: Option<u64>,
     /// For 400: why.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<Reason>,
@@ -54,7 +57,8 @@ impl From<Report> for ReportJson {
             Status::Unknown => bare(UNKNOWN),
             Status::Pruned => bare(PRUNED),
             Status::Pending(what) => Self { waiting_for: Some(what), ..bare(PENDING) },
-            Status::Applied { slot } => Self { slot: Some(slot), ..bare(APPLIED) },
+            Status::Applied { at } if id.single_on().is_some() => Self { height: Some(at), ..bare(APPLIED) },
+            Status::Applied { at } => Self { link: Some(at), ..bare(APPLIED) },
             Status::Failed(Failure { reason, step, ledger }) => {
                 Self { reason: Some(reason), step, ledger, ..bare(FAILED) }
             }
@@ -71,7 +75,7 @@ impl TryFrom<ReportJson> for Report {
             UNKNOWN => Some(Status::Unknown),
             PRUNED => Some(Status::Pruned),
             PENDING => json.waiting_for.map(Status::Pending),
-            APPLIED => json.slot.map(|slot| Status::Applied { slot }),
+            APPLIED => json.height.or(json.link).map(|at| Status::Applied { at }),
             FAILED => json.reason.map(|reason| Status::Failed(Failure { reason, step, ledger })),
             _ => None,
         };

@@ -3,12 +3,12 @@
 use sb_client::{
     ApiError,
     api::{
-        EncodedBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSettledCertificate,
+        EncodedBlock, GetBlock, GetCertificate, GetEncodedBlock, GetHeader, GetPart, GetSettledCertificate,
         GetSummaries, Head, Reply,
     },
 };
-use sb_protocol::{BYTES_PER_WEIGHT, Block, Certificate, LinkId, Name, Network, wire};
-use sb_service::{BlockAt, Request, Response};
+use sb_protocol::{BYTES_PER_WEIGHT, Certificate, Name, Network, wire};
+use sb_service::{Request, Response};
 
 use super::{Heard, MISFIT, Plan, known_ledger, reply};
 
@@ -43,33 +43,23 @@ pub(super) fn head(network: &Network, ledger: Name) -> Result<Plan, ApiError> {
 }
 
 pub(super) fn header(network: &Network, call: &GetHeader) -> Result<Plan, ApiError> {
-    ask_ledger(
-        network,
-        call.ledger,
-        Request::Header(Some(BlockAt::Height(call.height))),
-        |heard| match heard? {
-            Response::Header(header) => reply(Reply::GetHeader(*header)),
-            _ => Err(MISFIT),
-        },
-    )
+    ask_ledger(network, call.ledger, Request::Header(Some(call.height)), |heard| match heard? {
+        Response::Header(header) => reply(Reply::GetHeader(*header)),
+        _ => Err(MISFIT),
+    })
 }
 
-pub(super) fn block(
-    network: &Network,
-    ledger: Name,
-    at: BlockAt,
-    wrap: fn(Block) -> Reply,
-) -> Result<Plan, ApiError> {
-    ask_ledger(network, ledger, Request::Block(at), move |heard| match heard? {
+pub(super) fn block(network: &Network, call: &GetBlock) -> Result<Plan, ApiError> {
+    ask_ledger(network, call.ledger, Request::Block(call.height), |heard| match heard? {
         Response::Block(bytes) => Ok(Plan::Compute(Box::new(move || {
-            wire::decode_within(&bytes, MAX_BLOCK_PIECES).map(wrap).or(Err(MISFIT))
+            wire::decode_within(&bytes, MAX_BLOCK_PIECES).map(Reply::GetBlock).or(Err(MISFIT))
         }))),
         _ => Err(MISFIT),
     })
 }
 
 pub(super) fn encoded_block(network: &Network, call: &GetEncodedBlock) -> Result<Plan, ApiError> {
-    ask_ledger(network, call.ledger, Request::Block(BlockAt::Height(call.height)), |heard| match heard? {
+    ask_ledger(network, call.ledger, Request::Block(call.height), |heard| match heard? {
         // Many calls may share these bytes, and each gets a copy.
         Response::Block(bytes) => {
             Ok(Plan::Compute(Box::new(move || Ok(Reply::GetEncodedBlock(EncodedBlock(bytes.into()))))))
@@ -88,24 +78,21 @@ pub(super) fn summaries(network: &Network, call: &GetSummaries) -> Result<Plan, 
 }
 
 pub(super) fn certificate(network: &Network, call: &GetCertificate) -> Result<Plan, ApiError> {
-    let GetCertificate { group, slot, ledger } = *call;
+    let GetCertificate { group, link: number, ledger } = *call;
     known_ledger(network, ledger)?;
     network
         .builder(group)
         .ok_or_else(|| ApiError::InvalidRequest(format!("there is no builder group {group:?}")))?;
-    Ok(Plan::ask(group, Request::Certificate { slot, ledger }, |heard| {
+    Ok(Plan::ask(group, Request::Certificate { number, ledger }, |heard| {
         reply(Reply::GetCertificate(certificate_in(heard)?))
     }))
 }
 
 pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificate) -> Result<Plan, ApiError> {
-    let GetSettledCertificate { group, slot, ledger, disowned } = *call;
-    ask_ledger(
-        network,
-        ledger,
-        Request::SettledCertificate { link: LinkId { slot, group }, disowned },
-        |heard| reply(Reply::GetSettledCertificate(certificate_in(heard)?)),
-    )
+    let GetSettledCertificate { group, height, ledger, disowned } = *call;
+    ask_ledger(network, ledger, Request::SettledCertificate { height, group, disowned }, |heard| {
+        reply(Reply::GetSettledCertificate(certificate_in(heard)?))
+    })
 }
 
 fn certificate_in(heard: Heard) -> Result<Certificate, ApiError> {

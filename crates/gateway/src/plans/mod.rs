@@ -10,7 +10,7 @@ use sb_client::{
     api::{Reply, Request as Call},
 };
 use sb_protocol::{BundleId, LedgerInfo, Name, Network};
-use sb_service::{BlockAt, Request, Response};
+use sb_service::{Request, Response};
 
 use crate::GatewayConfig;
 
@@ -76,10 +76,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::GetPart(it) => chain::part(network, &it),
         Call::GetHead(it) => chain::head(network, it.ledger),
         Call::GetHeader(it) => chain::header(network, &it),
-        Call::GetBlock(it) => chain::block(network, it.ledger, BlockAt::Height(it.height), Reply::GetBlock),
-        Call::GetBlockBySlot(it) => {
-            chain::block(network, it.ledger, BlockAt::Slot(it.slot), Reply::GetBlockBySlot)
-        }
+        Call::GetBlock(it) => chain::block(network, &it),
         Call::GetEncodedBlock(it) => chain::encoded_block(network, &it),
         Call::GetSummaries(it) => chain::summaries(network, &it),
         Call::GetCertificate(it) => chain::certificate(network, &it),

@@ -5,7 +5,7 @@ use sb_client::{
     api::{GetBlock, GetHead, GetReceipt, GetStatus, WaitForOutcome},
 };
 use sb_protocol::{
-    Block, CommitProof, Hash, Header, LinkId, Name, Proof, SignedBundle, SignedHeader, Step, wire,
+    Block, CommitProof, Hash, Header, LinkAt, Name, Proof, SignedBundle, SignedHeader, Step, wire,
 };
 use sb_service::{Request, Response};
 
@@ -57,7 +57,6 @@ fn a_height_that_no_chain_has_is_not_passed_on() {
         ledger: MONEY,
         height: u64::MAX,
         slot: u64::MAX,
-        slot_offset: 0,
         sealed_at_ms: 0,
         parent: zero,
         own: zero,
@@ -81,7 +80,7 @@ fn a_height_that_no_chain_has_is_not_passed_on() {
 fn a_builder_cannot_have_a_gateway_flood_a_ledger_for_one_receipt() {
     let mut stage = Stage::new();
     let (receipt, asked) = (stage.call(GetReceipt { id: id_of(&purchase(1)) }), stage.asked(BUILDER));
-    let (link, proof) = (LinkId { slot: 1, group: BUILDER }, Proof::new([Hash::default()], 0));
+    let (link, proof) = (LinkAt { slot: 1, group: BUILDER }, Proof::new([Hash::default()], 0));
     let commit = CommitProof { link, proof, void: Hash::default(), signature: Default::default() };
     stage.respond(&asked, Response::CommitProof((vec![MONEY; 5000], commit).into()));
     assert_eq!(stage.all_asked(MONEY).len(), 0);

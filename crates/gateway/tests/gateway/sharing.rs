@@ -6,7 +6,7 @@ use sb_client::{
 };
 use sb_gateway::Origin;
 use sb_protocol::{BundleId, Status};
-use sb_service::{BlockAt, Request, Response, Trouble};
+use sb_service::{Request, Response, Trouble};
 
 use crate::stage::*;
 
@@ -155,7 +155,7 @@ fn many_connections_from_one_address_read_no_more_than_one_from_another() {
     ask_for_blocks(&mut stage, 256, 4);
     stage.origin = client(2, 2);
     stage.call(GetBlock { ledger: MONEY, height: 7 });
-    assert!(reads_before(&mut stage, |request| matches!(request, Request::Block(BlockAt::Height(7)))) < 20);
+    assert!(reads_before(&mut stage, |request| matches!(request, Request::Block(7))) < 20);
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub(crate) const TICKETS: Name = Name::new("ticketing-0");
 pub(crate) const BUILDER: Name = Name::new("builder-0");
 pub(crate) const ALICE: Address = Address([1; 20]);
 pub(crate) const PENDING: Status = Status::Pending(WaitingFor::Slot);
-pub(crate) const APPLIED: Status = Status::Applied { slot: 7 };
+pub(crate) const APPLIED: Status = Status::Applied { at: 7 };
 
 pub(crate) fn network(builder_groups: usize) -> Network {
     let (key, members) = (PublicKey::default(), vec![0, 1, 2]);

@@ -5,7 +5,7 @@ use sb_client::{
     api::{EncodedBlock, GetEncodedBlock, GetHead, GetHeader, GetReceipt},
 };
 use sb_protocol::{GroupSignature, Hash, Header, SignedHeader};
-use sb_service::{BlockAt, Request, Response, Trouble};
+use sb_service::{Request, Response, Trouble};
 
 use crate::stage::*;
 
@@ -24,7 +24,6 @@ fn header(height: u64) -> SignedHeader {
         ledger: MONEY,
         height,
         slot: height,
-        slot_offset: 0,
         sealed_at_ms: 0,
         parent: Hash::default(),
         own: Hash::default(),

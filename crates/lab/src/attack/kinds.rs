@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use sb_client::{
     ApiError, CallError, Connection, Method,
     api::{
-        Cancel, GetBlockBySlot, GetEvent, GetNetwork, GetReceipt, MAX_REQUEST_BYTES, SendBundle, Simulate,
+        Cancel, GetBlock, GetEvent, GetNetwork, GetReceipt, MAX_REQUEST_BYTES, SendBundle, Simulate,
         SubscribeHeaders, Subscription,
     },
 };
@@ -105,12 +105,12 @@ pub(super) async fn plan(stranger: &Stranger) -> Result<Plan> {
             calls(move || GetReceipt { id: block.choose(&mut rand::rng()).expect("it is not empty").1 })
         }
         AttackKind::Blocks => {
-            let (slot, _) = large_block(stranger, money).await?[0];
-            calls(move || GetBlockBySlot { ledger: money, slot })
+            let (height, _) = large_block(stranger, money).await?[0];
+            calls(move || GetBlock { ledger: money, height })
         }
         AttackKind::Batches => {
-            let (slot, _) = large_block(stranger, money).await?[0];
-            let call = request(GetBlockBySlot::NAME, json!([money, slot]));
+            let (height, _) = large_block(stranger, money).await?[0];
+            let call = request(GetBlock::NAME, json!([money, height]));
             Plan::Write(Message::new(&vec![call; Limits::default().batch_calls as usize].into()))
         }
         AttackKind::SmallCalls => Plan::Write(Message::new(&request(GetNetwork::NAME, json!([])))),
@@ -199,7 +199,7 @@ async fn ring(stranger: &Stranger, ledgers: Vec<Name>) -> Result<ByNumber<Signed
     }))
 }
 
-/// Sends many singles at once, and returns the slot and the ids of the block that got most of them.
+/// Sends many singles at once, and returns the height and the ids of the block that got most of them.
 async fn large_block(stranger: &Stranger, ledger: Name) -> Result<Vec<(u64, BundleId)>> {
     stranger.fund(1, &[ledger], FUNDS).await?;
     let (key, count) = (stranger.key(0), stranger.attack.size.unwrap_or(LARGE_BLOCK) as usize);

@@ -137,12 +137,12 @@ impl Stranger {
         sent
     }
 
-    /// Sends transactions politely, each of which must succeed. Returns their slots and ids.
+    /// Sends singles politely, each of which must succeed. Returns their heights and ids.
     pub(super) async fn land(&self, signer: &Key, all: Vec<Vec<Step>>) -> Result<Vec<(u64, BundleId)>> {
         let land = |steps| async move {
             let report = self.client.send_and_wait(self.sign(signer, self.bundle(steps)).signed).await?;
-            let Status::Applied { slot } = report.status else { bail!("it ended as {:?}", report.status) };
-            Ok((slot, report.id))
+            let Status::Applied { at } = report.status else { bail!("it ended as {:?}", report.status) };
+            Ok((at, report.id))
         };
         stream::iter(all).map(land).buffer_unordered(LANDING_AT_ONCE).try_collect().await
     }

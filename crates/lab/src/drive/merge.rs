@@ -32,8 +32,8 @@ pub struct Sources {
     pub clock_error_ms: u64,
     /// Whether anyone else has used the network, earlier runs included.
     pub other_clients: bool,
-    /// Whether wrong clocks may have had the slots renumbered.
-    pub renumbered: bool,
+    /// Whether some group's time may have gone back.
+    pub wrong_clocks: bool,
     /// When ledgers were made unhealthy.
     pub outages: Vec<Outage>,
     /// An empty directory to work in, where the merged record and the chains then stay.
@@ -60,8 +60,7 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
     chains::fetch(&sources.gateway_urls, &network, &directory).await?;
     let mut setting = setting(network, genesis, summaries[0].share, sources.clock_error_ms);
     setting.allowances.other_clients = sources.other_clients;
-    setting.allowances.slot_offsets = sources.renumbered;
-    setting.allowances.unrecorded_clocks = sources.renumbered;
+    setting.allowances.unrecorded_clocks = sources.wrong_clocks;
     let record = Arc::new(record);
     let verdict = chains::check((setting.clone(), record.clone()), &directory, schedule, drained_us).await?;
     let mut findings = Findings { verdict, outages: sources.outages.clone(), ..Findings::default() };

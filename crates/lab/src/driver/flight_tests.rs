@@ -36,7 +36,7 @@ fn a_refusal_counts_only_once_no_other_attempt_can_have_been_saved() {
     assert_eq!(flight.answered(1, &OVERLOADED, 2_000), Next::TryAgain);
     assert_eq!(flight.reported(Status::Unknown), Next::TryAgain);
     flight.answered(0, &Answer::Unknown, 3_000);
-    assert_eq!(flight.reported(Status::Applied { slot: 7 }), Next::End(Fate::Applied));
+    assert_eq!(flight.reported(Status::Applied { at: 7 }), Next::End(Fate::Applied));
     assert_eq!(flight.reported(Status::Unknown), Next::End(Fate::Refused));
 }
 

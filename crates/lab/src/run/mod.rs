@@ -184,7 +184,6 @@ impl Run<'_> {
         Allowances {
             group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms,
             wrong_times: wrong_times.collect(),
-            slot_offsets: !skewed.is_empty(),
             ..Allowances::default()
         }
     }

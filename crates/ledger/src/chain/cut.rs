@@ -3,9 +3,7 @@
 use std::mem;
 
 use sb_execution::{Halt, State, Verdict, run, size::Room};
-use sb_protocol::{
-    Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug, slot_start_ms,
-};
+use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
 use super::{Chain, MAX_OWN_WEIGHT, Unsealed, WARM_BATCH};
@@ -15,11 +13,11 @@ impl Chain {
     pub(super) fn cut(
         &mut self,
         change: &mut Change,
-        (slot, slot_offset): (u64, u64),
+        (height, slot): (u64, u64),
         max_singles: u32,
         patient_from_ms: u64,
     ) -> usize {
-        if self.head.unsealed.is_some() || slot <= self.sealed_slot() {
+        if self.head.unsealed.is_some() || height != self.height() + 1 {
             return 0;
         }
         if Bug::LedgerTimesOutLink.is_planted() {
@@ -27,7 +25,7 @@ impl Chain {
                 self.settle_with(change, link, |_| Decision::Void);
             }
         }
-        let start_ms = slot_start_ms(slot, slot_offset, self.slot_ms);
+        let start_ms = slot * self.slot_ms;
         let singles = mem::take(&mut self.head.singles);
         let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
         let mut room = Room::for_singles(&self.state);
@@ -45,7 +43,7 @@ impl Chain {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);
-                    change.finish(id, Status::Applied { slot });
+                    change.finish(id, Status::Applied { at: height });
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
                 Some(Verdict::Depends(step))
@@ -58,22 +56,13 @@ impl Chain {
             }
         }
 
-        self.recent.note_cut(slot, own.len());
-        self.history.put_own(change.store, slot, &own);
+        self.recent.note_cut(height, own.len());
+        self.history.put_own(change.store, height, &own);
         let own = root(own.iter().map(|single| single.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();
-        self.head.unsealed = Some(Unsealed { base: Base::new(slot, &parent, &own), slot_offset, own });
+        self.head.unsealed = Some(Unsealed { base: Base::new(height, slot, &parent, &own), own });
         self.spent.push(singles);
         held
-    }
-
-    /// The last slot in which this ledger has cut or sealed, and the offset in its number.
-    pub(crate) fn last_used_slot(&self) -> (u64, u64) {
-        match (&self.head.unsealed, self.tip().map(|tip| &tip.header)) {
-            (Some(unsealed), _) => (unsealed.base.slot, unsealed.slot_offset),
-            (None, Some(tip)) => (tip.sealed_at_ms / self.slot_ms + tip.slot_offset, tip.slot_offset),
-            (None, None) => (0, 0),
-        }
     }
 
     fn run_single(&self, single: &CheckedBundle, start_ms: u64, room: &mut Room) -> Verdict {

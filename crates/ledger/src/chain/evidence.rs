@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use sb_protocol::{BundleId, Certificate, Decision, GroupSignature, LinkId, Name};
+use sb_protocol::{BundleId, Certificate, Decision, GroupSignature, LinkAt, Name};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, SealedPart, Section};
@@ -60,7 +60,7 @@ impl Evidence {
     /// The certificate again, given each `accepted` part's place in the candidate and its id.
     pub(super) fn certificate(
         &self,
-        link: LinkId,
+        link: LinkAt,
         ledger: Name,
         accepted: impl Iterator<Item = (u32, BundleId)>,
     ) -> Certificate {
@@ -89,7 +89,7 @@ impl Section {
     pub(super) fn shelve_evidence(&mut self) -> Option<Shelved> {
         let places = self.parts.iter().map(|part| part.index).collect();
         Some(Shelved {
-            group: self.group,
+            group: self.link.group,
             places,
             evidence: self.evidence.take()?,
             disowned: self.disowned.take(),
@@ -98,12 +98,22 @@ impl Section {
 }
 
 impl Chain {
-    /// The last certificate settled on `link`, or the one that it has `disowned`, if its block is unfinished.
-    /// The history has the others.
-    pub(crate) fn unshelved_certificate(&self, link: LinkId, disowned: bool) -> Option<Arc<Certificate>> {
-        let section = self.section(link)?;
+    /// The last certificate settled on the link of `group` at `height`, or the one that it has `disowned`, if
+    /// that block is unfinished. The history has the others.
+    pub(crate) fn unshelved_certificate(
+        &self,
+        height: u64,
+        group: Name,
+        disowned: bool,
+    ) -> Option<Arc<Certificate>> {
+        let section = self.head.unsettled.get(&height)?.iter().find(|it| it.link.group == group)?;
         let evidence = if disowned { &section.disowned } else { &section.evidence }.as_ref()?;
         let accepted = section.parts.iter().map(|it| (it.index, it.bundle.id));
-        Some(evidence.made.get_or_init(|| evidence.certificate(link, self.ledger, accepted).into()).clone())
+        Some(
+            evidence
+                .made
+                .get_or_init(|| evidence.certificate(section.link, self.ledger, accepted).into())
+                .clone(),
+        )
     }
 }

@@ -7,18 +7,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_protocol::{
-    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkId, LinkedSection, Name, PartProof,
+    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkedSection, Name, PartProof,
     SignedHeader, Tree, wire,
 };
-use sb_service::{BlockAt, Cache, FIRST_FREE_STREAM, Trouble};
+use sb_service::{Cache, FIRST_FREE_STREAM, Trouble};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::de::DeserializeOwned;
 
 use super::evidence::Shelved;
 
+/// Each shelf goes by height.
 pub(crate) struct History {
-    /// From height to slot. The other shelves go by slot.
-    slots: Shelf,
     headers: Shelf,
     own: Shelf,
     linked: Shelf,
@@ -26,7 +25,7 @@ pub(crate) struct History {
     opened: Opened,
 }
 
-/// The sections of the blocks that receipts were last asked of, by slot and by whether they are the own.
+/// The sections of the blocks that receipts were last asked of, by height and by whether they are the own.
 type Opened = Cache<(u64, bool), Vec<Section>>;
 
 /// A section, ready to prove what it holds.
@@ -52,48 +51,44 @@ impl History {
     pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
         let mut shelf = |number: u8| Shelf::open(store, StreamId(FIRST_FREE_STREAM + 8 + 4 * number));
         Ok(Self {
-            slots: shelf(0)?,
-            headers: shelf(1)?,
-            own: shelf(2)?,
-            linked: shelf(3)?,
-            evidence: shelf(4)?,
+            headers: shelf(0)?,
+            own: shelf(1)?,
+            linked: shelf(2)?,
+            evidence: shelf(3)?,
             opened: Opened::default(),
         })
     }
 
-    pub(crate) fn put_own(&mut self, store: &mut Store, slot: u64, singles: &[&CheckedBundle]) {
-        self.own.put(store, slot, wire::encode(singles).into());
+    pub(crate) fn put_own(&mut self, store: &mut Store, height: u64, singles: &[&CheckedBundle]) {
+        self.own.put(store, height, wire::encode(singles).into());
     }
 
     pub(crate) fn put_header(&mut self, store: &mut Store, seal: &SignedHeader) {
-        self.slots.put(store, seal.header.height, wire::encode(&seal.header.slot).into());
-        self.headers.put(store, seal.header.slot, wire::encode(seal).into());
+        self.headers.put(store, seal.header.height, wire::encode(seal).into());
     }
 
     pub(crate) fn put_linked(
         &mut self,
         store: &mut Store,
-        slot: u64,
+        height: u64,
         sections: &[LinkedSection],
         evidence: &[Shelved],
     ) {
-        self.evidence.put(store, slot, wire::encode(evidence).into());
-        self.linked.put(store, slot, wire::encode(sections).into());
+        self.evidence.put(store, height, wire::encode(evidence).into());
+        self.linked.put(store, height, wire::encode(sections).into());
     }
 
-    /// Drops the blocks before `slot`, none of which is above `height`.
-    pub(crate) fn prune_below(&mut self, store: &mut Store, slot: u64, height: u64) {
-        self.slots.prune_below(store, height);
+    /// Drops the blocks below `height`.
+    pub(crate) fn prune_below(&mut self, store: &mut Store, height: u64) {
         for shelf in [&mut self.headers, &mut self.own, &mut self.linked, &mut self.evidence] {
-            shelf.prune_below(store, slot);
+            shelf.prune_below(store, height);
         }
     }
 
     pub(crate) fn reader(&self, store: &Store) -> HistoryReader {
-        let [slots, headers, own, linked, evidence] =
-            [&self.slots, &self.headers, &self.own, &self.linked, &self.evidence]
-                .map(|shelf| shelf.reader(store));
-        HistoryReader { slots, headers, own, linked, evidence, opened: self.opened.clone() }
+        let [headers, own, linked, evidence] =
+            [&self.headers, &self.own, &self.linked, &self.evidence].map(|shelf| shelf.reader(store));
+        HistoryReader { headers, own, linked, evidence, opened: self.opened.clone() }
     }
 }
 
@@ -111,7 +106,6 @@ impl From<StoreError> for Miss {
 
 /// The history as of one moment, to be read in a job.
 pub(crate) struct HistoryReader {
-    slots: ShelfReader,
     headers: ShelfReader,
     own: ShelfReader,
     linked: ShelfReader,
@@ -120,18 +114,14 @@ pub(crate) struct HistoryReader {
 }
 
 impl HistoryReader {
-    pub(crate) fn header(&self, at: BlockAt) -> Result<SignedHeader, Miss> {
-        let slot = match at {
-            BlockAt::Height(height) => decoded(&self.slots, height)?,
-            BlockAt::Slot(slot) => slot,
-        };
-        decoded(&self.headers, slot)
+    pub(crate) fn header(&self, height: u64) -> Result<SignedHeader, Miss> {
+        decoded(&self.headers, height)
     }
 
     /// The encoding of a whole [`sb_protocol::Block`], which is that of its three fields in a row.
-    pub(crate) fn block(&self, at: BlockAt) -> Result<Bytes, Miss> {
-        let seal = self.header(at)?;
-        let own = record(&self.own, seal.header.slot)?;
+    pub(crate) fn block(&self, height: u64) -> Result<Bytes, Miss> {
+        let seal = self.header(height)?;
+        let own = record(&self.own, seal.header.height)?;
         Ok([wire::encode(&seal).into(), own, self.linked(&seal)?].concat().into())
     }
 
@@ -139,52 +129,53 @@ impl HistoryReader {
         if seal.header.links.is_empty() {
             return Ok(wire::encode::<[LinkedSection]>(&[]).into());
         }
-        record(&self.linked, seal.header.slot).map_err(|miss| match miss {
+        record(&self.linked, seal.header.height).map_err(|miss| match miss {
             Miss::Trouble(Trouble::NotFound) => Miss::Trouble(Trouble::InDoubt),
             miss => miss,
         })
     }
 
-    /// The last certificate that `ledger` settled on `link`, or the one that it has `disowned`, without its votes.
+    /// The last certificate that `ledger` settled on the link of `group` at `height`, or the one that it has
+    /// `disowned`, without its votes.
     pub(crate) fn certificate(
         &self,
-        link: LinkId,
+        (height, group): (u64, Name),
         ledger: Name,
         disowned: bool,
     ) -> Result<Certificate, Miss> {
-        let shelved: Vec<Shelved> = decoded(&self.evidence, link.slot)?;
-        let seal = self.header(BlockAt::Slot(link.slot))?;
+        let shelved: Vec<Shelved> = decoded(&self.evidence, height)?;
+        let seal = self.header(height)?;
         let sections = self.sections(&seal, false)?;
-        let shelved = shelved.into_iter().find(|shelved| shelved.group == link.group);
-        let section =
-            seal.header.links.iter().position(|it| it.group == link.group).map(|place| &sections[place]);
+        let shelved = shelved.into_iter().find(|shelved| shelved.group == group);
+        let section = seal.header.links.iter().position(|it| it.group == group).map(|place| &sections[place]);
         let (shelved, section) = shelved.zip(section).ok_or(Miss::Trouble(Trouble::NotFound))?;
+        let (link, _) = seal.header.link_of(group).expect("its section was found");
         let evidence = if disowned { shelved.disowned } else { Some(shelved.evidence) };
         let accepted = shelved.places.into_iter().zip(section.ids.iter().copied());
         Ok(evidence.ok_or(Miss::Trouble(Trouble::NotFound))?.certificate(link, ledger, accepted))
     }
 
-    /// The body of the bundle `id`, and the proof that it is in the block of `slot`.
-    pub(crate) fn prove(&self, id: BundleId, slot: u64) -> Result<(Bundle, PartProof), Miss> {
-        let block = self.header(BlockAt::Slot(slot))?;
+    /// The body of the bundle `id`, and the proof that it is in the block at `height`.
+    pub(crate) fn prove(&self, id: BundleId, height: u64) -> Result<(Bundle, PartProof), Miss> {
+        let block = self.header(height)?;
         let sections = self.sections(&block, id.single_on().is_some())?;
         let place = |ids: &[BundleId]| ids.iter().position(|&other| other == id);
         let found = sections.iter().find_map(|section| {
             let bundle = section.bundles[place(&section.landed)?].bundle.clone();
             Some((bundle, section.tree.proof(place(&section.ids)?)))
         });
-        let (bundle, proof) = found.expect("an applied bundle is in the block of its slot");
+        let (bundle, proof) = found.expect("an applied bundle is in its block");
         Ok((bundle, PartProof { block, proof }))
     }
 
     /// A block's own section, or else its linked ones.
     fn sections(&self, seal: &SignedHeader, is_own: bool) -> Result<Arc<Vec<Section>>, Miss> {
-        let key = (seal.header.slot, is_own);
+        let key = (seal.header.height, is_own);
         if let Some(sections) = self.opened.get(&key) {
             return Ok(sections);
         }
         let sections = if is_own {
-            let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, seal.header.slot)?;
+            let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, seal.header.height)?;
             vec![Section::new(ids_of(&own), own)]
         } else {
             let linked: Vec<LinkedSection> = decode(&self.linked(seal)?);

@@ -17,10 +17,10 @@ pub(crate) use history::{HistoryReader, Miss};
 use sb_execution::{Effects, Holds, Key, Rules, State, View};
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
-    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkId, Name,
+    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkAt, Name,
     SignedHeader, Veto, Vote, wire,
 };
-use sb_service::{BlockAt, Change, Core, Deadline, Request};
+use sb_service::{Change, Core, Deadline, Request};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 pub use settle::BadCertificate;
@@ -68,6 +68,8 @@ pub struct ChainSetup {
 pub struct Candidate {
     /// The builder group.
     pub group: Name,
+    /// The number of its link.
+    pub number: u64,
     /// The parts, as offered.
     pub parts: Vec<BundleId>,
     /// Those that the policy turned down, as indices into `parts`.
@@ -91,13 +93,13 @@ pub struct Delivery {
 pub enum ChainCommand {
     /// Takes what each builder group has sent ahead.
     Stage(BTreeMap<Name, Delivery>),
-    /// Starts the block of `slot` with up to `max_singles`. One that depends on an open part waits
+    /// Starts the block at `height`, in `slot`, with up to `max_singles`. One that depends on an open part waits
     /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails.
-    Cut { slot: u64, slot_offset: u64, max_singles: u32, patient_from_ms: u64 },
-    /// Ends the block of `slot` with up to `max_parts` from the `candidates`, in their order.
-    Seal { slot: u64, max_parts: u32, candidates: Vec<Candidate> },
+    Cut { height: u64, slot: u64, max_singles: u32, patient_from_ms: u64 },
+    /// Ends the block at `height` with up to `max_parts` from the `candidates`, in their order.
+    Seal { height: u64, max_parts: u32, candidates: Vec<Candidate> },
     /// Applies the decisions in the `evidence` of a checked certificate with this `digest`.
-    Settle { link: LinkId, digest: Hash, evidence: Evidence },
+    Settle { link: LinkAt, digest: Hash, evidence: Evidence },
 }
 
 /// What a [`ChainCommand`] came to.
@@ -108,10 +110,10 @@ pub enum ChainEvent {
     Staged,
     /// A cut, in which so many singles failed as `held`.
     Cut { held: usize },
-    /// The block of `slot` is sealed.
-    Sealed { slot: u64 },
+    /// A seal was applied.
+    Sealed,
     /// A certificate on `link` made so many parts `void`, and left so many `open`.
-    Settled { link: LinkId, void: usize, open: usize },
+    Settled { link: LinkAt, void: usize, open: usize },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -125,7 +127,6 @@ struct Waiting {
 #[derive(Clone, Serialize, Deserialize)]
 struct Unsealed {
     base: Base,
-    slot_offset: u64,
     own: Hash,
 }
 
@@ -142,7 +143,7 @@ pub(crate) struct SealedPart {
 /// One link's parts in a block that is not wholly settled, in the block's order.
 #[derive(Clone, Serialize, Deserialize)]
 struct Section {
-    group: Name,
+    link: LinkAt,
     parts: Vec<SealedPart>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
@@ -152,26 +153,20 @@ struct Section {
     disowned: Option<Evidence>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Unsettled {
-    height: u64,
-    sections: Vec<Section>,
-}
-
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
     /// The last sealed block.
     tip: Option<SignedHeader>,
     unsealed: Option<Unsealed>,
-    /// By slot.
-    unsettled: BTreeMap<u64, Unsettled>,
+    /// The linked sections of the blocks that are not wholly settled, by height.
+    unsettled: BTreeMap<u64, Vec<Section>>,
     /// In order of arrival.
     singles: IndexMap<BundleId, Waiting>,
     /// By builder group. A group may link only its own bundles, or two logs would decide one bundle.
     staged: BTreeMap<Name, Staged>,
-    /// The slot of each builder group's last sealed link, and the vote on it.
-    votes: BTreeMap<Name, (u64, Vote)>,
+    /// The number and the base of each builder group's last sealed link, and the vote on it.
+    votes: BTreeMap<Name, (u64, Base, Vote)>,
     /// The digests of the certificates settled since the tip.
     settled: Vec<Hash>,
     /// Covers the writes since the tip.
@@ -206,8 +201,7 @@ impl Core for Chain {
         }
         let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
         let (mut holds, mut open_parts) = (Holds::default(), HashSet::new());
-        let parts =
-            head.unsettled.values().flat_map(|block| &block.sections).flat_map(|section| &section.parts);
+        let parts = head.unsettled.values().flatten().flat_map(|section| &section.parts);
         for part in parts.filter(|part| part.decision == Decision::Open) {
             holds.hold(&part.effects);
             open_parts.insert(part.bundle.id);
@@ -246,20 +240,18 @@ impl Core for Chain {
         self.head.singles.shift_remove(id).is_some()
     }
 
-    fn last_slot(&self) -> u64 {
-        self.sealed_slot()
+    fn last_record(&self) -> u64 {
+        self.height()
     }
 
-    fn tidy(&mut self, change: &mut Change, prune_before_slot: u64) {
+    fn tidy(&mut self, change: &mut Change, prune_before: u64) {
         self.head.staged.values_mut().for_each(|staged| staged.tidy(change));
         self.spent.clear();
         self.state.values.tidy(change.store);
 
-        // A block stays until it is whole. As no slot has two blocks, heights fall no faster than slots.
-        let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.sealed_slot());
-        let slot = oldest_needed.min(prune_before_slot);
-        let height = self.height().saturating_sub(self.sealed_slot() - slot);
-        self.history.prune_below(change.store, slot, height);
+        // A block stays until it is whole.
+        let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.height());
+        self.history.prune_below(change.store, oldest_needed.min(prune_before));
     }
 
     fn apply(&mut self, change: &mut Change, command: ChainCommand) -> ChainEvent {
@@ -272,12 +264,12 @@ impl Core for Chain {
                 }
                 ChainEvent::Staged
             }
-            ChainCommand::Cut { slot, slot_offset, max_singles, patient_from_ms } => {
-                ChainEvent::Cut { held: self.cut(change, (slot, slot_offset), max_singles, patient_from_ms) }
+            ChainCommand::Cut { height, slot, max_singles, patient_from_ms } => {
+                ChainEvent::Cut { held: self.cut(change, (height, slot), max_singles, patient_from_ms) }
             }
-            ChainCommand::Seal { slot, max_parts, candidates } => {
-                self.seal(change, slot, max_parts, candidates);
-                ChainEvent::Sealed { slot }
+            ChainCommand::Seal { height, max_parts, candidates } => {
+                self.seal(change, height, max_parts, candidates);
+                ChainEvent::Sealed
             }
             ChainCommand::Settle { link, digest, evidence } => self.settle(change, link, digest, evidence),
         };
@@ -332,17 +324,20 @@ impl Chain {
         self.state.values.warm(keys.iter());
     }
 
-    /// The vote on `link`, if it is the last of its group that this ledger has sealed.
-    pub fn vote(&self, link: LinkId) -> Option<&Vote> {
-        self.head.votes.get(&link.group).filter(|(slot, _)| *slot == link.slot).map(|(_, vote)| vote)
+    /// The vote on the link of `group` with this `number` and `base`, if it is that group's last to be sealed.
+    pub fn vote(&self, group: Name, number: u64, base: Base) -> Option<&Vote> {
+        self.head.votes.get(&group).filter(|it| (it.0, it.1) == (number, base)).map(|(.., vote)| vote)
+    }
+
+    /// The votes of the last seal.
+    pub(crate) fn last_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.head.votes.values().filter(|(_, base, _)| base.height == self.height()).map(|(.., vote)| vote)
     }
 
     /// The links with open parts, oldest first.
-    pub fn open_links(&self) -> impl Iterator<Item = LinkId> {
-        self.head.unsettled.iter().flat_map(|(&slot, block)| {
-            let open = block.sections.iter().filter(|section| section.settled_at_ms.is_none());
-            open.map(move |section| LinkId { slot, group: section.group })
-        })
+    pub fn open_links(&self) -> impl Iterator<Item = LinkAt> {
+        let sections = self.head.unsettled.values().flatten();
+        sections.filter(|section| section.settled_at_ms.is_none()).map(|section| section.link)
     }
 
     /// Whether the part of the bundle `id` is sealed and not yet settled.
@@ -384,17 +379,13 @@ impl Chain {
     }
 
     /// Whether the block is cut, and not yet sealed.
-    pub(crate) fn is_unsealed(&self, at: BlockAt) -> bool {
-        self.base()
-            .is_some_and(|base| at == BlockAt::Slot(base.slot) || at == BlockAt::Height(self.height() + 1))
+    pub(crate) fn is_unsealed(&self, height: u64) -> bool {
+        self.base().is_some_and(|base| base.height == height)
     }
 
     /// Whether the block is cut, and not yet wholly settled.
-    pub(crate) fn is_unfinished(&self, at: BlockAt) -> bool {
-        let is = |(&slot, block): (&u64, &Unsettled)| {
-            at == BlockAt::Slot(slot) || at == BlockAt::Height(block.height)
-        };
-        self.is_unsealed(at) || self.head.unsettled.iter().any(is)
+    pub(crate) fn is_unfinished(&self, height: u64) -> bool {
+        self.is_unsealed(height) || self.head.unsettled.contains_key(&height)
     }
 
     pub(crate) fn history(&self, store: &Store) -> HistoryReader {

@@ -4,42 +4,42 @@
 
 use std::collections::VecDeque;
 
-use sb_protocol::{BlockSummary, LinkId, LinkSummary, SignedHeader};
+use sb_protocol::{BlockSummary, LinkAt, LinkSummary, SignedHeader};
 
 const MAX_BLOCKS: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Recent {
-    /// The slot of the last cut, and the singles in it.
+    /// The height of the last cut, and the singles in it.
     cut: (u64, u32),
     blocks: VecDeque<BlockSummary>,
 }
 
 impl Recent {
-    pub(super) fn note_cut(&mut self, slot: u64, singles: usize) {
-        self.cut = (slot, singles as u32);
+    pub(super) fn note_cut(&mut self, height: u64, singles: usize) {
+        self.cut = (height, singles as u32);
     }
 
     /// Leaves out a block whose cut came before the checkpoint that this replica started from.
     pub(super) fn note_seal(&mut self, seal: &SignedHeader, links: Vec<LinkSummary>) {
-        let (slot, singles) = self.cut;
-        if slot != seal.header.slot {
+        let (height, singles) = self.cut;
+        if height != seal.header.height {
             return;
         }
         if self.blocks.len() == MAX_BLOCKS {
             self.blocks.pop_front();
         }
         self.blocks.push_back(BlockSummary {
-            height: seal.header.height,
-            slot,
+            height,
+            slot: seal.header.slot,
             hash: seal.hash,
             singles,
             links,
         });
     }
 
-    pub(super) fn note_settled(&mut self, link: LinkId, settled: LinkSummary) {
-        let block = self.blocks.iter_mut().rfind(|block| block.slot == link.slot);
+    pub(super) fn note_settled(&mut self, link: LinkAt, settled: LinkSummary) {
+        let block = self.blocks.iter_mut().rfind(|block| block.height == link.height);
         for summary in block.into_iter().flat_map(|block| &mut block.links) {
             if summary.group == link.group {
                 summary.open = settled.open;

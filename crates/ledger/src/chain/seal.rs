@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{Halt, Verdict, run, size};
 use sb_protocol::{
-    BundleId, CheckedBundle, Decision, Header, LinkId, LinkSummary, Name, SealedLink, Share, SignedHeader,
-    Veto, Vote, root, sabotage::Bug, slot_start_ms,
+    BundleId, CheckedBundle, Decision, Header, LinkAt, LinkSummary, Name, SealedLink, Share, SignedHeader,
+    Veto, Vote, root, sabotage::Bug,
 };
 use sb_service::Change;
 
-use super::{Candidate, Chain, MAX_LINKED_WEIGHT, SealedPart, Section, Unsettled, WARM_BATCH};
+use super::{Candidate, Chain, MAX_LINKED_WEIGHT, SealedPart, Section, Unsealed, WARM_BATCH};
 
 /// What is left of a block's room for parts, and of the state's.
 struct Room {
@@ -22,22 +22,21 @@ impl Chain {
     pub(super) fn seal(
         &mut self,
         change: &mut Change,
-        slot: u64,
+        height: u64,
         max_parts: u32,
         candidates: Vec<Candidate>,
     ) {
-        let Some(unsealed) = self.head.unsealed.take_if(|unsealed| unsealed.base.slot == slot) else {
+        let Some(Unsealed { base, own }) = self.head.unsealed.take_if(|it| it.base.height == height) else {
             return;
         };
-        let slot_offset = unsealed.slot_offset;
-        let start_ms = slot_start_ms(slot, slot_offset, self.slot_ms);
+        let start_ms = base.slot * self.slot_ms;
         let mut room =
             Room { parts: max_parts as usize, weight: 0, state: size::Room::for_links(&self.state) };
         // Each candidate has an equal share of the weight, and what those before it have left.
         let (mut sections, share) = (Vec::new(), MAX_LINKED_WEIGHT / candidates.len().max(1));
-        for Candidate { group, parts: offered, mut vetoes, order } in candidates {
+        for Candidate { group, number, parts: offered, mut vetoes, order } in candidates {
             room.weight += share;
-            let link = LinkId { slot, group };
+            let link = LinkAt::on(&base, group, number);
             let mut parts = Vec::with_capacity(order.len());
             for batch in order.chunks(WARM_BATCH) {
                 let fresh: Vec<_> = batch
@@ -54,32 +53,33 @@ impl Chain {
             }
             vetoes.sort_unstable_by_key(|&(index, _)| index);
             let signer = (self.network, self.ledger, link);
-            self.head.votes.insert(group, (slot, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
+            self.head
+                .votes
+                .insert(group, (number, base, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
             if !parts.is_empty() {
-                sections.push(Section { group, parts, settled_at_ms: None, evidence: None, disowned: None });
+                sections.push(Section { link, parts, settled_at_ms: None, evidence: None, disowned: None });
             }
         }
 
-        let accepted = |section: &Section| root(section.parts.iter().map(|part| part.bundle.id));
-        // Under one offset, the time in the headers never goes back.
-        let parent = self.tip().map(|tip| &tip.header).filter(|parent| parent.slot_offset >= slot_offset);
-        let earliest_ms = start_ms.max(parent.map_or(0, |parent| parent.sealed_at_ms));
+        let sealed = |Section { link, parts, .. }: &Section| {
+            let accepted = root(parts.iter().map(|part| part.bundle.id));
+            SealedLink { group: link.group, number: link.number, accepted }
+        };
         let header = Header {
             network: self.network,
             ledger: self.ledger,
-            height: self.height() + 1,
-            slot,
-            slot_offset,
-            sealed_at_ms: change.time_ms.max(earliest_ms),
+            height,
+            slot: base.slot,
+            sealed_at_ms: change.time_ms.max(start_ms),
             parent: self.tip().map(|tip| tip.hash).unwrap_or_default(),
-            own: unsealed.own,
-            links: sections.iter().map(|it| SealedLink { group: it.group, accepted: accepted(it) }).collect(),
+            own,
+            links: sections.iter().map(sealed).collect(),
             settled: root(self.head.settled.drain(..)),
             effects: std::mem::take(&mut self.head.effects),
         };
         let summaries = sections.iter().map(Section::summary_at_seal).collect();
         if !sections.is_empty() {
-            self.head.unsettled.insert(slot, Unsettled { height: header.height, sections });
+            self.head.unsettled.insert(height, sections);
         }
         let hash = header.hash();
         let seal = SignedHeader { header, hash, signature: self.key.sign(&hash) };
@@ -139,6 +139,6 @@ impl Chain {
 
 impl Section {
     fn summary_at_seal(&self) -> LinkSummary {
-        LinkSummary { group: self.group, open: self.parts.len() as u32, ..LinkSummary::default() }
+        LinkSummary { group: self.link.group, open: self.parts.len() as u32, ..LinkSummary::default() }
     }
 }

@@ -5,9 +5,7 @@
 //! are, the open ones follow the new certificate, and both certificates are kept as proof. Such a
 //! certificate must leave nothing open, so that there are never more than two to keep.
 
-use sb_protocol::{
-    Certificate, Decision, Hash, LinkId, LinkSummary, LinkedSection, Network, Status, sabotage::Bug,
-};
+use sb_protocol::{Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Network, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, Change};
 
 use super::{Chain, ChainEvent, Evidence, SealedPart, Section, WARM_BATCH};
@@ -60,26 +58,25 @@ impl Chain {
     }
 
     /// The parts accepted from `link`, while their block is unfinished.
-    pub(super) fn section(&self, link: LinkId) -> Option<&Section> {
-        self.head.unsettled.get(&link.slot)?.sections.iter().find(|section| section.group == link.group)
+    pub(super) fn section(&self, link: LinkAt) -> Option<&Section> {
+        self.head.unsettled.get(&link.height)?.iter().find(|section| section.link == link)
     }
 
     pub(super) fn settle(
         &mut self,
         change: &mut Change,
-        link: LinkId,
+        link: LinkAt,
         digest: Hash,
         evidence: Evidence,
     ) -> ChainEvent {
-        let mut sections =
-            self.head.unsettled.get_mut(&link.slot).into_iter().flat_map(|block| &mut block.sections);
+        let mut sections = self.head.unsettled.get_mut(&link.height).into_iter().flatten();
         // Another certificate may have been settled since this one was checked.
-        let Some(section) = sections.find(|it| it.group == link.group && it.is_advanced_by(&evidence)) else {
+        let Some(section) = sections.find(|it| it.link == link && it.is_advanced_by(&evidence)) else {
             return ChainEvent::Settled { link, void: 0, open: 0 };
         };
         for part in section.parts.iter().filter(|part| evidence.may_split(part)) {
             tracing::error!(
-                id = %part.bundle.id, group = %link.group, link.slot,
+                id = %part.bundle.id, group = %link.group, link.number, link.height,
                 "its builder group has lost or changed its decision, so this bundle may be half applied"
             );
         }
@@ -93,14 +90,14 @@ impl Chain {
     pub(super) fn settle_with(
         &mut self,
         change: &mut Change,
-        link: LinkId,
+        link: LinkAt,
         decide: impl Fn(u32) -> Decision,
     ) -> ChainEvent {
         let mut settled = LinkSummary::default();
-        let Some(block) = self.head.unsettled.get_mut(&link.slot) else {
+        let Some(sections) = self.head.unsettled.get_mut(&link.height) else {
             return ChainEvent::Settled { link, void: 0, open: 0 };
         };
-        for section in block.sections.iter_mut().filter(|section| section.group == link.group) {
+        for section in sections.iter_mut().filter(|section| section.link == link) {
             for at in 0..section.parts.len() {
                 if at % WARM_BATCH == 0 {
                     let effects = section.parts[at..].iter().take(WARM_BATCH).flat_map(|part| &part.effects);
@@ -123,10 +120,10 @@ impl Chain {
                         settled.first += u32::from(part.bundle.bundle.steps[0].ledger == self.ledger);
                         self.state.values.apply(change.store, &part.effects);
                         self.head.staged.entry(link.group).or_default().remove(&id);
-                        change.remember(id, Status::Applied { slot: link.slot });
+                        change.remember_part(id, link.height);
                     }
                 }
-                tracing::debug!(target: BUNDLE_LOG, %id, slot = link.slot, decision = ?part.decision, "settled");
+                tracing::debug!(target: BUNDLE_LOG, %id, link.height, decision = ?part.decision, "settled");
                 self.state.holds.release(&part.effects);
                 self.open_parts.remove(&id);
             }
@@ -134,11 +131,11 @@ impl Chain {
                 section.settled_at_ms.get_or_insert(change.time_ms);
             }
         }
-        if block.sections.iter().all(|section| section.settled_at_ms.is_some()) {
-            let evidence: Vec<_> = block.sections.iter_mut().filter_map(Section::shelve_evidence).collect();
-            let sections: Vec<_> = block.sections.drain(..).map(Section::into_linked).collect();
-            self.head.unsettled.remove(&link.slot);
-            self.history.put_linked(change.store, link.slot, &sections, &evidence);
+        if sections.iter().all(|section| section.settled_at_ms.is_some()) {
+            let evidence: Vec<_> = sections.iter_mut().filter_map(Section::shelve_evidence).collect();
+            let sections: Vec<_> = sections.drain(..).map(Section::into_linked).collect();
+            self.head.unsettled.remove(&link.height);
+            self.history.put_linked(change.store, link.height, &sections, &evidence);
         }
         self.recent.note_settled(link, settled);
         ChainEvent::Settled { link, void: settled.void as usize, open: settled.open as usize }
@@ -166,7 +163,7 @@ impl Section {
             }
         }
         LinkedSection {
-            group: self.group,
+            group: self.link.group,
             committed,
             void,
             settled_at_ms: self.settled_at_ms.expect("settled"),

@@ -87,16 +87,9 @@ impl Leader for LedgerLeader {
         match request {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, keys, extra_ms } => {
-                self.slot.allow(call.from, slot, extra_ms);
-                self.slot.read(cx, call, slot, keys);
-            }
-            Request::Offer { base, parts } => self.slot.offer(cx, call, base, parts),
+            Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
+            Request::Offer { number, base, parts } => self.slot.offer(cx, call, (number, base), parts),
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
-            Request::Renumber { slot_offset } => {
-                cx.follow_slot_offset(slot_offset);
-                cx.answer(call, Response::Done);
-            }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             request => self.readers.serve(cx, call, request),
         }
@@ -118,7 +111,7 @@ impl Leader for LedgerLeader {
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }
-            ChainEvent::Sealed { slot } => self.slot.was_sealed(cx, slot),
+            ChainEvent::Sealed => self.slot.was_sealed(cx),
             ChainEvent::Settled { link, void, open } => {
                 for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
                     cx.answer(call, Response::Done);

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, mem};
 use sb_execution::View;
 use sb_host::Point;
 use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
-use sb_service::{BlockAt, Call, Request, Response, Trouble};
+use sb_service::{Call, Request, Response, Trouble};
 
 use super::Context;
 use crate::chain::{HistoryReader, Miss};
@@ -59,17 +59,14 @@ fn is_in_doubt(cx: &Context, request: &Request) -> bool {
         }
         Request::Part(id) => chain.is_open(id) && !Bug::AbsentForOpenPart.is_planted(),
         Request::PartProof(id) => match cx.statuses().in_memory(id) {
-            Some(Status::Applied { slot }) if id.single_on().is_some() => {
-                chain.is_unsealed(BlockAt::Slot(slot))
-            }
-            Some(Status::Applied { slot }) => chain.is_unfinished(BlockAt::Slot(slot)),
+            Some(Status::Applied { at }) if id.single_on().is_some() => chain.is_unsealed(at),
+            Some(Status::Applied { at }) => chain.is_unfinished(at),
             _ => chain.is_open(id),
         },
-        Request::Header(Some(at)) => chain.is_unsealed(*at),
-        Request::Block(at) => chain.is_unfinished(*at),
-        &Request::SettledCertificate { link, disowned } => {
-            chain.is_unfinished(BlockAt::Slot(link.slot))
-                && chain.unshelved_certificate(link, disowned).is_none()
+        Request::Header(Some(height)) => chain.is_unsealed(*height),
+        Request::Block(height) => chain.is_unfinished(*height),
+        &Request::SettledCertificate { height, group, disowned } => {
+            chain.is_unfinished(height) && chain.unshelved_certificate(height, group, disowned).is_none()
         }
         _ => false,
     }
@@ -90,18 +87,22 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
             let tip = chain.tip().map(|tip| Response::Header(Box::new(tip.clone())));
             cx.answer(call, tip.unwrap_or(Response::Trouble(Trouble::NotFound)));
         }
-        Request::Header(Some(at)) => {
-            from_history(cx, call, move |history| Ok(Response::Header(history.header(at)?.into())))
+        Request::Header(Some(height)) => {
+            from_history(cx, call, move |history| Ok(Response::Header(history.header(height)?.into())))
         }
         Request::Summaries { from_height } => {
             cx.answer(call, Response::Summaries(chain.recent.since(from_height)))
         }
-        Request::Block(at) => from_history(cx, call, move |history| Ok(Response::Block(history.block(at)?))),
-        Request::SettledCertificate { link, disowned } => {
-            let (unshelved, ledger) = (chain.unshelved_certificate(link, disowned), cx.group);
+        Request::Block(height) => {
+            from_history(cx, call, move |history| Ok(Response::Block(history.block(height)?)))
+        }
+        Request::SettledCertificate { height, group, disowned } => {
+            let (unshelved, ledger) = (chain.unshelved_certificate(height, group, disowned), cx.group);
             from_history(cx, call, move |history| {
-                let certificate = unshelved
-                    .map_or_else(|| history.certificate(link, ledger, disowned), |it| Ok((*it).clone()));
+                let certificate = unshelved.map_or_else(
+                    || history.certificate((height, group), ledger, disowned),
+                    |it| Ok((*it).clone()),
+                );
                 Ok(Response::Certificate(certificate?.into()))
             })
         }
@@ -110,7 +111,7 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
             None => with_status(cx, call, id, |_, status| Ok(part_status(status))),
         },
         Request::PartProof(id) => with_status(cx, call, id, move |history, status| match status {
-            Status::Applied { slot } => Ok(Response::PartProof(history.prove(id, slot)?.into())),
+            Status::Applied { at } => Ok(Response::PartProof(history.prove(id, at)?.into())),
             Status::Pruned => Err(Miss::Trouble(Trouble::Pruned)),
             _ => Err(Miss::Trouble(Trouble::NotFound)),
         }),
@@ -120,7 +121,7 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
 
 fn part_status(status: Status) -> Response {
     Response::Part(match status {
-        Status::Applied { slot } => PartStatus::Included { slot },
+        Status::Applied { at } => PartStatus::Included { height: at },
         Status::Pruned => PartStatus::Pruned,
         _ => PartStatus::Absent,
     })

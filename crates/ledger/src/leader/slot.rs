@@ -1,10 +1,13 @@
 //! The leader's slot: cut, show the base, gather the offers, seal, vote.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use sb_execution::Key;
 use sb_host::Point;
-use sb_protocol::{Base, BundleId, LinkId, Name, NodeId, Veto, sabotage::Bug};
+use sb_protocol::{Base, BundleId, LinkAt, Name, Timing, Veto, sabotage::Bug};
 use sb_service::{Call, Response};
 
 use super::Context;
@@ -27,65 +30,74 @@ const NEW_LEADER_GRACE_MS: u64 = 60;
 /// the first answer to any of them ends it.
 const MAX_EARLY_READS: usize = 4;
 
-/// What is known of one builder group.
+/// What one builder group has said of one slot.
 #[derive(Default)]
-struct Builder {
-    /// The ledger's time when it was last heard from.
-    heard_ms: u64,
-    /// It will offer nothing more for slots up to this one.
-    done_through: u64,
-    /// The last slot whose base it asked to read, and how much more grace it wanted.
-    extra: (u64, u64),
-    /// Which of its replicas asked that.
-    reader: u16,
-    /// Its reads of a base that is yet to be cut, oldest first.
-    early_reads: Vec<(Call, u64, Vec<Key>)>,
-    /// Its candidate for the block that is cut.
+struct Intent {
+    /// Which of its replicas last asked to read the base, and how much more grace it wanted.
+    read: Option<(u16, u64)>,
+    has_passed: bool,
+    /// The number of its link, and its candidate.
     offer: Option<(u64, Vec<BundleId>)>,
 }
 
-impl Builder {
-    /// A group that has read and is still heard is waiting for some ledger's election, or is just elected.
-    fn grace_ms(&self, cx: &Context, slot: u64) -> u64 {
-        let Some((_, extra_ms)) = Some(self.extra).filter(|&(read, _)| read == slot) else {
-            return cx.network.timing().grace_ms;
-        };
-        let timing = cx.network.timing_with(extra_ms);
-        let is_at_work = self.heard_ms + AT_WORK_MS >= cx.start_ms(slot) + timing.grace_ms;
-        if is_at_work { timing.overtime_ms } else { timing.grace_ms }
-    }
-
-    /// If it has offered, how late the seal may be for the vote to reach it before it closes its link.
-    fn patience_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
-        self.offer.as_ref().filter(|(offered, _)| *offered == slot)?;
-        let (read, extra_ms) = self.extra;
-        Some(cx.network.timing_with(if read == slot { extra_ms } else { 0 }).overtime_ms)
+impl Intent {
+    fn timing(&self, cx: &Context) -> Timing {
+        cx.network.timing_with(self.read.map_or(0, |(_, extra_ms)| extra_ms))
     }
 }
 
+/// A read of a base that is yet to be cut.
+struct EarlyRead {
+    call: Call,
+    slot: u64,
+    keys: Vec<Key>,
+}
+
+/// Deadlines are uptimes, so that no step of the time moves them. The time says only when to cut.
 pub(super) struct Slot {
-    builders: BTreeMap<Name, Builder>,
-    /// The ledger's time when this leader took over.
-    leading_since_ms: u64,
-    /// Whether a cut is on its way through the log.
+    /// When each builder group was last heard from.
+    heard_ms: BTreeMap<Name, u64>,
+    /// By slot and builder group. They count only for the open block and the next.
+    intents: BTreeMap<(u64, Name), Intent>,
+    early_reads: BTreeMap<Name, VecDeque<EarlyRead>>,
+    /// The uptime at which this leader took over, and the ledger's time then.
+    leading_since_ms: (u64, u64),
+    /// The slot at the last turn.
+    seen_slot: u64,
+    /// The slot of the last cut that was sent to the log.
+    cut_slot: u64,
+    /// The uptime at which that slot began, which may be before this process did.
+    start_ms: i64,
+    /// Whether that cut is still on its way through the log.
     cutting: bool,
-    /// The last slot whose seal was sent to the log.
+    /// The height of the last block whose seal was sent to the log.
     sealing: u64,
-    /// The offers that wait for the seal of their link's slot.
-    voting: Vec<(LinkId, Call)>,
+    /// The offers that wait for their block's seal, each with its link's number.
+    voting: Vec<(Call, u64, Base)>,
 }
 
 impl Slot {
     pub(super) fn new(cx: &Context) -> Self {
-        // The builders may not have found this leader yet, so count them as alive.
-        let alive = || Builder { heard_ms: cx.time_ms(), ..Builder::default() };
-        let builders = cx.network.builders.iter().map(|builder| (builder.name, alive())).collect();
-        Self { builders, leading_since_ms: cx.time_ms(), cutting: false, sealing: 0, voting: Vec::new() }
+        let now_ms = cx.host.uptime_ms();
+        let cut_slot = cx.core().base().map_or(cx.core().sealed_slot(), |base| base.slot);
+        Self {
+            // The builders may not have found this leader yet, so count them as alive.
+            heard_ms: cx.network.builders.iter().map(|builder| (builder.name, now_ms)).collect(),
+            intents: BTreeMap::new(),
+            early_reads: BTreeMap::new(),
+            leading_since_ms: (now_ms, cx.time_ms()),
+            seen_slot: cx.slot(),
+            cut_slot,
+            start_ms: start_ms(cx, cut_slot),
+            cutting: false,
+            sealing: 0,
+            voting: Vec::new(),
+        }
     }
 
     pub(super) fn heard(&mut self, cx: &Context, group: Name) {
         if cx.network.builder(group).is_some() {
-            self.builder(group).heard_ms = cx.time_ms();
+            self.heard_ms.insert(group, cx.host.uptime_ms());
         }
     }
 
@@ -93,83 +105,103 @@ impl Slot {
         self.cutting
     }
 
-    fn builder(&mut self, group: Name) -> &mut Builder {
-        self.builders.entry(group).or_default()
+    /// The base of the block that is cut, and still takes offers.
+    fn open_base(&self, cx: &Context) -> Option<Base> {
+        cx.core().base().filter(|base| base.height > self.sealing)
     }
 
-    pub(super) fn allow(&mut self, reader: NodeId, slot: u64, extra_ms: u64) {
-        let builder = self.builder(reader.group);
-        (builder.extra, builder.reader) = ((slot, extra_ms), reader.number);
+    /// Whether the next block may be that of `slot`.
+    fn is_coming(&self, cx: &Context, slot: u64) -> bool {
+        if slot == self.cut_slot { self.cutting } else { (cx.slot()..=cx.slot() + 1).contains(&slot) }
     }
 
-    pub(super) fn read(&mut self, cx: &mut Context, call: Call, slot: u64, keys: Vec<Key>) {
-        let builder = self.builders.entry(call.from.group).or_default();
-        match cx.core().base() {
-            Some(base) if base.slot == slot && self.sealing < slot => {
-                cx.answer(call, Response::Base { base, views: cx.core().views(&keys) });
-                cx.host.reach(Point::AfterRead);
+    /// Where to note what `group` says of `slot`, if that still counts.
+    fn intent(&mut self, cx: &Context, slot: u64, group: Name) -> Option<&mut Intent> {
+        let counts = self.open_base(cx).is_some_and(|base| base.slot == slot) || self.is_coming(cx, slot);
+        counts.then(|| self.intents.entry((slot, group)).or_default())
+    }
+
+    pub(super) fn read(
+        &mut self,
+        cx: &mut Context,
+        call: Call,
+        (slot, extra_ms): (u64, u64),
+        keys: Vec<Key>,
+    ) {
+        if let Some(intent) = self.intent(cx, slot, call.from.group) {
+            intent.read = Some((call.from.number, extra_ms));
+        }
+        self.show_base(cx, EarlyRead { call, slot, keys });
+    }
+
+    fn show_base(&mut self, cx: &mut Context, read: EarlyRead) {
+        if let Some(base) = self.open_base(cx).filter(|base| base.slot == read.slot) {
+            cx.answer(read.call, Response::Base { base, views: cx.core().views(&read.keys) });
+            cx.host.reach(Point::AfterRead);
+        } else if self.is_coming(cx, read.slot) {
+            let waiting = self.early_reads.entry(read.call.from.group).or_default();
+            waiting.push_back(read);
+            if waiting.len() > MAX_EARLY_READS {
+                cx.answer(waiting.pop_front().expect("there are some").call, Response::Missed);
             }
-            base if slot > base.map_or(cx.core().sealed_slot(), |base| base.slot)
-                && slot <= cx.next_slot() =>
-            {
-                builder.early_reads.push((call, slot, keys));
-                if builder.early_reads.len() > MAX_EARLY_READS {
-                    cx.answer(builder.early_reads.remove(0).0, Response::Missed);
-                }
-            }
-            _ => cx.answer(call, Response::Missed),
+        } else {
+            cx.answer(read.call, Response::Missed);
         }
     }
 
     pub(super) fn pass(&mut self, cx: &mut Context, call: Call, slot: u64) {
-        let builder = self.builder(call.from.group);
-        // A deposed leader that wakes up passes, and must not end the slot that its successor is reading.
-        if builder.extra.0 != slot || builder.reader == call.from.number {
-            // Messages overtake each other, and a builder's clock may be far ahead for a while.
-            builder.done_through = builder.done_through.max(slot.min(cx.next_slot()));
+        if let Some(intent) = self.intent(cx, slot, call.from.group) {
+            // A deposed leader that wakes up passes, and must not end the slot that its successor is reading.
+            intent.has_passed |= intent.read.is_none_or(|(reader, _)| reader == call.from.number);
         }
         cx.answer(call, Response::Done);
     }
 
-    pub(super) fn offer(&mut self, cx: &mut Context, call: Call, base: Base, parts: Vec<BundleId>) {
-        let link = LinkId { slot: base.slot, group: call.from.group };
-        if let Some(vote) = cx.core().vote(link) {
+    pub(super) fn offer(
+        &mut self,
+        cx: &mut Context,
+        call: Call,
+        (number, base): (u64, Base),
+        parts: Vec<BundleId>,
+    ) {
+        if let Some(vote) = cx.core().vote(call.from.group, number, base) {
             return cx.answer(call, Response::Vote(vote.clone()));
         }
         if cx.core().base() != Some(base) {
             cx.host.reach(Point::StaleBase);
             return cx.answer(call, Response::Missed);
         }
-        self.voting.push((link, call));
-        let builder = self.builder(link.group);
-        builder.done_through = link.slot;
-        if builder.offer.as_ref().is_none_or(|&(slot, _)| slot < link.slot) {
-            builder.offer = Some((link.slot, parts));
+        self.voting.push((call, number, base));
+        if self.open_base(cx).is_some() {
+            self.intents
+                .entry((base.slot, call.from.group))
+                .or_default()
+                .offer
+                .get_or_insert((number, parts));
         }
     }
 
     pub(super) fn was_cut(&mut self, cx: &mut Context) {
         self.cutting = false;
-        let cut_ms = cx.since_ms(cx.core().base().map_or(cx.slot(), |base| base.slot));
+        let cut_ms = cx.since_ms(self.cut_slot);
         cx.host.observe("cut_ms", cut_ms);
         cx.host.reach(Point::AfterCut);
-        let early: Vec<_> =
-            self.builders.values_mut().flat_map(|builder| builder.early_reads.drain(..)).collect();
-        early.into_iter().for_each(|(call, slot, keys)| self.read(cx, call, slot, keys));
+        for read in mem::take(&mut self.early_reads).into_values().flatten() {
+            self.show_base(cx, read);
+        }
     }
 
-    pub(super) fn was_sealed(&mut self, cx: &mut Context, slot: u64) {
-        let sealed_ms = cx.since_ms(slot);
+    pub(super) fn was_sealed(&mut self, cx: &mut Context) {
+        let sealed_ms = cx.since_ms(cx.core().sealed_slot());
         cx.host.observe("sealed_ms", sealed_ms);
-        let votes =
-            cx.network.builders.iter().filter_map(|it| cx.core().vote(LinkId { slot, group: it.name }));
-        let vetoed: Vec<_> = votes.map(|vote| vote.vetoes.len()).collect();
+        let vetoed: Vec<_> = cx.core().last_votes().map(|vote| vote.vetoes.len()).collect();
         (0..vetoed.iter().sum()).for_each(|_: usize| cx.host.reach(Point::VetoedPart));
         if !vetoed.is_empty() {
             cx.host.reach(Point::AfterSeal);
         }
-        for (link, call) in self.voting.extract_if(.., |(link, _)| link.slot <= slot) {
-            cx.answer(call, cx.core().vote(link).cloned().map_or(Response::Missed, Response::Vote));
+        for (call, number, base) in mem::take(&mut self.voting) {
+            let vote = cx.core().vote(call.from.group, number, base);
+            cx.answer(call, vote.cloned().map_or(Response::Missed, Response::Vote));
         }
         if !vetoed.is_empty() {
             cx.host.reach(Point::AfterVote);
@@ -177,72 +209,92 @@ impl Slot {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
-        self.keep_up_with_time(cx);
-        let (now, slot_offset) = cx.slot_and_offset();
-        if let Some(Base { slot, .. }) = cx.core().base().filter(|base| base.slot > self.sealing) {
-            if let Some(grace_ms) = self.grace_ms(cx, slot).filter(|&grace_ms| cx.since_ms(slot) < grace_ms) {
-                return cx.uptime_at(slot, grace_ms);
+        if let Some(base) = self.open_base(cx) {
+            let due_ms = self.grace_ms(cx, base.slot).map_or(0, |grace_ms| self.start_ms + grace_ms as i64);
+            if (cx.host.uptime_ms() as i64) < due_ms {
+                return due_ms as u64;
             }
-            self.seal(cx, slot);
+            self.seal(cx, base);
         }
+        let slot = cx.slot();
         let is_stalled = Bug::LedgerWaitsForBuilder.is_planted() && cx.core().open_links().next().is_some();
-        if !self.cutting && !is_stalled && now > self.sealing.max(cx.core().sealed_slot()) {
-            self.cutting = true;
-            let next_cut_ms = cx.start_ms(now + 1);
-            let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
-            let in_time_from_ms = (next_cut_ms + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
-            cx.propose(ChainCommand::Cut {
-                slot: now,
-                slot_offset,
-                max_singles: cx.settings.policy.block_size().singles,
-                patient_from_ms: in_time_from_ms.max(resent_until_ms),
-            });
+        if !self.cutting && !is_stalled && self.is_cut_due(cx, slot) {
+            self.cut(cx, slot);
         }
-        cx.uptime_at(now + 1, 0)
+        cx.uptime_at(slot + 1, 0)
     }
 
-    /// If the time has gone back, slots go on from the last that was used, and nothing lies in the future.
-    fn keep_up_with_time(&mut self, cx: &mut Context) {
-        let (slot, slot_offset) = cx.core().last_used_slot();
-        cx.number_slots_from(slot, slot_offset);
-        let time_ms = cx.time_ms();
-        self.leading_since_ms = self.leading_since_ms.min(time_ms);
-        self.builders.values_mut().for_each(|builder| builder.heard_ms = builder.heard_ms.min(time_ms));
+    /// A slot later than the last is cut at once. After a step back of the time, the next slot to begin
+    /// is cut, unless the last block is still young: that shifts the blocks by half a slot at most.
+    fn is_cut_due(&mut self, cx: &Context, slot: u64) -> bool {
+        let has_begun = slot > mem::replace(&mut self.seen_slot, slot);
+        let age_ms = cx.host.uptime_ms() as i64 - self.start_ms;
+        slot > self.cut_slot || has_begun && 2 * age_ms >= cx.network.slot_ms as i64
     }
 
-    /// How long to wait in `slot`, if there is any live builder group left to wait for.
+    fn cut(&mut self, cx: &mut Context, slot: u64) {
+        (self.cutting, self.cut_slot, self.start_ms) = (true, slot, start_ms(cx, slot));
+        self.intents.retain(|&(it, _), _| it == slot || it == slot + 1);
+        self.leading_since_ms.1 = self.leading_since_ms.1.min(cx.time_ms());
+        let resent_until_ms = self.leading_since_ms.1 + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
+        let in_time_from_ms = (cx.start_ms(slot + 1) + SINGLE_SLACK_MS).saturating_sub(SINGLE_WITHIN_MS);
+        cx.propose(ChainCommand::Cut {
+            height: cx.core().height().max(self.sealing) + 1,
+            slot,
+            max_singles: cx.settings.policy.block_size().singles,
+            patient_from_ms: in_time_from_ms.max(resent_until_ms),
+        });
+    }
+
+    /// How far into `slot` to wait, if there is any live builder group left to wait for.
     fn grace_ms(&self, cx: &Context, slot: u64) -> Option<u64> {
-        let (start_ms, delay_ms) = (cx.start_ms(slot), cx.network.delay_ms);
-        let is_awaited = |it: &&Builder| {
-            it.done_through < slot && it.heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms >= start_ms
-        };
-        let grace_ms = self.builders.values().filter(is_awaited).map(|it| it.grace_ms(cx, slot)).max()?;
+        let (delay_ms, silent) = (cx.network.delay_ms, Intent::default());
+        // Whether the uptime `at_ms` is at least `age_ms` into the slot.
+        let reaches = |at_ms: u64, age_ms: u64| at_ms as i64 >= self.start_ms + age_ms as i64;
+        let awaited = self.heard_ms.iter().filter_map(|(&group, &heard_ms)| {
+            let intent = self.intents.get(&(slot, group)).unwrap_or(&silent);
+            let Timing { grace_ms, overtime_ms, .. } = intent.timing(cx);
+            // A group that has read and is still heard is waiting for some ledger's election, or is just elected.
+            let is_at_work = intent.read.is_some() && reaches(heard_ms + AT_WORK_MS, grace_ms);
+            let is_alive = reaches(heard_ms + BUILDER_SILENCE_MS + 6 * delay_ms, 0);
+            (is_alive && !intent.has_passed && intent.offer.is_none()).then_some(if is_at_work {
+                overtime_ms
+            } else {
+                grace_ms
+            })
+        });
         // The more grace that one group asks for must not cost another its link.
-        let patience_ms = self.builders.values().filter_map(|it| it.patience_ms(cx, slot));
-        let grace_ms = patience_ms.fold(grace_ms, u64::min);
-        let found_ms = (self.leading_since_ms + NEW_LEADER_GRACE_MS + 2 * delay_ms).saturating_sub(start_ms);
+        let offered = self.intents.values().filter(|intent| intent.offer.is_some());
+        let grace_ms = offered.map(|intent| intent.timing(cx).overtime_ms).fold(awaited.max()?, u64::min);
+        let found_ms = (self.leading_since_ms.0 + NEW_LEADER_GRACE_MS + 2 * delay_ms)
+            .saturating_sub_signed(self.start_ms);
         let last_ms = cx.network.timing().close_ms.min(cx.network.timing_with(u64::MAX).grace_ms);
         Some(grace_ms.max(found_ms.min(last_ms)))
     }
 
-    fn seal(&mut self, cx: &mut Context, slot: u64) {
-        self.sealing = slot;
+    fn seal(&mut self, cx: &mut Context, base: Base) {
+        self.sealing = base.height;
         // Every ledger takes the groups in the same order, so that two bundles which want the same
         // things do not each win on one ledger. It rotates, so that no group always comes last.
         let mut groups: Vec<_> = cx.network.builders.iter().map(|builder| builder.name).collect();
-        let first = slot.checked_rem(groups.len() as u64).unwrap_or(0);
+        let first = base.slot.checked_rem(groups.len() as u64).unwrap_or(0);
         groups.rotate_left(first as usize);
         let candidates = groups.into_iter().filter_map(|group| {
-            let (_, parts) = self.builder(group).offer.take().filter(|&(offered, _)| offered == slot)?;
-            Some(review(cx, LinkId { slot, group }, parts))
+            let (number, parts) = self.intents.remove(&(base.slot, group))?.offer?;
+            Some(review(cx, LinkAt::on(&base, group, number), parts))
         });
-        let candidates = candidates.collect();
-        cx.propose(ChainCommand::Seal { slot, max_parts: cx.settings.policy.block_size().parts, candidates });
+        let (candidates, max_parts) = (candidates.collect(), cx.settings.policy.block_size().parts);
+        cx.propose(ChainCommand::Seal { height: base.height, max_parts, candidates });
     }
 }
 
+/// The uptime at which `slot` began, or the present one if the time has since gone back before it.
+fn start_ms(cx: &Context, slot: u64) -> i64 {
+    cx.host.uptime_ms() as i64 - cx.since_ms(slot) as i64
+}
+
 /// Puts an offer to the policy.
-fn review(cx: &mut Context, link: LinkId, parts: Vec<BundleId>) -> Candidate {
+fn review(cx: &mut Context, link: LinkAt, parts: Vec<BundleId>) -> Candidate {
     let ledger = cx.group;
     let (chain, settings) = cx.core_and_settings();
     let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
@@ -260,5 +312,5 @@ fn review(cx: &mut Context, link: LinkId, parts: Vec<BundleId>) -> Candidate {
         sorted.sort_unstable();
         assert_eq!(sorted, allowed, "a policy's order must keep each part once");
     }
-    Candidate { group: link.group, parts, vetoes, order }
+    Candidate { group: link.group, number: link.number, parts, vetoes, order }
 }

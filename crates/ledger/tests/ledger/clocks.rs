@@ -1,7 +1,7 @@
 //! Rule 8: a wrong clock costs no more than it lasted.
 
 use sb_protocol::{CheckedBundle, Reason, Refusal, Status};
-use sb_service::{BlockAt, Trouble};
+use sb_service::Trouble;
 
 use crate::{cast::*, net::Net};
 
@@ -47,7 +47,7 @@ fn a_clock_that_is_ahead_by_more_than_the_retention_prunes_nothing() {
     boot_with_clock_moved(&mut net, WEEK_MS);
     net.wait_ms(3000);
     assert_eq!(net.status(&single), status);
-    assert!(net.block(CASH, BlockAt::Height(1)).is_ok());
+    assert!(net.block(CASH, 1).is_ok());
 }
 
 #[test]
@@ -103,11 +103,11 @@ fn a_ledger_that_was_off_for_a_week_serves_at_once_and_prunes_in_the_end() {
     net.next_slot();
     let single = payment(&mut net, WEEK_MS);
     let status = lands_at_the_next_cut(&mut net, &single);
-    assert_eq!(status, Status::Applied { slot: net.slot() + WEEK_MS as u64 / 1000 });
+    assert_eq!(status, Status::Applied { at: net.slot() + WEEK_MS as u64 / 1000 });
 
     net.wait_ms(20_000);
     assert!(matches!(net.status(&left_pending), Status::Failed(it) if it.reason == Reason::Expired));
     net.wait_ms(u64::from(RETENTION_S) * 1000 + 5000);
     assert_eq!(net.status(&left_pending), Status::Pruned);
-    assert_eq!(net.block(CASH, BlockAt::Height(5)), Err(Trouble::Pruned));
+    assert_eq!(net.block(CASH, 5), Err(Trouble::Pruned));
 }

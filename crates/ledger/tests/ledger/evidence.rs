@@ -1,20 +1,20 @@
 //! A ledger shows the certificate that it settled by, and two of those are proof against a builder that decided both ways.
 
 use sb_ledger::{Order, StandardPolicy};
-use sb_protocol::{Certificate, Decision::*, LinkId, Name};
+use sb_protocol::{Certificate, Decision::*, LinkAt, Name};
 use sb_service::{Request, Response, Trouble};
 
 use crate::{cast::*, net::Net};
 
-fn shown(net: &mut Net, ledger: Name, link: LinkId) -> Result<Certificate, Trouble> {
+fn shown(net: &mut Net, ledger: Name, link: LinkAt) -> Result<Certificate, Trouble> {
     ask_for(net, ledger, link, false)
 }
 
-fn disowned(net: &mut Net, ledger: Name, link: LinkId) -> Result<Certificate, Trouble> {
+fn disowned(net: &mut Net, ledger: Name, link: LinkAt) -> Result<Certificate, Trouble> {
     ask_for(net, ledger, link, true)
 }
 
-fn ask_for(net: &mut Net, ledger: Name, link: LinkId, disowned: bool) -> Result<Certificate, Trouble> {
+fn ask_for(net: &mut Net, ledger: Name, link: LinkAt, disowned: bool) -> Result<Certificate, Trouble> {
     match net.ask(gateway(), ledger, Request::SettledCertificate { link, disowned }) {
         Response::Certificate(certificate) => Ok(*certificate),
         Response::Trouble(trouble) => Err(trouble),
@@ -133,7 +133,7 @@ fn an_honest_builder_cannot_be_framed() {
     }
 }
 
-fn lost(link: LinkId, ledger: Name) -> Certificate {
+fn lost(link: LinkAt, ledger: Name) -> Certificate {
     Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link, ledger)
 }
 

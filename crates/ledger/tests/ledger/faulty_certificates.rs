@@ -1,7 +1,7 @@
 //! A faulty builder gets nothing from a certificate or a vote that it has forged or replayed.
 
 use sb_protocol::{
-    BundleId, Certificate, Decision::*, LinkId, Name, PartStatus, PeerVote, Share, Step, Vote, action, root,
+    BundleId, Certificate, Decision::*, LinkAt, Name, PartStatus, PeerVote, Share, Step, Vote, action, root,
 };
 use sb_service::{Request, Response, Trouble};
 
@@ -31,7 +31,7 @@ fn is_rejected(forge: impl FnOnce(Certificate, &Link) -> Certificate) {
 
 /// `honest` with another vote for its one part, in the name of the ticketing ledger: what the key
 /// of `signer` signs for `context`.
-fn revoted(honest: Certificate, signer: Name, context: (Name, Name, LinkId), id: BundleId) -> Certificate {
+fn revoted(honest: Certificate, signer: Name, context: (Name, Name, LinkAt), id: BundleId) -> Certificate {
     let vote =
         Vote::sign(&key_of(signer), context, Vec::new(), vec![Share { peer: CASH, accepted: root([id]) }]);
     Certificate { votes: vec![vote.for_peer(&vote.tree(), TICKETS, CASH, vec![0]).unwrap()], ..honest }
@@ -42,7 +42,7 @@ fn a_vote_counts_only_from_its_own_key_for_its_own_network_link_and_bundle() {
     let id = |link: &Link| link.candidates[&CASH].parts[0];
     let (elsewhere, other_id) = (Name::new("elsewhere"), BundleId([9; 32]));
     let (earlier, rival) =
-        (|it: LinkId| LinkId { slot: it.slot - 1, ..it }, |it| LinkId { group: RIVAL.group, ..it });
+        (|it: LinkAt| LinkAt { slot: it.slot - 1, ..it }, |it| LinkAt { group: RIVAL.group, ..it });
     is_rejected(|honest, link| {
         // The control: made with all the right things, it is the ticketing ledger's very vote.
         assert_eq!(revoted(honest.clone(), TICKETS, (NETWORK, TICKETS, link.id), id(link)), honest);
@@ -70,7 +70,7 @@ fn a_certificate_counts_only_from_its_own_group_for_its_own_network_link_and_led
         ..honest
     });
     is_rejected(|honest, link| {
-        let earlier = Certificate { link: LinkId { slot: link.id.slot - 1, ..link.id }, ..honest.clone() };
+        let earlier = Certificate { link: LinkAt { slot: link.id.slot - 1, ..link.id }, ..honest.clone() };
         Certificate { signature: signed(earlier).signature, ..honest }
     });
     is_rejected(|_, link| link.certificate(TICKETS, &[Void]));

@@ -2,11 +2,11 @@
 
 use sb_execution::kinds::Money;
 use sb_protocol::NodeId;
-use sb_service::{BlockAt, Request, Response, Trouble};
+use sb_service::{Request, Response, Trouble};
 
 use crate::{cast::*, net::Net};
 
-const FIRST: BlockAt = BlockAt::Height(1);
+const FIRST: BlockAt = 1;
 
 #[test]
 fn one_gateways_reads_of_the_history_neither_refuse_nor_hold_up_anothers() {

@@ -2,7 +2,7 @@
 
 use sb_execution::{Range, View, kinds::Money};
 use sb_protocol::{CheckedBundle, Decision::*, Failure, PartStatus, Reason, Status, Wallet};
-use sb_service::{BlockAt, Request, Response, Trouble};
+use sb_service::{Request, Response, Trouble};
 
 use crate::{cast::*, link::Link, net::Net};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sb_protocol::{
-    Base, BundleId, Certificate, CheckedBundle, Decision, GroupSignature, LinkId, Name, PeerVote,
+    Base, BundleId, Certificate, CheckedBundle, Decision, GroupSignature, LinkAt, Name, PeerVote,
     SignedBundle, Veto, Vote,
 };
 use sb_service::{Request, Response, Trouble};
@@ -12,7 +12,7 @@ use crate::{cast::*, net::Net};
 
 /// A link that its ledgers have voted on.
 pub(crate) struct Link {
-    pub(crate) id: LinkId,
+    pub(crate) id: LinkAt,
     pub(crate) candidates: BTreeMap<Name, Candidate>,
 }
 
@@ -91,7 +91,7 @@ impl Net {
 
     /// Offers these candidates in the next slot.
     pub(crate) fn offer_next(&mut self, candidates: impl IntoIterator<Item = (Name, Vec<BundleId>)>) -> Link {
-        let id = LinkId { slot: self.next_slot(), group: BUILDER.group };
+        let id = LinkAt { slot: self.next_slot(), group: BUILDER.group };
         let candidates = candidates.into_iter().map(|(ledger, parts)| {
             let base = self.base(ledger);
             (ledger, Candidate { base, vote: self.offer(ledger, base, &parts).expect("a vote"), parts })

@@ -11,7 +11,7 @@ use sb_protocol::{
     Block, Bundle, BundleId, CheckedBundle, Name, Network, NodeId, PartStatus, Refusal, Salt, Status, Step,
     Wallet, wire,
 };
-use sb_service::{BlockAt, Message, Request, Response, Trouble};
+use sb_service::{Message, Request, Response, Trouble};
 
 use crate::{cast::*, node::Node};
 
@@ -206,7 +206,7 @@ impl Net {
             picture.views.extend(chain.views(&keys));
             picture.views.extend(chain.views(&[Ticketing::seats_left(GIG)]));
             for height in 1..=chain.height() {
-                let Ok(block) = self.block(ledger, BlockAt::Height(height)) else { continue };
+                let Ok(block) = self.block(ledger, height) else { continue };
                 let parts = block.linked.iter().flat_map(|section| &section.committed);
                 picture.landed.extend(block.own.iter().chain(parts).map(|bundle| (ledger, bundle.id)));
             }

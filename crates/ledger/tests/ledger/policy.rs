@@ -2,7 +2,7 @@
 
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Veto::*};
-use sb_service::{BlockAt, Request};
+use sb_service::Request;
 
 use crate::{cast::*, net::Net};
 

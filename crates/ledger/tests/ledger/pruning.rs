@@ -1,7 +1,7 @@
 //! What is older than the retention reads as pruned, never as unknown, and never runs again.
 
 use sb_protocol::{Decision::*, PartStatus, Refusal, Status, Veto};
-use sb_service::{BlockAt, Request, Response, Trouble};
+use sb_service::{Request, Response, Trouble};
 
 use crate::{cast::*, net::Net};
 
@@ -23,7 +23,7 @@ fn a_pruned_single() {
     net.wait_ms(LONG_MS / 2);
     for _ in ["before", "after a restart"] {
         assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Err(Refusal::Expired)));
-        for at in [BlockAt::Slot(slot), BlockAt::Height(height)] {
+        for at in [BlockAt::Slot(slot), height] {
             assert_eq!(net.block(CASH, at), Err(Trouble::Pruned));
         }
         net.next_slot();

@@ -1,7 +1,7 @@
 //! Rules 3 and 5: a ledger waits for nobody beyond its grace, and its vote never changes.
 
 use sb_protocol::{Decision::*, Name, NodeId, Status};
-use sb_service::{BlockAt, Request, Response};
+use sb_service::{Request, Response};
 
 use crate::{cast::*, net::Net};
 

@@ -8,7 +8,7 @@ use std::sync::{
 use jsonrpsee::{Extensions, core::to_json_raw_value, types::Params};
 use sb_client::{
     ApiError, Method,
-    api::{self, GetBlock, GetBlockBySlot, GetCertificate, GetEncodedBlock},
+    api::{self, GetBlock, GetCertificate, GetEncodedBlock},
 };
 use sb_gateway::Origin;
 use serde::{Serialize, de::DeserializeOwned};
@@ -97,9 +97,7 @@ impl Session {
 
     /// The same, with the result as JSON. Writing a block out takes long, so it is done on another thread.
     pub(super) async fn call_for_json<M: Method>(&self, call: M) -> Result<Box<RawValue>, ApiError> {
-        if ![GetBlock::NAME, GetBlockBySlot::NAME, GetEncodedBlock::NAME, GetCertificate::NAME]
-            .contains(&M::NAME)
-        {
+        if ![GetBlock::NAME, GetEncodedBlock::NAME, GetCertificate::NAME].contains(&M::NAME) {
             return self.call(call).await.map(|output| json(&output));
         }
         self.long_json(async { self.counter.call(self.origin, call.into(), Vec::new()).await.map(M::output) })

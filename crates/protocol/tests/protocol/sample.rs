@@ -2,14 +2,14 @@
 
 use sb_protocol::{
     BuilderInfo, Bundle, BundleId, Certificate, CommitProof, Decision, GroupKey, Hash, Header, LedgerInfo,
-    LinkId, Name, Network, PartProof, Proof, Receipt, Salt, SealedLink, Share, SignedHeader, Step, Vote,
+    LinkAt, Name, Network, PartProof, Proof, Receipt, Salt, SealedLink, Share, SignedHeader, Step, Vote,
     Wallet, action::kind, root,
 };
 
 pub(crate) const NETWORK: Name = Name::new("example");
 pub(crate) const PAYMENTS: Name = Name::new("payments-0");
 pub(crate) const TICKETING: Name = Name::new("ticketing-0");
-pub(crate) const LINK: LinkId = LinkId { slot: 1_800_000_000, group: Name::new("builder-0") };
+pub(crate) const LINK: LinkAt = LinkAt { slot: 1_800_000_000, group: Name::new("builder-0") };
 /// Another bundle of the link, which both ledgers accept but the builder declares void.
 const VOID: BundleId = BundleId([0xff; 32]);
 
@@ -75,7 +75,6 @@ pub(crate) fn seal(ledger: Name) -> SignedHeader {
         ledger,
         height: 2,
         slot: LINK.slot,
-        slot_offset: 0,
         sealed_at_ms: LINK.slot * 1000 + 25,
         parent: Hash([0xaa; 32]),
         own: root(own_section(ledger)),

@@ -283,6 +283,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.confirmed_index()
     }
 
+    /// Rises with each override.
+    pub fn epoch(&self) -> u64 {
+        self.consensus.members().epoch
+    }
+
     /// The Raft term.
     pub fn term(&self) -> u64 {
         self.consensus.term()

@@ -257,7 +257,6 @@ impl Liar {
             }
             Lie::ClaimSuccess => self.scripts.claim_success(to, &mut message),
             Lie::Stall => scripts::stall(&mut message),
-            Lie::Renumber if !to.is_gateway() => scripts::renumber(to, &mut message, habit),
             Lie::FalsifyState => scripts::falsify_state(&self.forger, &mut message, habit),
             Lie::VoteAtRandom => self.scripts.vote_at_random(network, to, &mut message, &mut self.dice),
             Lie::DecideBothWays => self.scripts.decide_both_ways(network, to, &mut message, &mut self.dice),
@@ -320,7 +319,7 @@ impl Liar {
             let stuck =
                 status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
             let requests: Vec<_> =
-                stuck.flat_map(|link| self.scripts.void_all(&world.network, link.slot, to.group)).collect();
+                stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group)).collect();
             for request in requests {
                 let call = Message::Call { serial: self.dice.roll(), request: Arc::new(request) };
                 world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });

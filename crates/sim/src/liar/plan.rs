@@ -46,8 +46,6 @@ pub enum Lie {
     DecideBothWays,
     /// A builder group asks each ledger for the longest grace, and then offers nothing.
     Stall,
-    /// A ledger keeps showing builder groups slot offsets of its choice, up to the highest that they take.
-    Renumber,
 }
 
 impl Lie {
@@ -85,13 +83,9 @@ impl LiarPlan {
             Gateway => (NodeId::GATEWAYS, Some(network.gateways.len() as u16)),
         };
         network.gateways.extend(gateway);
-        let mut lies = dice.some_of(
-            Lie::value_variants().iter().copied().filter(|it| ![Lie::Inflate, Lie::Renumber].contains(it)),
-            60,
-        );
+        let mut lies =
+            dice.some_of(Lie::value_variants().iter().copied().filter(|&it| it != Lie::Inflate), 60);
         lies.extend([Lie::Alter; 4].into_iter().chain(dice.some_of([Lie::Inflate], 10)));
-        // Dice of its own, so that the seeds kept from before this lie keep their plans.
-        lies.extend(Dice::new(seed, "renumbering").some_of([Lie::Renumber], 60));
         Some(Self {
             role,
             group,

@@ -8,7 +8,7 @@ use sb_execution::{
 };
 use sb_host::Bytes;
 use sb_protocol::{
-    Base, BundleId, Certificate, Decision, LinkId, Name, Network, NodeId, Share, Status, Veto, Vote, root,
+    Base, BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, Share, Status, Veto, Vote, root,
     wire,
 };
 use sb_service::{Message, Request, Response};
@@ -27,7 +27,7 @@ pub(super) struct Scripts {
     /// The ledgers of each bundle that was staged at the liar.
     ledgers: BTreeMap<BundleId, Vec<Name>>,
     /// The offers that it was made, by caller and serial.
-    offers: BTreeMap<(NodeId, u64), (LinkId, Vec<BundleId>)>,
+    offers: BTreeMap<(NodeId, u64), (LinkAt, Vec<BundleId>)>,
     /// The candidates that it has offered, and the instalments that it has sent, by slot.
     unfinished: BTreeMap<u64, Vec<Parts>>,
 }
@@ -50,8 +50,8 @@ impl Scripts {
                         .iter()
                         .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
                 ),
-                Request::Offer { base, parts } => {
-                    let link = LinkId { slot: base.slot, group: from.group };
+                Request::Offer { number, base, parts } => {
+                    let link = LinkAt::on(base, from.group, *number);
                     self.offers.insert((from, *serial), (link, parts.clone()));
                 }
                 _ => {}
@@ -65,7 +65,7 @@ impl Scripts {
         match wire::decode(message) {
             Ok(Message::Relayed { message, .. }) => self.note_sent(&message),
             Ok(Message::Call { request, .. }) => match &*request {
-                Request::Offer { base, parts } => {
+                Request::Offer { base, parts, .. } => {
                     self.note_open(base.slot, parts.iter().map(|&id| (id, Decision::Open)).collect());
                 }
                 Request::Settle(certificate) => {
@@ -94,7 +94,7 @@ impl Scripts {
                 self.notices_skipped += 1;
                 stamp.notices = stamp.notices.saturating_add(self.notices_skipped);
             }
-            (Response::Statuses(statuses), _) => statuses.fill(Some(Status::Applied { slot: 1 })),
+            (Response::Statuses(statuses), _) => statuses.fill(Some(Status::Applied { at: 1 })),
             _ => {}
         }
     }
@@ -153,18 +153,17 @@ impl Scripts {
         }
     }
 
-    /// For each state in which `ledger` may have the link of `slot`, a certificate that voids what is open.
-    pub(super) fn void_all(&self, network: &Network, slot: u64, ledger: Name) -> Vec<Request> {
+    /// For each state in which `ledger` may have `link`, a certificate that voids what is open.
+    pub(super) fn void_all(&self, network: &Network, link: LinkAt, ledger: Name) -> Vec<Request> {
         let void = |parts: &Parts| {
-            let (link, votes, signature) =
-                (LinkId { slot, group: self.group }, Vec::new(), Default::default());
+            let (votes, signature) = Default::default();
             let mut parts = parts.clone();
             parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
             let certificate = Certificate { link, ledger, parts, votes, signature };
             let signature = group_key(self.group).sign(&certificate.digest(network.name));
             Request::Settle(Certificate { signature, ..certificate })
         };
-        self.unfinished.get(&slot).into_iter().flatten().map(void).collect()
+        self.unfinished.get(&link.slot).into_iter().flatten().map(void).collect()
     }
 }
 
@@ -182,15 +181,6 @@ pub(super) fn stall(message: &mut Message) {
     {
         *request = Arc::new(Request::Read { slot, keys: Vec::new(), extra_ms: u64::MAX });
     }
-}
-
-/// Shows each builder group another offset: none, a higher one, or the most that they might take.
-pub(super) fn renumber(to: NodeId, message: &mut Message, habit: u64) {
-    let Message::Pong { pulse, .. } = message else { return };
-    let dice = &mut Dice::new(habit, &to.group.to_string());
-    let higher = pulse.slot_offset.saturating_add(1 << dice.below(46));
-    let by_the_clock = pulse.time_ms.saturating_sub(61_000).saturating_mul(500);
-    pulse.slot_offset = dice.pick(&[0, higher, higher, 1 << 44, by_the_clock]);
 }
 
 /// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
@@ -231,11 +221,13 @@ mod tests {
     #[test]
     fn a_liar_that_relents_repeats_what_its_instalment_decided_and_voids_the_rest() {
         let network = Story::network(&[(PAYMENTS, 0)]);
-        let (group, ledger, slot) = (network.builders[0].name, network.ledgers[0].name, 7);
+        let (group, ledger) = (network.builders[0].name, network.ledgers[0].name);
         let (first, second) = (BundleId([1; 32]), BundleId([2; 32]));
-        let offer = Request::Offer { base: Base { slot, digest: root([first]) }, parts: vec![first, second] };
+        let base = Base { height: 3, slot: 7, digest: root([first]) };
+        let link = LinkAt::on(&base, group, 1);
+        let offer = Request::Offer { number: 1, base, parts: vec![first, second] };
         let instalment = Request::Settle(Certificate {
-            link: LinkId { slot, group },
+            link,
             ledger,
             parts: vec![(first, Decision::Committed), (second, Decision::Open)],
             votes: Vec::new(),
@@ -250,7 +242,7 @@ mod tests {
             Request::Settle(certificate) => certificate.parts.iter().map(|part| part.1).collect::<Vec<_>>(),
             other => panic!("{other:?} is no certificate"),
         };
-        let sent: Vec<_> = scripts.void_all(&network, slot, ledger).into_iter().map(decisions).collect();
+        let sent: Vec<_> = scripts.void_all(&network, link, ledger).into_iter().map(decisions).collect();
         // A ledger that took the instalment refuses the first of these, and one that lost it takes it.
         assert_eq!(sent, [[Decision::Void, Decision::Void], [Decision::Committed, Decision::Void]]);
     }
