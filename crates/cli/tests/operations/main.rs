@@ -5,6 +5,7 @@ mod drivers;
 mod fleet;
 mod hosts;
 mod interruptions;
+mod left_behind;
 mod load;
 mod local;
 mod logs;

@@ -6,7 +6,9 @@ use sb_protocol::{BundleId, PartStatus, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_offer};
+use crate::{
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate, is_offer,
+};
 
 /// One link has Alice's purchase, for 1, and Bob's payments of all that he has. An instalment commits hers
 /// while his waits for a vote, which `is_cast` or not. The survivor then voids hers, for lack of a vote.
@@ -55,4 +57,46 @@ fn holds_end_after_an_override_and_what_was_applied_stays() {
         });
         assert_eq!(last.contradiction(&earlier, &Story::network(&THREE_LEDGERS)), Some(purchase));
     }
+}
+
+/// A leader logs a link and dies before anyone has it. The next leader opens another link in the same
+/// slot, which the ledgers seal. The first leader is then the only survivor.
+#[test]
+fn holds_end_after_an_override_on_a_replica_that_has_another_link_of_the_same_slot() {
+    let mut times_told = 0;
+    for dies_at_ms in (4..40).step_by(2) {
+        let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 100));
+        let (alice, bob, survivor) = (Story::user(1), Story::user(2), story.leader(BUILDER));
+        let mut lost = story.members(BUILDER);
+        lost.retain(|&id| id != survivor);
+        let [first, second] = [(&alice, 1), (&bob, 2)]
+            .map(|(buyer, seat)| story.sign(buyer, 300, buy_seats(buyer.address(), CASH, seat, 1)));
+        story.wait_until_slot_age(500);
+        story.send(&first).unwrap();
+
+        story.wait_until_slot_age(0);
+        story.lose(move |_, from, _, message| {
+            (from == survivor && message.is_none()) || is_certificate(message)
+        });
+        story.wait_ms(dies_at_ms);
+        let has_link = story.replica(survivor).is_some_and(|it| it.last_index > it.commit_index);
+        story.kill(survivor);
+        story.send(&second).unwrap();
+        story.wait_until_slot_age(700);
+        lost.into_iter().for_each(|id| story.kill(id));
+        let is_held = story.balance(CASH, bob.address()).is_err();
+        if !(has_link && is_held) {
+            continue;
+        }
+        times_told += 1;
+
+        story.heal();
+        story.boot(survivor);
+        story.wait_ms(3000);
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(60_000);
+        let refused = story.times_reached(Point::BadCertificate);
+        assert_eq!(story.balance(CASH, bob.address()), Ok(100), "{dies_at_ms} ms, {refused} refused");
+    }
+    assert!(times_told > 0, "the story needs two links of one slot");
 }

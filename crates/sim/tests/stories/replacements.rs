@@ -90,3 +90,29 @@ fn the_replica_to_override_is_not_a_deposed_leader_with_a_long_tail() {
     assert_eq!(deposed.stoppage.unwrap().survivor, Some(kept.id));
     assert!(deposed.sound_end < kept.sound_end, "`admin override` goes by this");
 }
+
+#[test]
+fn one_slow_clock_of_two_does_not_stop_a_ledger_whose_replicas_restart_together() {
+    let mut story = start();
+    story.move_clock(REPLICAS[1], -HOUR_MS);
+    story.wait_ms(25_000);
+    leave_two_voters(&mut story);
+    assert_a_single_lands(&mut story);
+
+    REPLICAS[..2].iter().for_each(|&id| story.kill(id));
+    REPLICAS[..2].iter().for_each(|&id| story.boot(id));
+    story.wait_ms(35_000);
+    assert_a_single_lands(&mut story);
+}
+
+#[test]
+fn a_ledger_of_two_comes_back_from_the_future_once_only_one_clock_is_wrong() {
+    let mut story = start();
+    leave_two_voters(&mut story);
+    REPLICAS[..2].iter().for_each(|&id| story.move_clock(id, HOUR_MS));
+    story.wait_ms(25_000);
+
+    story.move_clock(REPLICAS[0], -HOUR_MS);
+    story.wait_ms(35_000);
+    assert_a_single_lands(&mut story);
+}
