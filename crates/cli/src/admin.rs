@@ -47,6 +47,14 @@ enum Change {
         #[arg(long)]
         address: Option<String>,
     },
+    /// Put a new replica in place of one, such as one that `replace-host` had to leave on the old machine.
+    ReplaceReplica {
+        /// The replica, such as payments-0/2.
+        node: NodeId,
+        /// The host of the new one. The default is wherever there is most room.
+        #[arg(long, value_name = "HOST")]
+        on: Option<Name>,
+    },
     /// Make a machine known, for later changes to put nodes on.
     AddHost {
         /// Names its folder.
@@ -160,6 +168,9 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     let is_for_all = matches!(change, Change::Finish);
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address, patience).await?,
+        Change::ReplaceReplica { node, on } => {
+            deployment.replace_replica(node, on.as_slice(), patience).await?
+        }
         Change::AddHost { host: name, address, site } => {
             let site = site.unwrap_or_default();
             return deployment.add_host(Host { name, address, listen: None, site, runs: Role::all() });

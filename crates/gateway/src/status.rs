@@ -47,7 +47,7 @@ pub struct GatewayStatus {
     pub groups: usize,
     /// The groups of which it knows no leader now.
     pub leaderless: Vec<Name>,
-    /// A group that has committed a later revision of the network than the gateway's, and that revision.
+    /// A builder group that has committed a later revision of the network than the gateway's, and that revision.
     pub behind: Option<(Name, u64)>,
     /// What it has done.
     pub counts: Counts,
@@ -65,8 +65,12 @@ impl Gateway {
     /// How it is doing.
     pub fn status(&self, host: &dyn Host) -> GatewayStatus {
         let groups = self.config.network.groups();
-        let mut revisions =
-            self.groups.keys().filter_map(|&name| Some((name, self.caller.pulse(name)?.revision)));
+        let mut revisions = self
+            .config
+            .network
+            .builders
+            .iter()
+            .filter_map(|it| Some((it.name, self.caller.pulse(it.name)?.revision)));
         GatewayStatus {
             behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
             groups: self.groups.len(),

@@ -174,6 +174,13 @@ impl<P: Hosted> Core<P> {
         Ok(())
     }
 
+    pub(crate) fn propose(&mut self, file: &NetworkFile) -> Result<(), String> {
+        self.process.newest().ok_or("this node is not a replica")?;
+        self.file.allows(file)?;
+        self.process.configure(file.configuration_for(self.id.group));
+        Ok(())
+    }
+
     fn follow_newest(&mut self) {
         if let Some(newest) = self.process.newest()
             && self.routed_by.replace(newest.clone()).is_none_or(|last| !Arc::ptr_eq(&last, newest))

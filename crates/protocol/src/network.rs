@@ -178,10 +178,16 @@ impl Network {
 
     /// The group that saves the bundle `id` and knows its status.
     pub fn home(&self, id: &BundleId) -> Option<Name> {
+        self.home_among(id, self.builders.len())
+    }
+
+    /// The same if there were only the first so many builder groups.
+    pub fn home_among(&self, id: &BundleId, builders: usize) -> Option<Name> {
         if let Some(place) = id.single_on() {
             return Some(self.ledgers.get(place)?.name);
         }
-        let mut serving = self.builders.iter().filter(|builder| builder.from_expiry_s <= id.expiry_s());
+        let mut serving =
+            self.builders[..builders].iter().filter(|builder| builder.from_expiry_s <= id.expiry_s());
         let draw = u32::from_be_bytes(*id.0.last_chunk().expect("an id has 32 bytes")) as usize;
         let place = draw.checked_rem(serving.clone().count())?;
         serving.nth(place).map(|builder| builder.name)

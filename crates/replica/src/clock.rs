@@ -26,6 +26,8 @@ pub(crate) struct Clock {
     wall_set_at_ms: u64,
     /// The group's time at the last look, once every voter's clock has been heard or a peer has told it.
     pub(crate) agreed_offset_ms: Option<i64>,
+    /// The last time in the log, which stands in for that when all replicas have restarted.
+    pub(crate) logged_ms: u64,
 }
 
 impl Clock {
@@ -37,6 +39,7 @@ impl Clock {
             wall_offset_ms: offset_ms,
             wall_set_at_ms: host.uptime_ms(),
             agreed_offset_ms: None,
+            logged_ms: 0,
         }
     }
 
@@ -68,12 +71,11 @@ impl Clock {
     }
 }
 
-/// The median of the offsets. Of two in the middle it takes the nearer to `agreed_ms`, and without that
-/// the earlier, since going back costs more than going on.
-pub(crate) fn median(mut offsets_ms: Vec<i64>, agreed_ms: Option<i64>) -> Option<i64> {
+/// The median of the offsets. Of two in the middle it takes the nearer to `agreed_ms`.
+pub(crate) fn median(mut offsets_ms: Vec<i64>, agreed_ms: i64) -> Option<i64> {
     offsets_ms.sort_unstable();
     let middle = &offsets_ms[offsets_ms.len().checked_sub(1)? / 2..=offsets_ms.len() / 2];
-    middle.iter().copied().min_by_key(|offset_ms| agreed_ms.map(|it| it.abs_diff(*offset_ms)))
+    middle.iter().copied().min_by_key(|offset_ms| offset_ms.abs_diff(agreed_ms))
 }
 
 /// A stall between the two readings makes the offset too low by its length, so this takes the higher of two.
@@ -94,6 +96,7 @@ mod tests {
             wall_offset_ms: 9,
             wall_set_at_ms: 0,
             agreed_offset_ms: None,
+            logged_ms: 0,
         };
         assert_eq!([39, 40, 60].map(|now_ms| clock.offset_ms(now_ms)), [7, 7, 8]);
     }

@@ -138,6 +138,14 @@ impl<L: Leader> Context<'_, L> {
             && self.statuses().in_memory(id) == Some(Status::Unknown)
     }
 
+    /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
+    /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
+    pub fn is_home(&self, id: &BundleId) -> bool {
+        let has_announcement = self.machine().0.configuration.as_ref().is_some_and(|it| it.has_announcement);
+        let without_it = || self.network.home_among(id, self.network.builders.len() - 1);
+        self.network.home(id) == Some(self.group) && (!has_announcement || without_it() == Some(self.group))
+    }
+
     /// This node.
     pub fn id(&self) -> NodeId {
         self.replica.id()

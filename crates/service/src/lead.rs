@@ -155,7 +155,7 @@ impl<L: Leader> Lead<L> {
         let mut checked = verdicts.into_iter();
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
-            if cx.network.home(&bundle.id) != Some(cx.group) {
+            if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
@@ -242,7 +242,7 @@ impl<L: Leader> Lead<L> {
     }
 
     fn tell_statuses(&self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
-        let are_own: Vec<_> = ids.iter().map(|id| cx.network.home(id) == Some(cx.group)).collect();
+        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id)).collect();
         let mut is_own = are_own.iter();
         ids.retain(|_| is_own.next() == Some(&true));
         self.tell(cx, call, ids, watch, move |statuses| {
@@ -273,7 +273,7 @@ impl<L: Leader> Lead<L> {
                 if watch {
                     cx.office.desk.watch(call.from, *id);
                 }
-            } else if cx.network.home(id) == Some(cx.group) {
+            } else if cx.is_home(id) {
                 known.push(cx.statuses().in_memory(id));
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));

@@ -225,6 +225,7 @@ impl<L: Leader> Server<L> {
         let mut any = false;
         loop {
             self.follow_configuration(host);
+            self.replica.set_logged_time(self.replica.machine().map_or(0, |(machine, _)| machine.time_ms));
             let Some(event) = self.replica.poll(host)? else { break };
             any = true;
             match event {

@@ -249,6 +249,17 @@ impl Story {
         }
     }
 
+    /// Tells the builder groups of one that is to come, or that none is after all, and waits until they have committed that.
+    pub fn announce(&mut self, builder: Option<BuilderInfo>) {
+        self.world.announced = builder;
+        self.world.revise(|_| {});
+        let groups: Vec<_> = self.world.network.builders.iter().map(|it| it.name).collect();
+        for id in groups.iter().flat_map(|&group| self.members(group)).collect::<Vec<_>>() {
+            self.publish(id);
+        }
+        self.wait_for("the commits", |story| groups.iter().all(|&group| story.world.has_committed(group)));
+    }
+
     /// Gives a node the newest revision.
     pub fn publish(&mut self, id: NodeId) {
         self.world.publish(id);

@@ -25,6 +25,8 @@ struct Owed {
     links: BTreeSet<LinkAt>,
     /// The link of the last one sent, and how many parts it decided.
     sent: Option<(LinkAt, usize)>,
+    /// The last link on which it refused a certificate.
+    refused: Option<LinkAt>,
     /// `None` while that one is on its way.
     answered_ms: Option<u64>,
     /// The uptime from which its pulse is heeded again.
@@ -70,8 +72,12 @@ impl Certificates {
         }
     }
 
-    pub(super) fn answered(&mut self, cx: &Context, ledger: Name) {
-        self.owed.get_mut(&ledger).expect("it was sent to").answered_ms = Some(cx.host.uptime_ms());
+    pub(super) fn answered(&mut self, cx: &Context, ledger: Name, response: &Response) {
+        let owed = self.owed.get_mut(&ledger).expect("it was sent to");
+        owed.answered_ms = Some(cx.host.uptime_ms());
+        if matches!(response, Response::Trouble(Trouble::Rejected)) {
+            owed.refused = owed.sent.map(|(link, _)| link);
+        }
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
@@ -80,7 +86,7 @@ impl Certificates {
                 && let Some(link) = owed.links.pop_first()
             {
                 let stale = owed.sent.filter(|_| cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS);
-                match certificate_with_news(cx, link, ledger, stale) {
+                match certificate_with_news(cx, (ledger, link), owed.refused == Some(link), stale) {
                     Ok(Some((decided, certificate))) => {
                         (owed.sent, owed.answered_ms) = (Some((link, decided)), None);
                         ledgers.call(cx.host, ledger, Request::Settle(certificate), Asked::Settle);
@@ -99,7 +105,7 @@ impl Certificates {
         let open = cx.core().undecided().map(|link| Status::Applied { at: link.number });
         match request {
             // The gateway has missed a new builder group, which may have committed it.
-            Request::CommitProof(id) if cx.network.home(&id) != Some(cx.group) => {
+            Request::CommitProof(id) if !cx.is_home(&id) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
             Request::CommitProof(id) if open.is_some() && cx.statuses().in_memory(&id) == open => {
@@ -136,8 +142,8 @@ impl Certificates {
 /// The certificate and the number of parts that it decides, unless that is none, or is `stale`.
 fn certificate_with_news(
     cx: &mut Context,
-    at: LinkAt,
-    ledger: Name,
+    (ledger, at): (Name, LinkAt),
+    was_refused: bool,
     stale: Option<(LinkAt, usize)>,
 ) -> Result<Option<(usize, Certificate)>, StoreError> {
     // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
@@ -147,14 +153,16 @@ fn certificate_with_news(
     };
     let link = if let Found::Present(link) = &archived { Some(&**link) } else { cx.core().recent(at.number) };
     let QueueSetup { network, ref key, .. } = cx.core().setup;
-    if let Some(link) = link.filter(|link| link.at(ledger) == Some(at)) {
+    // An override may have kept a deposed leader's link, in place of another of the same number.
+    let is_old = Queue::is_before(at.number, cx.epoch());
+    if let Some(link) = link.filter(|link| link.at(ledger) == Some(at) && !(is_old && was_refused)) {
         let decided = link.decided_parts(ledger);
         let is_news = decided > 0 && stale != Some((at, decided));
         return Ok(is_news.then(|| Some((decided, link.certificate(network, key, ledger)?))).flatten());
     }
     // Any other link of this epoch may be a later leader's. A pruned one was settled everywhere, so a
     // ledger that still asks has gone back, or its pulse is old.
-    let is_lost = Queue::is_before(at.number, cx.epoch()) || matches!(archived, Found::Pruned);
+    let is_lost = is_old || matches!(archived, Found::Pruned);
     if !is_lost || stale == Some((at, 0)) {
         return Ok(None);
     }

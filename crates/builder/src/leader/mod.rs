@@ -221,7 +221,7 @@ impl BuilderLeader {
                 self.round.voted(cx, &mut self.ledgers, (ledger, number, base, parts), response);
             }
             (Asked::Judge(doubtful), _) => doubtful.judge(cx, ledger, response),
-            (Asked::Settle, _) => self.certificates.answered(cx, ledger),
+            (Asked::Settle, _) => self.certificates.answered(cx, ledger, &response),
             _ => {}
         }
     }

@@ -37,15 +37,14 @@ async fn leave_a_replica_behind() -> (Fleet, NodeId) {
     (fleet, old)
 }
 
-/// `replace-host` has said: "… or override it. Once it serves, run `superbuilder admin replace-host h2`".
 #[tokio::test]
 async fn the_advice_for_a_replica_that_was_left_behind_revokes_no_healthy_node() {
-    let (fleet, _) = leave_a_replica_behind().await;
+    let (fleet, old) = leave_a_replica_behind().await;
     let survivor = replica_on(&fleet, 0, PAYMENTS);
     fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
     let healthy = fleet.nodes_on(2);
 
-    let output = fleet.run("admin replace-host h2 --patience-s 2").await;
+    let output = fleet.run(&format!("admin replace-replica {old} --on h2 --patience-s 2")).await;
 
     let revoked: Vec<_> = healthy.iter().filter(|id| !fleet.file().nodes.contains_key(id)).collect();
     assert!(revoked.is_empty(), "{revoked:?} are revoked: {output:?}");
@@ -77,9 +76,10 @@ async fn a_replica_that_was_left_behind_can_be_replaced_after_its_group_has_grow
     })
     .await;
 
-    let output = fleet.run("admin replace-host h2 --patience-s 2").await;
-
-    assert!(!fleet.file().nodes.contains_key(&old), "{output:?}");
+    fleet.run_admin(&format!("add-host h3 {}", fleet.address(3))).await.unwrap();
+    fleet.change(&format!("replace-replica {old}")).await;
+    assert!(!fleet.voters(PAYMENTS).await.contains(&old.number));
+    fleet.all_is_well().await;
 }
 
 #[tokio::test]

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use sb_node::NetworkFile;
 use sb_node::admin::Health;
+use sb_node::{NetworkFile, Switches};
 use sb_protocol::{Name, NodeId};
 
 use crate::fleet::Fleet;
@@ -86,7 +86,7 @@ async fn a_replica_of_a_group_without_a_majority_stays_where_it_is_until_the_gro
     fleet.start(late, "");
     fleet.all_is_well().await;
     let load = Load::start(fleet.client()).await;
-    fleet.change(&format!("replace-host h{replaced}")).await;
+    fleet.change(&format!("replace-replica {old} --on h{replaced}")).await;
     assert_eq!(fleet.voters(PAYMENTS).await.last(), Some(&3));
     assert!(!fleet.voters(PAYMENTS).await.contains(&old.number));
     fleet.all_is_well().await;
@@ -119,7 +119,7 @@ async fn a_restart_while_a_new_machine_is_awaited_stops_no_group() {
 }
 
 #[tokio::test]
-async fn nobody_hears_of_a_new_ledgers_place_before_the_first_builder_group_has_committed_it() {
+async fn a_new_ledger_stays_out_of_service_while_the_first_builder_group_is_down() {
     let fleet = Fleet::found(3).await;
     let builders = fleet.file().group(BUILDER);
     let key_of = |fleet: &Fleet, id: NodeId| {
@@ -140,6 +140,31 @@ async fn nobody_hears_of_a_new_ledgers_place_before_the_first_builder_group_has_
     (0..3).for_each(|host| fleet.ship(host));
     fleet.run_admin("finish").await.unwrap();
     Load::paying_on(NEW, fleet.client()).await.check().await;
+}
+
+#[tokio::test]
+async fn nobody_hears_of_a_new_ledgers_place_before_the_first_builder_group_has_committed_it() {
+    let mut fleet = Fleet::init_with(3, "hosts.lab = true").await;
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet.run(&format!("admin add-ledger {NEW} --kind payments --patience-s 1")).await.unwrap_err();
+    let in_service = fleet.file().network.revision + 1;
+    for id in fleet.file().group(BUILDER) {
+        fleet.admin().switch(id, Switches { slow_disk_ms: 400, ..Switches::default() }).await.unwrap();
+    }
+
+    (0..3).for_each(|host| fleet.ship(host));
+    let finishing = tokio::spawn(fleet.run_admin("finish"));
+    let (admin, other) = (fleet.admin(), fleet.file().group(TICKETING)[0]);
+    eventually("another group hears of it", async || {
+        (admin.status(other).await.ok()?.revision >= in_service).then_some(())
+    })
+    .await;
+
+    let builders = admin.statuses(fleet.file().group(BUILDER)).await;
+    let committed = builders.values().flatten().filter_map(|it| Some(it.role.committed?.number)).max();
+    assert_eq!(committed, Some(in_service));
+    finishing.await.unwrap().unwrap();
 }
 
 #[tokio::test]

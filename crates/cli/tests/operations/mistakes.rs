@@ -135,7 +135,8 @@ async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() 
         assert_eq!(fleet.voters(group).await.last(), Some(&3));
     }
     assert_eq!(fleet.file().network.members(PAYMENTS).unwrap(), [0, 1, 2], "none of it is revoked");
-    assert!(complaint(&fleet, "replace-host h2").await.contains("payments-0 has no ready majority"));
+    let replacing = format!("replace-replica {}", broken[1]);
+    assert!(complaint(&fleet, &replacing).await.contains("payments-0 has no ready majority"));
     assert!(complaint(&fleet, "grow payments-0 --replicas 4").await.contains("no ready majority"));
 
     // Its replica on the new machine comes only after an override, under a new number.

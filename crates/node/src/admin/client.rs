@@ -82,6 +82,11 @@ impl Admin {
         self.call(node, &Request::Publish(file.clone())).await
     }
 
+    /// Has a replica commit `file` if it leads, and leave its host's file as it is.
+    pub async fn propose(&self, node: NodeId, file: &NetworkFile) -> Result<(), AdminError> {
+        self.call(node, &Request::Propose(file.clone())).await
+    }
+
     /// Has a replica begin `operation`. Its status shows when that is done.
     pub async fn operate(&self, node: NodeId, operation: Operation) -> Result<(), AdminError> {
         self.call(node, &Request::Operate(operation)).await

@@ -29,6 +29,8 @@ pub enum Request {
     Reload,
     /// Replaces the network file, then reloads.
     Publish(NetworkFile),
+    /// Gives a replica a network file for its group's log alone. Nodes of other groups on its host do not see it.
+    Propose(NetworkFile),
     /// Begins an operation on its group.
     Operate(Operation),
     /// Ends the process, for its supervisor to start it again.

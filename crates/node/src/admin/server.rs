@@ -50,6 +50,7 @@ impl<P: Hosted> AdminServer<P> {
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
             Request::Reload => self.reload(None).await,
             Request::Publish(file) => self.reload(Some(file)).await,
+            Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
             Request::Operate(operation) => {
                 tracing::info!(?operation, "the operator asks");
                 self.remote.call(move |process, host| process.operate(host, operation)).await

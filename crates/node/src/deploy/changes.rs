@@ -11,16 +11,25 @@ use crate::admin::{NodeStatus, Operation, Standing};
 impl Deployment {
     /// Makes a machine known, for later changes to put nodes on.
     pub fn add_host(&mut self, host: Host) -> Result<()> {
+        self.check_address(&host.address)?;
         self.estate.host.push(host);
         description::check_hosts(self.hosts())?;
         self.save()
     }
 
+    /// A machine at the address of a replica that was left behind would be given that replica's number.
+    fn check_address(&self, address: &str) -> Result<()> {
+        match self.file.nodes.iter().find(|(_, endpoint)| endpoint.address == address) {
+            Some((id, _)) => bail!("`host.address`: {id} is at {address} already"),
+            None => Ok(()),
+        }
+    }
+
     /// Revokes the nodes of the host `name`, and gives the machine at `address` (by default the
     /// same one) a new node for each. They take new numbers, so the old machine can never come back as them.
     ///
-    /// A group that is not serving cannot change its members, so its replica stays on the old machine. The
-    /// same command without an address replaces it later.
+    /// A group that is not serving cannot change its members, so its replica stays on the old machine, for
+    /// [`Deployment::replace_replica`].
     pub async fn replace_host(
         &mut self,
         name: Name,
@@ -29,58 +38,68 @@ impl Deployment {
     ) -> Result<Vec<NodeId>> {
         let host = self.host(name)?;
         let address = address.filter(|address| *address != host.address);
-        let left_behind = self.estate.left_behind.iter().filter(|(_, host)| **host == name);
-        let mut old_nodes: Vec<NodeId> = left_behind.map(|(&id, _)| id).collect();
-        if old_nodes.is_empty() || address.is_some() {
-            old_nodes.extend(self.nodes_on(host));
-        }
+        let old_nodes = self.nodes_on(host);
         let serves = |group| !self.file.founding.contains(&group) && self.has_majority(group, None);
         let (replaced, staying): (Vec<NodeId>, Vec<NodeId>) =
             old_nodes.iter().partition(|id| id.is_gateway() || serves(id.group));
-        for &old in replaced.iter().filter(|id| !id.is_gateway()) {
-            ensure!(
-                self.has_majority(old.group, Some(old)),
-                "{} has no ready majority without {old}",
-                old.group
-            );
-        }
+        replaced.iter().try_for_each(|&old| self.check_spared(old))?;
         // At the old address, the new machine would be given a replica that stays, under the same number.
-        let would_inherit = |id: &NodeId| address.is_none() && !self.estate.left_behind.contains_key(id);
-        let is_hopeless = replaced.iter().all(NodeId::is_gateway);
-        if let Some(&old) = staying.iter().find(|id| is_hopeless || would_inherit(id)) {
+        let is_refused = address.is_none() || replaced.iter().all(NodeId::is_gateway);
+        if let Some(&old) = staying.first().filter(|_| is_refused) {
             bail!("{} has no ready majority without {old}: {}", old.group, self.way_on(old.group));
         }
-        let admin = self.operator.admin()?;
-        for leader in self.answers.iter().filter(|it| it.role.leading && replaced.contains(&it.id)) {
-            leaders::relieve(&admin, &self.file, leader.id, patience).await?;
-        }
         if let Some(address) = address {
-            let is_taken = self.file.nodes.values().any(|endpoint| endpoint.address == address);
-            ensure!(!is_taken, "`host.address`: there are nodes at {address} already");
+            self.check_address(&address)?;
             let host =
                 self.estate.host.iter_mut().find(|host| host.name == name).expect("it was found above");
             (host.address, host.listen) = (address, None);
         }
         description::check_hosts(self.hosts())?;
-        for &id in &staying {
-            self.estate.left_behind.insert(id, name);
+        for id in &staying {
             tracing::warn!(
-                "{id} stays on the old machine, since {} is not serving: {}. Once it serves, run \
-                 `superbuilder admin replace-host {name}`",
+                "{id} stays on the old machine, since {} is not serving: {}. If it then still has {id}, run \
+                 `superbuilder admin replace-replica {id} --on {name}`",
                 id.group,
                 self.way_on(id.group)
             );
         }
         self.estate.lost.remove(&name);
-        replaced.iter().for_each(|&old| self.retire(old));
-        let mut added = Vec::new();
-        for old in &replaced {
-            added.extend(self.grow_in_service(old.group, 1, &[name])?);
+        self.discard(&staying)?;
+        self.replace(replaced, &[name], patience).await
+    }
+
+    /// Revokes one replica, and gives its group a new one: on `hosts`, or wherever there is most room.
+    pub async fn replace_replica(
+        &mut self,
+        old: NodeId,
+        hosts: &[Name],
+        patience: Duration,
+    ) -> Result<Vec<NodeId>> {
+        ensure!(!old.is_gateway() && self.file.nodes.contains_key(&old), "there is no replica {old}");
+        self.check_spared(old)?;
+        self.replace(vec![old], hosts, patience).await
+    }
+
+    fn check_spared(&self, old: NodeId) -> Result<()> {
+        let is_spared = old.is_gateway() || self.has_majority(old.group, Some(old));
+        ensure!(is_spared, "{} has no ready majority without {old}", old.group);
+        Ok(())
+    }
+
+    async fn replace(&mut self, old: Vec<NodeId>, hosts: &[Name], patience: Duration) -> Result<Vec<NodeId>> {
+        let admin = self.operator.admin()?;
+        for leader in self.answers.iter().filter(|it| it.role.leading && old.contains(&it.id)) {
+            leaders::relieve(&admin, &self.file, leader.id, patience).await?;
         }
-        self.discard(&old_nodes)?;
+        old.iter().for_each(|&id| self.retire(id));
+        let mut added = Vec::new();
+        for id in &old {
+            added.extend(self.grow_in_service(id.group, 1, hosts)?);
+        }
+        self.discard(&old)?;
         self.save_revision()?;
         // If the old machine still runs, it learns from this to stop them. Nothing later would tell it.
-        self.publish(&admin.with_patience(ROUND_PATIENCE), replaced).await;
+        self.publish(&admin.with_patience(ROUND_PATIENCE), old).await;
         Ok(added)
     }
 

@@ -44,7 +44,15 @@ impl Deployment {
             let mut calls = JoinSet::new();
             for id in wave {
                 let (admin, file) = (admin.clone(), self.file.clone());
-                calls.spawn(async move { admin.publish(id, &file).await.err().map(|error| (id, error)) });
+                let is_held_back = self.estate.is_held_back;
+                calls.spawn(async move {
+                    let sent = if is_held_back {
+                        admin.propose(id, &file).await
+                    } else {
+                        admin.publish(id, &file).await
+                    };
+                    sent.err().map(|error| (id, error))
+                });
             }
             uninformed.extend(calls.join_all().await.into_iter().flatten());
         }

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
-use sb_protocol::{Genesis, Name, NodeId};
+use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use shape::Shape;
 
@@ -52,13 +52,12 @@ struct Estate {
     numbers: BTreeMap<Name, u16>,
     /// The hosts that an override found dead. They may have no node left by which to tell.
     lost: BTreeSet<Name>,
-    /// Replicas that stayed on a host's old machine, because their groups had no majority to replace them.
-    #[serde(default)]
-    left_behind: BTreeMap<NodeId, Name>,
+    /// The digest of every network file that this folder has saved. A group that has committed any other
+    /// shows that the folder is from a backup, whatever revision has been written into it since.
+    issued: BTreeSet<Hash>,
     /// Set while the file gives a new ledger or builder group its place, and the first builder group has
     /// not committed that. Nobody else gets the file until then, so one log orders all the places, and a
     /// folder from a backup cannot give one of them a second meaning.
-    #[serde(default)]
     is_held_back: bool,
 }
 
@@ -92,7 +91,7 @@ impl Deployment {
             host,
             numbers: BTreeMap::new(),
             lost: BTreeSet::new(),
-            left_behind: BTreeMap::new(),
+            issued: BTreeSet::new(),
             is_held_back: false,
         };
         let mut deployment =
@@ -121,7 +120,8 @@ impl Deployment {
                 self.silent.insert(id);
                 continue;
             };
-            let unknown = status.role.committed.filter(|it| it.number >= own.number && *it != own);
+            let unknown =
+                status.role.committed.filter(|it| *it != own && !self.estate.issued.contains(&it.digest));
             let unknown = unknown.map(|it| it.number).or(Some(status.revision).filter(|&it| it > own.number));
             if let Some(number) = unknown {
                 let path = self.operator.network_file();
@@ -141,9 +141,8 @@ impl Deployment {
 
     /// Whether `group` decides by the file as it is now.
     fn has_committed(&self, group: Name) -> bool {
-        // The survey has refused another file of the same number.
         let committed = self.leader(group).and_then(|leader| leader.role.committed);
-        committed.is_some_and(|it| it.number == self.file.network.revision)
+        committed.is_some_and(|it| it.number == self.file.network.revision && it == self.file.revision())
     }
 
     /// Whether a majority of `group` is ready, not counting the replica `without`. A majority knows
@@ -233,9 +232,10 @@ impl Deployment {
         self.save()
     }
 
-    fn save(&self) -> Result<()> {
+    fn save(&mut self) -> Result<()> {
         let path = self.operator.network_file();
         self.file.check().in_file(&path)?;
+        self.estate.issued.insert(self.file.revision().digest);
         files::write_toml(&self.operator.path().join(ESTATE), &self.estate)?;
         self.file.save(&path)?;
         self.file.save(&self.operator.path().join(SAVED_NETWORK))?;

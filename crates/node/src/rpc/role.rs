@@ -44,13 +44,15 @@ impl Hosted for Desk {
     fn status(&self, host: &dyn Host) -> RoleStatus {
         let status = self.gateway.status(host);
         let names: Vec<_> = status.leaderless.iter().map(Name::as_str).collect();
-        let health = match (names.len(), status.behind) {
-            (count, _) if count == status.groups => Health::Down("it hears no leader at all".into()),
-            (_, Some((group, revision))) => Health::Degraded(format!(
-                "it has missed revision {revision} of the network, which {group} has committed: run `superbuilder admin finish`"
-            )),
-            (0, None) => Health::Good,
-            (_, None) => Health::Degraded(format!("it hears no leader of {}", names.join(", "))),
+        let leaderless = (!names.is_empty()).then(|| format!("it hears no leader of {}", names.join(", ")));
+        let behind = status.behind.map(|(group, revision)| {
+            format!("it has missed revision {revision}, which {group} has committed: run `superbuilder admin finish`")
+        });
+        let troubles: Vec<_> = leaderless.into_iter().chain(behind).collect();
+        let health = match names.len() {
+            count if count == status.groups => Health::Down("it hears no leader at all".into()),
+            _ if troubles.is_empty() => Health::Good,
+            _ => Health::Degraded(troubles.join("; ")),
         };
         let ready = !matches!(health, Health::Down(_));
         RoleStatus {

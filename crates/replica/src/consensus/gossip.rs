@@ -105,11 +105,12 @@ impl Consensus {
         self.log().position(self.commit()).expect("the log holds its commit")
     }
 
-    /// A replica takes over a peer's commit if its log holds that entry. So if a peer is still ahead,
-    /// this log lacks a committed entry, and what it has beyond its own commit counts for nothing.
+    /// A replica takes over a peer's commit if its log holds that entry. So a log that ends beyond an entry
+    /// which it has not taken over is on a branch that lost, and what it has not committed counts for nothing.
     pub(crate) fn sound_end(&self, now_ms: u64) -> Position {
+        let last = self.log().last();
         let mut commits = self.peers.values().filter_map(|peer| Some(peer.recent_report(now_ms)?.commit));
-        if commits.any(|it| it.index > self.commit()) { self.commit_position() } else { self.log().last() }
+        if commits.any(|it| it.index > self.commit() && it < last) { self.commit_position() } else { last }
     }
 
     pub(super) fn hear_pong(&mut self, host: &mut dyn Host, from: u16, pong: &Pong) {
@@ -169,15 +170,20 @@ impl Consensus {
 
     /// The group's time less this process's uptime.
     pub(crate) fn group_offset_ms(&self, now_ms: u64) -> i64 {
-        clock::median(self.voters_offsets_ms(now_ms), self.clock.agreed_offset_ms)
+        let logged_offset_ms = self.clock.logged_ms as i64 - now_ms as i64;
+        clock::median(self.voters_offsets_ms(now_ms), self.clock.agreed_offset_ms.unwrap_or(logged_offset_ms))
             .unwrap_or_else(|| self.clock.offset_ms(now_ms))
+    }
+
+    pub(crate) fn set_logged_time(&mut self, time_ms: u64) {
+        self.clock.logged_ms = time_ms;
     }
 
     /// Looks at the wall clock again, and notes the group's time.
     pub(super) fn adjust_clock(&mut self, host: &dyn Host, now_ms: u64) {
         let group_offset_ms = self.group_offset_ms(now_ms);
         let heard = self.voters_offsets_ms(now_ms).len();
-        if heard > 0 && heard == self.members.voters.len() {
+        if self.has_caught_up && heard == self.members.voters.len() {
             self.clock.agreed_offset_ms = Some(group_offset_ms);
         }
         self.clock.adjust(host, group_offset_ms);

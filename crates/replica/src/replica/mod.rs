@@ -316,6 +316,11 @@ impl<M: Machine> Replica<M> {
         uptime_ms.saturating_add_signed(self.consensus.group_offset_ms(uptime_ms))
     }
 
+    /// Takes the time of the last command that the machine has applied, to choose between two clocks by.
+    pub fn set_logged_time(&mut self, time_ms: u64) {
+        self.consensus.set_logged_time(time_ms);
+    }
+
     /// Begins a checkpoint if one is due. Call it at a quiet moment of each slot, on every replica.
     pub fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
         self.keeper.checkpoint_if_due(host, &self.consensus);

@@ -1,14 +1,15 @@
 //! When a gateway's fault excuses a single from the 2 s promise: only while its client is stuck with it.
 //!
-//! A gateway is sound for a single if it has had no fault, and missed no revision, since the single was sent. The single is
+//! A gateway is sound for a single if it has had no fault since the single was sent, and has missed no
+//! revision that the single needs. The single is
 //! hindered while all its calls and subscriptions are at gateways that are not, or while none is.
 //! A gateway that dies hangs up, and so hinders nobody who has another to go to.
 
 use std::collections::BTreeMap;
 
-use sb_protocol::{BundleId, NodeId};
+use sb_protocol::{BundleId, Network, NodeId};
 
-use super::{Clients, Errand, OpenCall};
+use super::{Clients, Errand, Transaction};
 use crate::{monitor::SINGLE_WITHIN_MS, world::World};
 
 /// Faulty gateways that took no longer than this in all have answered promptly, and excuse nothing.
@@ -32,7 +33,8 @@ impl Clients {
     /// Counts this millisecond for each single, or probe, that is hindered in it.
     pub(super) fn note_hindrances(&mut self, world: &World) {
         let (gateways, oldest_ms) = (&world.network.gateways, world.now_ms.saturating_sub(SINGLE_WITHIN_MS));
-        if gateways.iter().all(|&gateway| is_sound_since(world, gateway, oldest_ms)) {
+        let is_informed = |gateway| world.node(NodeId::gateway(gateway)).is_informed;
+        if gateways.iter().all(|&gateway| is_sound_since(world, gateway, oldest_ms) && is_informed(gateway)) {
             return;
         }
         let awaited_at = self.awaited_at();
@@ -43,7 +45,10 @@ impl Clients {
             // Between two calls, any gateway is to be had.
             let at = awaited_at.get(id).unwrap_or(gateways);
             let is_awaited = single.answered_ms.is_none();
-            if is_awaited && !at.iter().any(|&gateway| is_sound_since(world, gateway, single.sent_ms)) {
+            let is_sound = |&gateway: &u16| {
+                is_sound_since(world, gateway, single.sent_ms) && can_serve(world, gateway, id, single)
+            };
+            if is_awaited && !at.iter().any(is_sound) {
                 single.hindrance.total_ms += 1;
                 single.hindrance.last_ms = Some(world.now_ms);
             }
@@ -64,26 +69,28 @@ impl Clients {
     }
 }
 
-/// The gateways that have had no fault since `sent_ms`, or else those that have none now.
-pub(super) fn soundest(world: &World, sent_ms: u64) -> Vec<u16> {
+/// Of the gateways that can serve `sent`, those that have had no fault since it was sent, or else those that have none now.
+pub(super) fn soundest(world: &World, id: &BundleId, sent: &Transaction) -> Vec<u16> {
     let sound_since = |since_ms| -> Vec<u16> {
-        world.network.gateways.iter().copied().filter(|&it| is_sound_since(world, it, since_ms)).collect()
+        let able = world.network.gateways.iter().copied().filter(|&it| can_serve(world, it, id, sent));
+        able.filter(|&it| is_sound_since(world, it, since_ms)).collect()
     };
-    Some(sound_since(sent_ms))
+    Some(sound_since(sent.sent_ms))
         .filter(|all_along| !all_along.is_empty())
         .unwrap_or_else(|| sound_since(world.now_ms))
 }
 
 pub(super) fn is_sound_since(world: &World, gateway: u16, since_ms: u64) -> bool {
-    let node = world.node(NodeId::gateway(gateway));
-    let mut since = [node.undisturbed_since_ms, node.informed_since_ms].into_iter();
-    !world.plan.is_lying_gateway(gateway) && since.all(|it| it.is_some_and(|from_ms| from_ms <= since_ms))
+    let undisturbed_ms = world.node(NodeId::gateway(gateway)).undisturbed_since_ms;
+    !world.plan.is_lying_gateway(gateway) && undisturbed_ms.is_some_and(|from_ms| from_ms <= since_ms)
 }
 
-/// Whether the gateway of `call` was being left without the operator's revisions when it was asked.
-pub(super) fn has_missed_a_revision(world: &World, call: &OpenCall) -> bool {
-    world
-        .node(NodeId::gateway(call.gateway))
-        .informed_since_ms
-        .is_none_or(|since_ms| since_ms >= call.asked_ms)
+/// A gateway that is left without revisions still serves what it knows the ledgers, the home and its replicas of.
+fn can_serve(world: &World, gateway: u16, id: &BundleId, sent: &Transaction) -> bool {
+    let node = world.node(NodeId::gateway(gateway));
+    let home_in =
+        |network: &Network| network.home(id).map(|home| (home, network.members(home).map(<[_]>::to_vec)));
+    node.is_informed
+        || sent.signed.bundle.steps.iter().all(|step| node.file.network.ledger(step.ledger).is_some())
+            && home_in(&node.file.network) == home_in(&world.network)
 }

@@ -22,7 +22,7 @@ use sb_client::{
     api::{Reply, Request},
 };
 use sb_gateway::{CallId, Origin, Output};
-use sb_protocol::{BundleId, Name, NodeId};
+use sb_protocol::{BundleId, Name, Network, NodeId};
 pub(crate) use sends::Transaction;
 
 use self::{
@@ -56,6 +56,8 @@ struct OpenCall {
     errand: Errand,
     gateway: u16,
     asked_ms: u64,
+    /// The network as the gateway knew it then.
+    known: Arc<Network>,
 }
 
 pub(crate) struct Clients {
@@ -140,7 +142,7 @@ impl Clients {
     fn run(&mut self, world: &mut World, errand: Errand, drawn: Option<u16>) -> Option<u16> {
         let mut gateways = match (&errand, drawn) {
             (Errand::Wait(id), _) | (Errand::Send { id, .. }, Some(_)) => {
-                soundest(world, self.transactions[id].sent_ms)
+                soundest(world, id, &self.transactions[id])
             }
             _ => Vec::new(),
         };
@@ -164,7 +166,8 @@ impl Clients {
         self.counter += 1;
         let origin = Origin::new(self.dice.below(4), IpAddr::V4(Ipv4Addr::LOCALHOST));
         world.call(gateway, CallId(self.counter), origin, request);
-        self.open.insert(CallId(self.counter), OpenCall { errand, gateway, asked_ms: world.now_ms });
+        let known = world.node(NodeId::gateway(gateway)).file.network.clone();
+        self.open.insert(CallId(self.counter), OpenCall { errand, gateway, asked_ms: world.now_ms, known });
         Some(gateway)
     }
 

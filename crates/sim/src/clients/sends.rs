@@ -9,7 +9,7 @@ use sb_protocol::{BundleId, LedgerInfo, Network, NodeId, Refusal, SignedBundle, 
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
-    excuses::{Hindrance, has_missed_a_revision, soundest},
+    excuses::{Hindrance, soundest},
 };
 use crate::{
     Check,
@@ -167,7 +167,7 @@ impl Clients {
                 Answer::Refused(refusal)
             }
             Err(ApiError::Refused(Refusal::UnknownLedger { ledger, .. }))
-                if world.network.ledger(ledger).is_some() && has_missed_a_revision(world, call) =>
+                if world.network.ledger(ledger).is_some() && call.known.ledger(ledger).is_none() =>
             {
                 return self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
             }
@@ -197,7 +197,7 @@ impl Clients {
         (id, errand): (BundleId, Errand),
         after_ms: u64,
     ) {
-        let sound = soundest(world, self.transactions[&id].sent_ms);
+        let sound = soundest(world, &id, &self.transactions[&id]);
         let gateway = if sound.is_empty() { call.gateway } else { self.dice.pick(&sound) };
         self.counter += 1;
         self.agenda.insert((world.now_ms + after_ms, self.counter), (errand, Some(gateway)));
@@ -234,12 +234,15 @@ impl Clients {
             errand: Errand::Wait(report.id),
             gateway,
             asked_ms: self.transactions[&report.id].sent_ms,
+            known: world.node(NodeId::gateway(gateway)).file.network.clone(),
         };
         self.told(world, &call, report);
     }
 
     pub(super) fn told(&mut self, world: &World, call: &OpenCall, Report { id, status }: Report) {
-        if self.has_lying_home(world, &id) {
+        // A gateway that has missed a builder group takes an older one's word for that group's share.
+        let is_misled = world.plan.lying_group().is_some_and(|liar| call.known.home(&id) == Some(liar));
+        if is_misled || self.has_lying_home(world, &id) {
             return;
         }
         self.note(world, call, Seen::Status(id, status));
@@ -255,6 +258,6 @@ impl Clients {
 /// Clients learn of a new ledger from a gateway, and then use any. That may be one that has missed it.
 fn known_network(world: &World) -> &Network {
     let gateways = world.members(NodeId::GATEWAYS).into_iter().map(|id| world.node(id));
-    let known = gateways.filter(|node| node.informed_since_ms.is_some()).map(|node| &node.file.network);
+    let known = gateways.filter(|node| node.is_informed).map(|node| &node.file.network);
     known.min_by_key(|network| network.revision).expect("some gateway hears of every revision")
 }

@@ -63,7 +63,7 @@ impl World {
             conditions: Conditions::default(),
             undisturbed_since_ms: None,
             file: self.file_for(id),
-            informed_since_ms: Some(self.now_ms),
+            is_informed: true,
             predecessor,
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
             running: None,
@@ -195,14 +195,14 @@ impl World {
         let (file, place) = (self.file_for(id), self.places[&id]);
         let node = &mut self.nodes[place];
         node.running.iter_mut().for_each(|running| running.role.configure(file.clone()));
-        node.informed_since_ms.get_or_insert(self.now_ms);
+        node.is_informed = true;
         node.file = file;
         self.wake(place, self.now_ms);
     }
 
     /// Notes that a node is to miss the revisions from now on, until it is given one.
     pub(crate) fn leave_uninformed(&mut self, id: NodeId) {
-        self.nodes[self.places[&id]].informed_since_ms = None;
+        self.nodes[self.places[&id]].is_informed = false;
     }
 
     /// Whether the leader of `group` decides by the newest revision.

@@ -43,8 +43,8 @@ pub(crate) struct Node {
     pub(crate) undisturbed_since_ms: Option<u64>,
     /// Its own copy of the network file.
     pub(crate) file: Configuration,
-    /// Since when it has had every revision that it was meant to have.
-    pub(crate) informed_since_ms: Option<u64>,
+    /// Whether the operator's revisions reach it.
+    pub(crate) is_informed: bool,
     /// If an earlier machine had the same id: its place, and the first revision that names this one instead.
     pub(super) predecessor: Option<(usize, u64)>,
     pub(super) clock_error_ms: i64,

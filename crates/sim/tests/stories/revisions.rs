@@ -2,7 +2,9 @@
 
 use sb_client::{ApiError, api};
 use sb_host::Point;
-use sb_protocol::{Name, Network, NodeId, Refusal, SignedBundle, Status, Step, action::kind::PAYMENTS};
+use sb_protocol::{
+    BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step, action::kind::PAYMENTS,
+};
 use sb_service::{Message, Response};
 use sb_sim::Story;
 
@@ -141,4 +143,26 @@ fn a_gateway_that_missed_a_new_builder_group_denies_nothing_of_its_share() {
     story.publish(NodeId::gateway(1));
     assert!(story.answer::<api::WaitForOutcome>(waiting).unwrap().status.is_final());
     assert!(story.now_ms() < asked_ms + 2000);
+}
+
+#[test]
+fn no_builder_group_saves_what_is_its_own_only_by_a_group_that_is_merely_announced() {
+    let mut story = revised_without(NodeId::gateway(1), None, |it| it.builders.push(Story::builder(1, 1)));
+    let mut network = Story::network(&CASH_AND_TICKETS);
+    network.builders.extend([Story::builder(1, 1), Story::builder(2, 1)]);
+    story.announce(Some(Story::builder(2, 1)));
+
+    // The stale gateway takes the first group for its home, and so would the announcement.
+    let alice = Story::user(1);
+    let is_wanted =
+        |id: BundleId| network.home(&id) == Some(BUILDER) && network.home_among(&id, 2) != Some(BUILDER);
+    let sign = || story.sign(&alice, 300, buy_seats(alice.address(), CASH, 1, 1));
+    let sale = std::iter::repeat_with(sign).find(|it| is_wanted(it.bundle.id(&network).unwrap())).unwrap();
+
+    let answer = story.ask(1, api::SendBundle { bundle: sale.clone().into() });
+    assert!(matches!(answer, Err(ApiError::Refused(Refusal::Overloaded { .. }))), "{answer:?}");
+    story.announce(None);
+    let id = story.send(&sale).unwrap();
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
 }
