@@ -3,15 +3,21 @@
 //! That is the leaders' uptime, summed in the log. No wall clock can falsify it, and it never outruns the
 //! true time. A step forward of the group's time may be an outage or a wrong clock, and only waiting tells
 //! which. So service follows the step at once, while forgetting, pruning and failing as expired do not.
+//!
+//! Small steps add up, so no step is too small to doubt. The time is believed only as far as it has stayed
+//! ahead of the running time for a whole day. In a healthy group the rest is one day's drift, and about a
+//! second for each change of leader in that day.
 
 use std::collections::VecDeque;
 
 use sb_protocol::BundleId;
 use serde::{Deserialize, Serialize};
 
-/// A step of up to this much is believed. Every change of leader makes a small one.
+/// A pending bundle's life may be this much off, since each change of leader loses some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
-/// A longer one is doubted for this long...
+/// Steps are gathered until they come to this much, so that drift does not make a record each second.
+const LEAST_RECORDED_STEP_MS: i64 = 1000;
+/// A step is doubted for this long...
 const DOUBTED_FOR_MS: u64 = 86_400_000;
 /// ...or, to bound memory, until the group holds this many ids from wallets that agree with it.
 const CONVINCING_IDS: usize = 1 << 20;
@@ -38,17 +44,22 @@ pub(crate) struct Horizon {
     pub(crate) statuses: u64,
 }
 
+/// Since the running time `since_ms`, the group's time has been at least `ahead_ms` ahead of the running time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Step {
+    since_ms: u64,
+    ahead_ms: i64,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RunningTime {
     now_ms: u64,
-    /// The group's time at the last housekeeping, or until there is one at its first entry.
-    tidied_at_ms: Option<u64>,
+    /// Oldest and lowest first. The first is believed, and the others are doubted.
+    steps: VecDeque<Step>,
     max_lifetime_ms: u64,
     retention_s: Option<u32>,
     /// How much of the group's time has come in steps that are not yet believed.
     pub(crate) doubted_ms: u64,
-    /// A running time.
-    doubted_since_ms: u64,
     /// How far history had come at each of some running times, oldest first.
     notes: VecDeque<(u64, Horizon)>,
 }
@@ -61,33 +72,43 @@ impl RunningTime {
 
     /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
     pub(crate) fn begin_at(&mut self, time_ms: u64) {
-        self.tidied_at_ms.get_or_insert(time_ms);
+        if self.steps.is_empty() {
+            self.note_time(time_ms);
+        }
     }
 
     /// Takes in housekeeping that was done at `time_ms`, and returns the time as far as it is believed.
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
         self.now_ms += tidy.ran_ms;
-        let expected_ms = self.tidied_at_ms.replace(time_ms).map_or(time_ms, |last_ms| last_ms + tidy.ran_ms);
-        if time_ms > expected_ms + BELIEVED_STEP_MS {
-            // Short outages in a row must not put the end of the doubt off for ever.
-            if self.doubted_ms == 0 || time_ms - expected_ms > self.max_lifetime_ms {
-                self.doubted_since_ms = self.now_ms;
-            }
-            self.doubted_ms += time_ms - expected_ms;
-        } else if time_ms + BELIEVED_STEP_MS < expected_ms {
-            let left_ms = self.doubted_ms.saturating_sub(expected_ms - time_ms);
-            self.doubted_ms = if left_ms > BELIEVED_STEP_MS { left_ms } else { 0 };
-        }
+        self.note_time(time_ms);
 
-        let lasted_ms = self.now_ms - self.doubted_since_ms;
-        // After a step of more than a lifetime, only a wallet that agrees with it gets an id in.
-        let is_agreed_with = self.doubted_ms > self.max_lifetime_ms
-            && lasted_ms > self.max_lifetime_ms + DRAINED_AFTER_MS
-            && ids_in_memory >= CONVINCING_IDS;
-        if is_agreed_with || lasted_ms >= DOUBTED_FOR_MS {
-            self.doubted_ms = 0;
+        // After steps of more than a lifetime, only a wallet that agrees with them gets an id in.
+        let drained = self.last_step_older_than(self.max_lifetime_ms + DRAINED_AFTER_MS);
+        let is_agreed_with = ids_in_memory >= CONVINCING_IDS
+            && self.steps[drained].ahead_ms.abs_diff(self.steps[0].ahead_ms) > self.max_lifetime_ms;
+        let believed = if is_agreed_with { drained } else { self.last_step_older_than(DOUBTED_FOR_MS) };
+        self.steps.drain(..believed);
+
+        let believed_ms = self.now_ms.saturating_add_signed(self.steps[0].ahead_ms);
+        self.doubted_ms = time_ms - believed_ms;
+        believed_ms
+    }
+
+    /// Records a step forward, or takes back as much of the earlier steps as the time has gone back.
+    fn note_time(&mut self, time_ms: u64) {
+        let ahead_ms = time_ms as i64 - self.now_ms as i64;
+        let lower = self.steps.partition_point(|step| step.ahead_ms < ahead_ms);
+        self.steps.truncate(lower + 1);
+        if let Some(step) = self.steps.get_mut(lower) {
+            step.ahead_ms = ahead_ms;
+        } else if self.steps.back().is_none_or(|last| ahead_ms >= last.ahead_ms + LEAST_RECORDED_STEP_MS) {
+            self.steps.push_back(Step { since_ms: self.now_ms, ahead_ms });
         }
-        time_ms.saturating_sub(self.doubted_ms)
+    }
+
+    /// Its place in `steps`, or the first place if no step is that old.
+    fn last_step_older_than(&self, age_ms: u64) -> usize {
+        self.steps.partition_point(|step| step.since_ms + age_ms < self.now_ms).saturating_sub(1)
     }
 
     /// Notes how far history has come, and returns how far it had come one retention ago, if that is known.
@@ -144,10 +165,31 @@ mod tests {
 
     #[test]
     fn a_step_is_believed_after_a_day_or_once_a_million_ids_agree_with_it() {
-        assert_eq!(doubted_for_s(9000, 0), 0);
-        assert_eq!(doubted_for_s(WEEK_MS, CONVINCING_IDS - 1), 86_400);
+        assert_eq!(doubted_for_s(9000, 0), 86_401);
+        assert_eq!(doubted_for_s(WEEK_MS, CONVINCING_IDS - 1), 86_401);
         assert_eq!(doubted_for_s(WEEK_MS, CONVINCING_IDS), 661);
-        assert_eq!(doubted_for_s(300_000, CONVINCING_IDS), 86_400);
+        assert_eq!(doubted_for_s(300_000, CONVINCING_IDS), 86_401);
+    }
+
+    #[test]
+    fn only_the_last_days_drift_and_changes_of_leader_are_doubted() {
+        let (mut running, mut time_ms) = (RunningTime::default(), 0);
+        for second in 1..=3 * 86_400 {
+            // The clocks gain 100 parts in a million, and each hour an election loses 1.5 s of running time.
+            time_ms += 1000 + u64::from(second % 10 == 0) + if second % 3600 == 0 { 1500 } else { 0 };
+            running.advance(time_ms, &SECOND, CONVINCING_IDS);
+            assert!(running.doubted_ms <= 8640 + 25 * 1500 + 1000 && running.steps.len() <= 50);
+        }
+    }
+
+    #[test]
+    fn a_step_is_doubted_for_a_day_of_its_own_whatever_came_before() {
+        let mut running = RunningTime::default();
+        for second in 0..2 * 86_400 {
+            let ahead_ms = if second >= 86_390 { 320_000 } else { second.min(1) * 20_000 };
+            running.advance(second * 1000 + ahead_ms, &SECOND, 0);
+            assert_eq!(running.doubted_ms >= 300_000, (86_390..=86_390 + 86_400).contains(&second));
+        }
     }
 
     #[test]
