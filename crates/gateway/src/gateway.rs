@@ -208,7 +208,7 @@ impl Gateway {
             }
             CallEvent::WatchesLost(name) => self.group(name).watches.doubt_all(),
             CallEvent::Pulse(name) => {
-                self.group(name).heard_ms = host.uptime_ms();
+                self.group(name).heard_ms = self.groups[&name].heard_ms.max(self.caller.reached_ms(name));
                 self.answer_height_waits(host, name);
             }
         }

@@ -17,7 +17,7 @@ const MAX_HEIGHT_WAITS: usize = 65_536;
 
 /// All that waits on one group. Each part has its own bound.
 pub(crate) struct Group {
-    /// When a leader last answered a ping.
+    /// When a leader that hears its majority last answered a ping.
     pub(crate) heard_ms: u64,
     pub(crate) reach: Reach,
     /// The bundles not yet handed to the caller.

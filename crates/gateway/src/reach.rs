@@ -3,6 +3,9 @@
 //! While a majority of the replicas answer, they can elect a leader, and clients' calls wait for it.
 //! Otherwise the group is down or the gateway is cut off from it. Then another gateway may do better
 //! and this one cannot, so calls fail at once.
+//!
+//! A leader counts only while it answers pings and hears its majority. One that is cut off together with
+//! this gateway leads on for up to half a second, and a waiting single has no time to spare for that.
 
 use std::collections::BTreeMap;
 

@@ -72,6 +72,9 @@ struct Group<T> {
     /// Each call's last, by serial: the call's number, and when the attempt was sent.
     attempts: BTreeMap<u64, (u64, u64)>,
     pinged_ms: u64,
+    /// When a leader last showed that it can serve this caller. Merely hearing one does not show that: it may
+    /// have lost its majority, or be announcing itself to a caller that it cannot hear.
+    reached_ms: u64,
     /// The uptime from which a new leader is sent all open calls at once.
     may_resend_all_ms: u64,
     watches_lost: bool,
@@ -111,6 +114,7 @@ impl<T> Caller<T> {
                 calls: BTreeMap::new(),
                 attempts: BTreeMap::new(),
                 pinged_ms: 0,
+                reached_ms: 0,
                 may_resend_all_ms: 0,
                 watches_lost: false,
             });
@@ -143,6 +147,11 @@ impl<T> Caller<T> {
         let leader = self.groups.get(&group)?.leader.as_ref()?;
         (host.uptime_ms() <= leader.heard_ms + SILENCE_MS + 2 * self.network.delay_ms)
             .then_some(leader.route.peer)
+    }
+
+    /// When a leader of the group last showed that it can serve this caller, or 0 if none has.
+    pub fn reached_ms(&self, group: Name) -> u64 {
+        self.groups.get(&group).map_or(0, |group| group.reached_ms)
     }
 
     /// The last that a leader of the group said of it, however long ago.
@@ -194,7 +203,7 @@ impl<T> Caller<T> {
                 self.hear_outcomes(from.group, outcomes);
             }
             Message::Polled { outcomes } => return self.hear_outcomes(from.group, outcomes),
-            Message::Pong { term, stamp, forgotten, mut pulse } => {
+            Message::Pong { term, stamp, forgotten, can_serve, mut pulse } => {
                 answers::trim(&mut pulse, &self.network);
                 let was_sought =
                     group.leader.as_ref().is_none_or(|it| now_ms > it.heard_ms + search_after_ms);
@@ -220,6 +229,9 @@ impl<T> Caller<T> {
                     }
                 } else {
                     return;
+                }
+                if can_serve {
+                    group.reached_ms = now_ms;
                 }
                 self.events.push_back(CallEvent::Pulse(from.group));
             }
@@ -285,7 +297,7 @@ impl<T> Caller<T> {
             (self.overdue_ms(), self.search_after_ms(), self.helper(now_ms));
         let mut wake_ms = u64::MAX;
         for (&name, group) in &mut self.groups {
-            let leader = group.leader.as_ref().filter(|it| now_ms <= it.heard_ms + search_after_ms);
+            let leader = group.leader.as_ref().filter(|_| now_ms <= group.reached_ms + search_after_ms);
             let period_ms =
                 if leader.is_none() || !group.attempts.is_empty() { URGENT_PING_MS } else { PING_MS };
             // Pings fall on multiples of their period, so that all groups share one wakeup.

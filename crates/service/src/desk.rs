@@ -116,11 +116,12 @@ impl Desk {
         host: &mut dyn Host,
         to: &Route,
         mut awaited: Vec<u64>,
-        term: u64,
+        (term, can_serve): (u64, bool),
         pulse: Pulse,
     ) {
         awaited.retain(|&serial| !self.open.contains_key(&Call { from: to.peer, serial }));
-        to.send(host, &Message::Pong { term, stamp: self.stamp(to.peer), forgotten: awaited, pulse });
+        let stamp = self.stamp(to.peer);
+        to.send(host, &Message::Pong { term, stamp, forgotten: awaited, can_serve, pulse });
     }
 
     fn stamp(&self, caller: NodeId) -> Stamp {

@@ -299,11 +299,15 @@ impl<L: Leader> Lead<L> {
         });
     }
 
-    pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>) {
+    pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>, can_serve: bool) {
         let healthy = cx.replica.healthy_members();
-        let pulse =
-            Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
-        cx.office.desk.pong(cx.host, to, awaited, cx.replica.term(), pulse);
+        let pulse = Pulse {
+            time_ms: cx.time_ms(),
+            revision: cx.network.revision,
+            healthy,
+            ..L::pulse(cx.core())
+        };
+        cx.office.desk.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
@@ -339,7 +343,7 @@ impl<L: Leader> Lead<L> {
         let (count, due_ms) = self.announced;
         if count < ANNOUNCEMENTS && cx.host.uptime_ms() >= due_ms {
             self.announced = (count + 1, cx.host.uptime_ms() + ANNOUNCE_MS);
-            callers(cx.network, cx.group).for_each(|caller| self.pong(cx, &caller, Vec::new()));
+            callers(cx.network, cx.group).for_each(|caller| self.pong(cx, &caller, Vec::new(), false));
         }
         if self.announced.0 < ANNOUNCEMENTS { self.announced.1 } else { u64::MAX }
     }

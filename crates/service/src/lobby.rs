@@ -27,7 +27,8 @@ impl Lobby {
         pulse: &Pulse,
     ) -> Self {
         let desk = Desk::new(host);
-        callers(network, group).for_each(|caller| desk.pong(host, &caller, Vec::new(), term, pulse.clone()));
+        callers(network, group)
+            .for_each(|caller| desk.pong(host, &caller, Vec::new(), (term, false), pulse.clone()));
         Self { term, desk, calls: Vec::new() }
     }
 

@@ -24,7 +24,8 @@ pub enum Message {
     /// Looks for the leader, and asks after the attempts that are still `awaited`.
     Ping { awaited: Vec<u64> },
     /// A leader's answer to a ping, or its announcement. It is not working on the attempts `forgotten`.
-    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, pulse: Pulse },
+    /// It `can_serve` the caller if this answers a ping, and it still hears a majority of its group.
+    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, can_serve: bool, pulse: Pulse },
     /// The final statuses of watched bundles.
     Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
     /// A gateway whose leader is slow to answer asks every replica which of these bundles are final.

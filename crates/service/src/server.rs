@@ -342,7 +342,7 @@ impl<L: Leader> Server<L> {
             }
             Message::Ping { awaited } => {
                 lead.role.heard(cx, from);
-                lead.pong(cx, &route, awaited);
+                lead.pong(cx, &route, awaited, cx.replica.hears_majority());
             }
             Message::Checked { job, verdicts } if from.group == cx.group => {
                 if let Some((purpose, verdicts)) = cx.office.checker.checked_there(job, verdicts) {

@@ -193,6 +193,13 @@ impl Story {
         self.change_conditions(id, |it| it.is_down = false);
     }
 
+    /// Holds a node's process up, as a busy machine does, and waits until it runs again.
+    pub fn stall(&mut self, id: NodeId, duration_ms: u64) {
+        self.change_conditions(id, |it| it.is_paused = true);
+        self.wait_ms(duration_ms);
+        self.change_conditions(id, |it| it.is_paused = false);
+    }
+
     /// Sets a machine's wall clock forward, or back.
     pub fn move_clock(&mut self, id: NodeId, by_ms: i64) {
         self.world.move_clock(id, by_ms);

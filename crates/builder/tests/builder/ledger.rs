@@ -95,7 +95,7 @@ impl Ledger {
                 let (term, slot_offset) = (self.id.number.into(), self.slot_offsets.0);
                 let mut pulse = Pulse { slot: self.sealed_slot, time_ms, slot_offset, ..Pulse::default() };
                 (self.pulse_lie)(&mut pulse);
-                Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, pulse })
+                Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, can_serve: true, pulse })
             }
             _ => None,
         }

@@ -143,7 +143,7 @@ pub struct GroupHealth {
     pub name: Name,
     /// The number of the replica that leads it, unless none has been heard of late.
     pub leader: Option<u16>,
-    /// For how long no leader has been heard.
+    /// For how long no leader that hears its group has answered.
     pub silent_ms: u64,
     /// What its leader last said, however long ago.
     pub pulse: Option<Pulse>,

@@ -303,7 +303,13 @@ impl Stage {
     /// The next replica answers for the present session, as only a lying group's would.
     pub(crate) fn move_session(&mut self, group: Name) {
         let Leader { number, stamp, .. } = self.leader(group);
-        let pong = Message::Pong { term: 0, stamp: *stamp, forgotten: Vec::new(), pulse: Pulse::default() };
+        let pong = Message::Pong {
+            term: 0,
+            stamp: *stamp,
+            forgotten: Vec::new(),
+            can_serve: true,
+            pulse: Pulse::default(),
+        };
         *number = (*number + 1) % 3;
         self.say(group, &pong);
     }
@@ -365,7 +371,13 @@ impl Stage {
                 let (stamp, pulse) = (leader.stamp, Pulse { height: leader.height, ..Pulse::default() });
                 self.deliver(
                     group,
-                    &Message::Pong { term: stamp.session, stamp, forgotten: Vec::new(), pulse },
+                    &Message::Pong {
+                        term: stamp.session,
+                        stamp,
+                        forgotten: Vec::new(),
+                        can_serve: true,
+                        pulse,
+                    },
                 );
             }
             other => panic!("a gateway does not send {other:?}"),

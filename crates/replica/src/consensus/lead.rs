@@ -275,11 +275,23 @@ impl Consensus {
         self.raft.msgs.push(eraftpb::Message { msg_type, to, term, log_term, index, ..Default::default() });
     }
 
+    /// For how long this leader has not heard a majority, if it has ever heard one.
+    fn quorum_silence_ms(&self, now_ms: u64) -> Option<u64> {
+        let followers = &self.lead.as_ref()?.followers;
+        self.for_quorum(|voter| Some(now_ms.saturating_sub(followers.get(&voter)?.heard_at_ms?)))
+    }
+
+    /// As of the last turn, so that a leader does not take its own delay for its followers' silence.
+    pub(crate) fn hears_majority(&self) -> bool {
+        self.quorum_silence_ms(self.turn_at_ms).is_some_and(|silence_ms| silence_ms <= 2 * HEARTBEAT_MS)
+    }
+
     fn check_quorum(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
-        let Some(lead) = self.lead.as_ref().filter(|lead| now_ms >= lead.check_quorum_at_ms) else { return };
-        let heard_ms = |voter| lead.followers.get(&voter).and_then(|follower| follower.heard_at_ms);
-        let silence_ms = self.for_quorum(|voter| heard_ms(voter).map(|heard_ms| now_ms - heard_ms));
+        if self.lead.as_ref().is_none_or(|lead| now_ms < lead.check_quorum_at_ms) {
+            return;
+        }
+        let silence_ms = self.quorum_silence_ms(now_ms);
         let left_ms =
             silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms(now_ms).saturating_sub(silence_ms));
         if left_ms > 0 {

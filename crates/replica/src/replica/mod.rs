@@ -293,6 +293,11 @@ impl<M: Machine> Replica<M> {
         self.consensus.term()
     }
 
+    /// Whether it leads, and a majority was still answering its heartbeats at its last turn.
+    pub fn hears_majority(&self) -> bool {
+        self.consensus.hears_majority()
+    }
+
     /// The other voters that are in good standing and have answered within half a second.
     pub fn healthy_peers(&self) -> Vec<u16> {
         self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()

@@ -1,5 +1,6 @@
 //! Bugs that were found once, each kept as the story that brings it out.
 
+mod clocks;
 mod failover;
 mod founding;
 mod held;
@@ -9,6 +10,7 @@ mod outages;
 mod replacements;
 mod revisions;
 mod stalls;
+mod partitions;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,
