@@ -1,9 +1,11 @@
 //! Which gateways are worth talking to, and which groups.
 //!
 //! Each gateway is pinged over a connection that carries no load, so that one which is merely busy
-//! is not taken for frozen. Its answer also says which groups' leaders it hears.
+//! is not taken for frozen. Its answer also says which groups' leaders it hears. A partition may leave
+//! some groups on each side, so a gateway that is of no use for one group may be the only way to another.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -23,7 +25,7 @@ const PING_EVERY: Duration = Duration::from_millis(100);
 pub(super) const SILENCE: Duration = Duration::from_millis(300);
 /// Silence is timed in steps, so that a stall of the driver itself counts as only one.
 const SILENCE_STEPS: u32 = 3;
-/// A gateway that hears fewer leaders than another for this many pings is not just late to an election.
+/// A gateway that for this many pings misses a leader which another hears is not just late to an election.
 const PINGS_BEHIND_IF_CUT_OFF: u32 = 3;
 
 /// What pings show of a gateway.
@@ -33,7 +35,7 @@ pub(super) enum Condition {
     Fit,
     /// It is dead or frozen.
     Silent,
-    /// It answers, but does not hear all the leaders that there are.
+    /// It answers, but hears no leader.
     CutOff,
 }
 
@@ -47,7 +49,8 @@ struct Pinged {
     condition: Condition,
     /// The groups whose leaders it does not hear.
     leaderless: Vec<Name>,
-    pings_behind: u32,
+    /// For how many pings in a row another gateway has heard each of those.
+    pings_behind: BTreeMap<Name, u32>,
     /// For pings and reads.
     connection: Option<Connection>,
 }
@@ -69,15 +72,19 @@ impl Gateways {
         self.pinged()[gateway].condition
     }
 
-    /// The groups whose leaders not even the best informed gateway hears.
+    /// The groups whose leaders no gateway hears.
     pub(super) fn leaderless(&self) -> Vec<Name> {
         let pinged = self.pinged();
-        let answering = pinged.iter().filter(|gateway| gateway.condition != Condition::Silent);
-        answering
-            .map(|gateway| &gateway.leaderless)
-            .min_by_key(|groups| groups.len())
-            .cloned()
-            .unwrap_or_default()
+        let mut answering = pinged.iter().filter(|gateway| gateway.condition != Condition::Silent);
+        let mut groups = answering.next().map(|first| first.leaderless.clone()).unwrap_or_default();
+        answering.for_each(|gateway| groups.retain(|group| gateway.leaderless.contains(group)));
+        groups
+    }
+
+    /// The groups that `gateway` is cut off from, though another is not.
+    pub(super) fn lost_groups(&self, gateway: usize) -> Vec<Name> {
+        let behind = &self.pinged()[gateway].pings_behind;
+        behind.iter().filter(|(_, pings)| **pings >= PINGS_BEHIND_IF_CUT_OFF).map(|(&name, _)| name).collect()
     }
 
     /// A connection for reads, unless the gateway is silent.
@@ -101,12 +108,14 @@ impl Gateways {
     fn note(&self, gateway: usize, health: &Health) {
         let unheard = health.groups.iter().filter(|group| group.leader.is_none());
         self.pinged()[gateway].leaderless = unheard.map(|group| group.name).collect();
-        let fewest = self.leaderless().len();
+        let heard_by_none = self.leaderless();
         let pinged = &mut self.pinged()[gateway];
-        pinged.pings_behind = if pinged.leaderless.len() > fewest { pinged.pings_behind + 1 } else { 0 };
+        let behind = pinged.leaderless.iter().filter(|group| !heard_by_none.contains(group));
+        pinged.pings_behind = behind
+            .map(|&group| (group, pinged.pings_behind.get(&group).map_or(1, |pings| pings + 1)))
+            .collect();
         let hears_nobody = pinged.leaderless.len() == health.groups.len();
-        let is_cut_off = hears_nobody || pinged.pings_behind >= PINGS_BEHIND_IF_CUT_OFF;
-        pinged.condition = if is_cut_off { Condition::CutOff } else { Condition::Fit };
+        pinged.condition = if hears_nobody { Condition::CutOff } else { Condition::Fit };
     }
 
     fn pinged(&self) -> MutexGuard<'_, Vec<Pinged>> {
@@ -126,5 +135,36 @@ pub(super) async fn keep_pinging(shared: Arc<Shared>, gateway: usize) {
         }
         gateways.pinged()[gateway].condition = Condition::Silent;
         sleep(PING_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_client::api::GroupHealth;
+
+    use super::*;
+
+    const GROUPS: [Name; 4] = [Name::new("a"), Name::new("b"), Name::new("c"), Name::new("down")];
+
+    fn hearing(heard: &[Name]) -> Health {
+        let group = |name| GroupHealth {
+            name,
+            leader: heard.contains(&name).then_some(0),
+            silent_ms: 0,
+            pulse: None,
+        };
+        Health { gateway: 0, time_ms: 0, groups: GROUPS.map(group).into() }
+    }
+
+    #[test]
+    fn each_side_of_a_partition_is_asked_about_the_groups_that_it_has() {
+        let gateways = Gateways::new(&["large side".into(), "small side".into()]);
+        for _ in 0..=PINGS_BEHIND_IF_CUT_OFF {
+            gateways.note(0, &hearing(&GROUPS[..2]));
+            gateways.note(1, &hearing(&GROUPS[2..3]));
+        }
+        assert_eq!(gateways.leaderless(), GROUPS[3..]);
+        assert_eq!([0, 1].map(|gateway| gateways.condition(gateway)), [Condition::Fit; 2]);
+        assert_eq!([0, 1].map(|gateway| gateways.lost_groups(gateway)), [&GROUPS[2..3], &GROUPS[..2]]);
     }
 }

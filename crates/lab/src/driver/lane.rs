@@ -45,6 +45,8 @@ pub(super) struct Lane {
     usable: Vec<usize>,
     /// The groups that have no leader in this tick.
     leaderless: Vec<Name>,
+    /// For each gateway, the groups that only others reach in this tick.
+    lost_groups: Vec<Vec<Name>>,
     flights: HashMap<BundleId, Flight>,
     /// Bundles that are yet to be sent a second time. They may have ended by then.
     resends: HashMap<BundleId, Bytes>,
@@ -64,6 +66,7 @@ impl Lane {
         let line = |gateway| Line::open(shared.clone(), gateway, inbox.clone());
         Self {
             lines: (0..shared.gateways.count()).map(line).collect(),
+            lost_groups: vec![Vec::new(); shared.gateways.count()],
             recorder: shared.recorder(),
             shared,
             home,
@@ -122,20 +125,35 @@ impl Lane {
             if self.lines[gateway].is_relied_on && !self.usable.contains(&gateway) {
                 self.abandon(gateway, now_us);
             }
+            let mut lost = self.shared.gateways.lost_groups(gateway);
+            let before = std::mem::replace(&mut self.lost_groups[gateway], lost.clone());
+            lost.retain(|group| !before.contains(group));
+            if !lost.is_empty() {
+                self.strand(gateway, now_us, |home| home.is_some_and(|home| lost.contains(&home)));
+            }
         }
     }
 
     fn abandon(&mut self, gateway: usize, now_us: u64) {
         self.lines[gateway].is_relied_on = false;
-        for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.gateway == gateway) {
+        self.strand(gateway, now_us, |_| true);
+    }
+
+    /// Has the flights that wait on `gateway` ask another, if `picks` their home.
+    fn strand(&mut self, gateway: usize, now_us: u64, picks: impl Fn(Option<Name>) -> bool) {
+        let network = &self.shared.assignment.network;
+        let flights = self.flights.iter_mut();
+        for (&id, flight) in flights.filter(|(id, it)| it.gateway == gateway && picks(network.home(id))) {
             (flight.is_stranded, flight.wake_us) = (true, now_us);
             self.alarms.set(now_us, Reason::Wake, id);
         }
     }
 
-    /// The first usable gateway from `gateway` on, going round.
-    fn usable_from(&self, gateway: usize) -> Option<usize> {
-        self.usable.iter().find(|&&usable| usable >= gateway).or(self.usable.first()).copied()
+    /// The first usable gateway from `gateway` on, going round. One that has lost the home of `id` comes last.
+    fn usable_from(&self, gateway: usize, id: &BundleId) -> Option<usize> {
+        let is_home = |&group: &Name| self.shared.assignment.network.home(id) == Some(group);
+        let rank = |&usable: &usize| (self.lost_groups[usable].iter().any(is_home), usable < gateway);
+        self.usable.iter().copied().min_by_key(rank)
     }
 
     fn launch(&mut self, ready: &Ready, buffer: &Bytes, now_us: u64) {
@@ -158,7 +176,7 @@ impl Lane {
         let (due_us, stream, ledgers) = (ready.due_us, ready.stream, places.map(|at| at as u16).collect());
         let sample = Sample { due_us, ack_us: None, wait_us: 0, stream, fate: Fate::Lost, ledgers };
         let mut flight = Flight::new(signed, ready.flaw.is_some(), sample);
-        let gateway = self.usable_from(self.home);
+        let gateway = self.usable_from(self.home, &ready.id);
         if let Some(gateway) = gateway {
             flight.attempted();
             let is_leaderless = self.is_leaderless(&ready.id);
@@ -210,7 +228,7 @@ impl Lane {
     }
 
     fn ask_another(&mut self, id: BundleId, now_us: u64) {
-        let gateway = self.usable_from(self.flights[&id].gateway + 1);
+        let gateway = self.usable_from(self.flights[&id].gateway + 1, &id);
         let flight = self.flights.get_mut(&id).expect("it was just seen");
         if flight.phase == Phase::Sending && id.is_expired_at(now_us / 1000) {
             flight.phase = Phase::Inquiring(Fate::Unanswered);
@@ -231,7 +249,7 @@ impl Lane {
     }
 
     fn resend(&mut self, id: BundleId) {
-        let (Some(signed), Some(gateway)) = (self.resends.remove(&id), self.usable_from(self.home + 1))
+        let (Some(signed), Some(gateway)) = (self.resends.remove(&id), self.usable_from(self.home + 1, &id))
         else {
             return;
         };
