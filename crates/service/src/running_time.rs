@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn only_the_last_days_drift_and_changes_of_leader_are_doubted() {
-        let (mut running, mut time_ms) = (RunningTime::default(), 0);
+        let (mut running, mut time_ms) = (configured(), 0);
         for second in 1..=3 * 86_400 {
             // The clocks gain 100 parts in a million, and each hour an election loses 1.5 s of running time.
             time_ms += 1000 + u64::from(second % 10 == 0) + if second % 3600 == 0 { 1500 } else { 0 };
@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_step_is_doubted_for_a_day_of_its_own_whatever_came_before() {
-        let mut running = RunningTime::default();
+        let mut running = configured();
         for second in 0..2 * 86_400 {
             let ahead_ms = if second >= 86_390 { 320_000 } else { second.min(1) * 20_000 };
             running.advance(second * 1000 + ahead_ms, &SECOND, 0);

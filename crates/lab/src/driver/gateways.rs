@@ -153,7 +153,7 @@ mod tests {
             silent_ms: 0,
             pulse: None,
         };
-        Health { gateway: 0, time_ms: 0, groups: GROUPS.map(group).into() }
+        Health { gateway: 0, revision: 1, time_ms: 0, groups: GROUPS.map(group).into() }
     }
 
     #[test]
