@@ -194,7 +194,7 @@ impl Story {
     }
 
     /// Holds a node's process up, as a busy machine does, and waits until it runs again.
-    pub fn stall(&mut self, id: NodeId, duration_ms: u64) {
+    pub fn pause(&mut self, id: NodeId, duration_ms: u64) {
         self.change_conditions(id, |it| it.is_paused = true);
         self.wait_ms(duration_ms);
         self.change_conditions(id, |it| it.is_paused = false);

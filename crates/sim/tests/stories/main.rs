@@ -7,10 +7,10 @@ mod held;
 mod lost_decisions;
 mod lost_groups;
 mod outages;
+mod partitions;
 mod replacements;
 mod revisions;
 mod stalls;
-mod partitions;
 
 use sb_protocol::{
     Address, Genesis, Name, ScarceEvent, Step,

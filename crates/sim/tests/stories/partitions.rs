@@ -36,7 +36,7 @@ fn wait_through_cut_ms(delay_ms: u64, sides: Sides, holds: Holds, lost: Lost, af
     let mut story = Story::start(0, network, genesis(2, 100));
     story.wait_until_slot_age(500);
     // A leader that has lately been busy is given longer, by its followers and by itself.
-    story.stall(LEADER, 140);
+    story.pause(LEADER, 140);
     story.wait_until_slot_age(0);
     assert_eq!(story.leader(CASH), LEADER);
 
