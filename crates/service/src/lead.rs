@@ -301,12 +301,8 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>, can_serve: bool) {
         let healthy = cx.replica.healthy_members();
-        let pulse = Pulse {
-            time_ms: cx.time_ms(),
-            revision: cx.network.revision,
-            healthy,
-            ..L::pulse(cx.core())
-        };
+        let pulse =
+            Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
         cx.office.desk.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
     }
 

@@ -2,16 +2,20 @@
 
 use sb_audit::{Answer, Seen};
 use sb_client::api::{Cancel, GetReceipt, Request};
-use sb_protocol::{BundleId, Name};
+use sb_protocol::{BundleId, Name, Network};
 
 use super::{Clients, Errand, OpenCall, RETRY_MS};
 use crate::world::World;
 
 impl Clients {
-    /// Whether only a liar knows the status of `id`. One that nobody sent is its invention.
-    pub(super) fn has_lying_home(&self, world: &World, id: &BundleId) -> bool {
+    /// Whether only a liar knows the status of `id`. One that nobody sent is its invention. A gateway that
+    /// has missed a builder group takes an older one for the home, and has only that one's word.
+    pub(super) fn has_lying_home(&self, world: &World, known: &Network, id: &BundleId) -> bool {
         let sent_ms = self.transactions.get(id).map_or(0, |it| it.sent_ms);
-        world.network.home(id).is_some_and(|home| was_lying(world, home, sent_ms))
+        [&*world.network, known]
+            .iter()
+            .filter_map(|it| it.home(id))
+            .any(|home| was_lying(world, home, sent_ms))
     }
 
     /// Statuses are sorted one by one, as they are told.
@@ -19,12 +23,12 @@ impl Clients {
         let lies = |ledger| was_lying(world, ledger, call.asked_ms);
         world.plan.is_lying_gateway(call.gateway)
             || match &call.errand {
-                Errand::Send { id, .. } | Errand::Wait(id) => self.has_lying_home(world, id),
+                Errand::Send { id, .. } | Errand::Wait(id) => self.has_lying_home(world, &call.known, id),
                 &Errand::Fetch(ledger) => lies(ledger),
                 Errand::Read(request) => match &**request {
                     Request::GetReceipt(GetReceipt { id }) => {
                         let ledgers = self.transactions[id].signed.bundle.ledgers();
-                        self.has_lying_home(world, id) || ledgers.into_iter().any(lies)
+                        self.has_lying_home(world, &call.known, id) || ledgers.into_iter().any(lies)
                     }
                     request => ledger_asked(request).is_some_and(lies),
                 },

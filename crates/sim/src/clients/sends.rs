@@ -222,7 +222,8 @@ impl Clients {
     }
 
     pub(super) fn notified(&mut self, world: &mut World, gateway: u16, report: Report) {
-        if world.plan.is_lying_gateway(gateway) || self.has_lying_home(world, &report.id) {
+        let known = world.node(NodeId::gateway(gateway)).file.network.clone();
+        if world.plan.is_lying_gateway(gateway) || self.has_lying_home(world, &known, &report.id) {
             return;
         }
         if !self.transactions.contains_key(&report.id) {
@@ -234,15 +235,13 @@ impl Clients {
             errand: Errand::Wait(report.id),
             gateway,
             asked_ms: self.transactions[&report.id].sent_ms,
-            known: world.node(NodeId::gateway(gateway)).file.network.clone(),
+            known,
         };
         self.told(world, &call, report);
     }
 
     pub(super) fn told(&mut self, world: &World, call: &OpenCall, Report { id, status }: Report) {
-        // A gateway that has missed a builder group takes an older one's word for that group's share.
-        let is_misled = world.plan.lying_group().is_some_and(|liar| call.known.home(&id) == Some(liar));
-        if is_misled || self.has_lying_home(world, &id) {
+        if self.has_lying_home(world, &call.known, &id) {
             return;
         }
         self.note(world, call, Seen::Status(id, status));
