@@ -19,8 +19,8 @@ state, so replicas that were founded on different revisions still have equal dig
 | Where does a replica keep what it learnt from the log? | In its log and checkpoints, which are on its disk. Its transport follows the newer of that and its file. | Writing it to the host's `network.toml`. Nodes of other teams' groups read that file and would commit it in turn, so one group could reconfigure the whole network. |
 | Two files of one revision | The same if they differ only in addresses, and the node keeps its own. | Comparing bytes. It was built first, and `up` could not start again on new ports. |
 | A newer file that contradicts the log | Ignored, and the node is degraded. | Stopping the node, which would let one bad file take a whole group down. |
-| An operator's folder from a backup | Refused if any replica's log is ahead of it. A new group's place goes to the first builder group alone until that has committed it. | Trusting the nodes' files, which may be from the same backup. |
-| A dead replica of a group with no majority | It stays listed on the old machine, and the host's other nodes are replaced. | Moving it under its number (the fork). Refusing the whole command, which lets one team's broken ledger block all repairs. |
+| An operator's folder from a backup | Refused if any group has committed a file that it never saved. A new group's place goes to the first builder group's log alone until that has committed it. | Trusting the nodes' files, which may be from the same backup. |
+| A dead replica of a group with no majority | It stays listed on the old machine, and the host's other nodes are replaced. `replace-replica` deals with it later. | Moving it under its number (the fork). Refusing the whole command, which lets one team's broken ledger block all repairs. |
 
 Three smaller faults of `replace-host` and of overrides were mended with it.
 
@@ -48,3 +48,20 @@ The simulator's operator is an imitation of `superbuilder admin`, so the real co
 The first 200 seeds with all these changes found one more bug. A group refused a whole question about statuses if one id in it was another group's. A gateway that
 had missed a builder group kept such an id among those it asked about, even after it had caught up, and so never heard some outcomes again. Each id is now answered
 by itself, and a gateway moves its watches when it learns of a group. A story also showed that the old group answered `not_found` for such a bundle's receipt.
+
+A later seed (300000145) found a wrong answer that was older than this change. An announced builder group moves ids among the *old* groups too. A stale gateway sent a
+bundle to an old group, which saved it as its own by the announcement. The announcement was then put off, and the bundle's real home called it unknown. While a group is
+only announced, an id is now at home only where it is so both with and without that group.
+
+## What an independent check found (reproduced, then mended)
+
+| what | the wrong guess | now |
+| --- | --- | --- |
+| An old operator's folder was accepted once its revision was raised by hand, and removed live replicas | That a higher number means a newer file | The folder keeps the digest of every file that it has saved |
+| A revision that was held back reached other groups | That giving it to a builder replica gives it to nobody else. Hosts share one file | It goes into that replica's memory alone |
+| Repeating `replace-host` for a replica that was left behind revoked healthy nodes, or could not place it | That one command could mean two things | `replace-replica` |
+| `add-host` at the old address issued that replica's certificate again | | Refused |
+| Two voters that restart together chose the earlier clock again | That one of them always remembers | They go by the time in their log |
+
+One of its tests was not kept: two voters whose clocks were both an hour ahead, of which one is put right. To the group that looks exactly like two right clocks of
+which one goes an hour slow, and another test requires the opposite choice there.
