@@ -37,5 +37,5 @@ test("the SDK's README buys a ticket", async () => {
   const [, code] = readFileSync(`${ROOT}/sdk/README.md`, 'utf8').match(/```js\n([^]*?)```/)
   const env = { ...process.env, KEY: network.keys[2], GATEWAY: network.gateways.join(',') }
   const { stdout } = await run(process.execPath, ['--input-type=module', '--eval', code], { cwd: ROOT, env })
-  assert.match(stdout, /^paid and ticketed in slot \d+\n$/)
+  assert.match(stdout, /^paid and ticketed in link \d+\n$/)
 })

@@ -26,8 +26,8 @@ async function search(query) {
 }
 
 /** How many of the pixels in the newest stretch of a lane are red. */
-const redIn = (name) =>
-  page.evaluate((selector) => {
+const redIn = (name, shown = page) =>
+  shown.evaluate((selector) => {
     const canvas = document.querySelector('canvas')
     const [row, whole] = [document.querySelector(selector), canvas].map((it) => it.getBoundingClientRect())
     const { data } = canvas.getContext('2d').getImageData(whole.width - 120, row.top - whole.top, 80, row.height)
@@ -49,7 +49,8 @@ test('a ticket is bought and followed from saved to final, into its block and ba
   await press('Buy a ticket')
   await shows('.journey', /Saved.*Linked.*Certified.*Final/)
   const id = await page.textContent('#inspector > code')
-  assert.equal((await client.status(id)).status, Status.applied)
+  const { status, link } = await client.status(id)
+  assert.equal(status, Status.applied)
 
   // Either ledger may seal first, and the receipt says which did.
   const headers = (await client.call('sb_getReceipt', { id })).parts.map((part) => part.block.header)
@@ -57,10 +58,10 @@ test('a ticket is bought and followed from saved to final, into its block and ba
   const seals = headers
     .toSorted((one, other) => one.sealedAtMs - other.sealedAtMs)
     .map(({ ledger, height }) => `${ledger}, block ${height}`)
-  await shows('.journey', new RegExp(`Saved.*Linked.*${seals.join('.*')}.*Certified.*Final`))
+  await shows('.journey', new RegExp(`Saved.*Linked.*by builder-0, in link ${link}.*${seals.join('.*')}.*Certified.*Final`))
 
   await page.getByRole('link', { name: 'ticketing-0, block' }).click()
-  await shows('#inspector dl', /Singles0Parts committed1$/)
+  await shows('#inspector dl', new RegExp(`builder-0, link ${link}Singles0Parts committed1$`))
   await page.locator(`#inspector a[href="#${id}"]`).click()
   await shows('#inspector .rows', 'buy-ticket 1 cup-final')
 })
@@ -92,6 +93,48 @@ test('a click on a lane opens the block under it', async () => {
     await page.mouse.click(canvas.x + canvas.width - 120, row.y + row.height / 2)
     return /^payments-0, block \d+/.test(await page.textContent('#inspector h2'))
   })
+})
+
+test('a ledger whose time leaps ahead and then goes back is shown as healthy, with its newest blocks', async (t) => {
+  const ledger = 'payments-1'
+  const leap = (await client.call('sb_waitForHeight', { ledger, height: 1 })) + 2
+  // One block is a year ahead. Those after it are three slots behind, so they repeat slots that have had a block.
+  const slotsAhead = (height) => (height < leap ? 0 : height === leap ? 365 * 86_400 : -3)
+  const { page: misled, seen } = await openPage(browser, 'about:blank')
+  t.after(() => misled.close())
+  await misled.routeWebSocket(/./, (socket) => {
+    const [server, calls] = [socket.connectToServer(), new Map()]
+    socket.onMessage((text) => (calls.set(JSON.parse(text).id, JSON.parse(text)), server.send(text)))
+    server.onMessage((text) => {
+      const answer = JSON.parse(text)
+      const { method, params } = calls.get(answer.id)
+      if (method === 'sb_getSummaries' && params.ledger === ledger) {
+        for (const block of answer.result ?? []) block.slot += slotsAhead(block.height)
+      }
+      if (method === 'sb_getHealth') {
+        const { pulse } = answer.result.groups.find(({ name }) => name === ledger)
+        pulse.slot += slotsAhead(pulse.height)
+        pulse.timeMs += slotsAhead(pulse.height) * client.info.network.slotMs
+      }
+      socket.send(JSON.stringify(answer))
+    })
+  })
+  await misled.goto(gateway)
+
+  const note = misled.locator(`${lane(ledger)} small`)
+  await until('it seals on', async () => Number((await note.textContent()).replace(/\D/g, '')) > leap + 3)
+  await misled.locator('#verdict', { hasText: 'all healthy' }).waitFor()
+  assert.equal(await redIn(ledger, misled), 0)
+
+  const [canvas, row] = await Promise.all(['canvas', lane(ledger)].map((it) => misled.locator(it).boundingBox()))
+  const heights = new Set()
+  for (let x = canvas.x + 5; x < canvas.x + canvas.width; x += 12) {
+    await misled.mouse.move(x, row.y + row.height / 2)
+    const tip = await misled.locator('#tip:visible').allTextContents()
+    if (tip.length > 0) heights.add(Number(tip[0].match(/block (\d+)/)[1]))
+  }
+  assert.deepEqual([leap - 1, leap, leap + 1].filter((height) => heights.has(height)), [leap + 1])
+  assert.deepEqual(seen.errors, [])
 })
 
 test('a frozen ledger is seen to stall while the others carry on, and then to recover', async () => {

@@ -53,7 +53,7 @@ async function buys(tickets, work, ledger = 'payments-0') {
 }
 
 /** A gateway that tells a client what `answer` makes of the real one's answer, or hangs up if that is nothing. */
-async function meddler(t, answer) {
+async function meddler(t, answer, method = 'sb_sendBundle') {
   const server = createServer(async (request, response) => {
     const body = await text(request)
     const real = await fetch(network.gateways[1], {
@@ -61,7 +61,7 @@ async function meddler(t, answer) {
       headers: { 'content-type': 'application/json' },
       body,
     })
-    const told = JSON.parse(body).method === 'sb_sendBundle' ? answer(await real.json()) : await real.json()
+    const told = JSON.parse(body).method === method ? answer(await real.json()) : await real.json()
     told ? response.end(JSON.stringify(told)) : response.destroy()
   })
   await once(server.listen(0, '127.0.0.1'), 'listening')
@@ -79,6 +79,24 @@ test('a checkout lands once under the id worked out beforehand, however often it
     assert.equal(outcome.status, Status.applied)
     assert.deepEqual(await client.sendAndWait(signed), outcome)
   }))
+
+test("an outcome gives a single's height or a bundle's link, and either leads to the blocks that hold it", async () => {
+  const single = await client.sendAndWait(await client.sign(client.build([pay(bob, event.organizer, 5)]), bob))
+  assert.deepEqual(Object.keys(single).sort(), ['height', 'id', 'status'])
+  const { own } = await client.call('sb_getBlock', { ledger: 'payments-0', height: single.height })
+  assert.ok(own.some(({ id }) => id === single.id))
+
+  const { id, link, ...rest } = await client.sendAndWait(await signedCheckout())
+  assert.deepEqual(rest, { status: Status.applied })
+  for (const ledger of ['payments-0', 'ticketing-0']) {
+    const { height } = (await client.call('sb_getPart', { ledger, id })).included
+    const { seal, linked } = await client.call('sb_getBlock', { ledger, height })
+    assert.ok(linked[0].committed.some((bundle) => bundle.id === id))
+    assert.equal(seal.header.links[0].number, link)
+    const certificate = await client.call('sb_getCertificate', { group: 'builder-0', link, ledger })
+    assert.deepEqual(certificate.link, { height, slot: seal.header.slot, group: 'builder-0', number: link })
+  }
+})
 
 test('a bundle lives for 60 s unless told otherwise', (t) => {
   t.mock.method(Date, 'now', () => 1_000_000)
@@ -105,6 +123,8 @@ test('a simulation foretells a failure, which is an outcome and not an error', a
 })
 
 test('a refusal is an error with its code', async () => {
+  const astray = await client.sign(client.build([pay(alice, bob.address, 5, 'payments-9')]), alice)
+  await assert.rejects(client.send(astray), { code: Code.unknownLedger })
   const { signatures } = await signedCheckout()
   await assert.rejects(client.send({ bundle: client.build(checkout(alice)), signatures }), { code: 1009 })
   const expired = await client.sign(client.build(checkout(alice), { lifetimeS: -5 }), alice)
@@ -150,13 +170,30 @@ test('with its only gateway frozen a send ends as outcome unknown, and sending a
     assert.equal((await client.sendAndWait(signed)).status, Status.applied)
   }))
 
-test('after a lost answer, a refusal that depends on the moment is not passed on', (t) =>
-  buys(1, async () => {
-    const answers = [undefined, { error: { code: Code.expired, message: 'the bundle has expired' } }]
-    const [unlucky, signed] = [await connect(await meddler(t, () => answers.shift())), await signedCheckout()]
-    await assert.rejects(unlucky.send(signed), { code: Code.outcomeUnknown })
-    assert.equal((await client.wait(client.id(signed.bundle))).status, Status.applied)
-  }))
+for (const [cause, error] of [
+  ['the moment', { code: Code.expired, message: 'the bundle has expired' }],
+  ['the gateway', { code: Code.unknownLedger, message: 'step 2 names the unknown ledger ticketing-0' }],
+]) {
+  test(`after a lost answer, a refusal that depends on ${cause} is not passed on`, (t) =>
+    buys(1, async () => {
+      const answers = [undefined, { error }]
+      const [unlucky, signed] = [await connect(await meddler(t, () => answers.shift())), await signedCheckout()]
+      await assert.rejects(unlucky.send(signed), { code: Code.outcomeUnknown })
+      assert.equal((await client.wait(client.id(signed.bundle))).status, Status.applied)
+    }))
+}
+
+test("a gateway that does not know an id's group is passed over", async (t) => {
+  const outcome = await client.sendAndWait(await signedCheckout())
+  const unknownHome = () => ({ error: { code: Code.unknownHome, message: 'unknown home' } })
+  const both = await connect([await meddler(t, unknownHome, 'sb_getStatus'), network.gateways[1]])
+  assert.deepEqual(await both.status(outcome.id), outcome)
+})
+
+test('an id whose group no gateway knows is an error, and not a bundle that was never saved', async () => {
+  const impatient = await connect(network.gateways, { patienceMs: 2000 })
+  await assert.rejects(impatient.status(`0x${'7'.repeat(64)}`), { code: Code.unknownHome })
+})
 
 test('a send that is refused for overload is tried again', (t) =>
   buys(1, async () => {

@@ -11,7 +11,7 @@ const MAX_LISTED = 40
 export async function showBlock(panel, ledger, height) {
   const { header, hash } = await call('sb_getHeader', { ledger, height })
   const summary = (await call('sb_getSummaries', { ledger, fromHeight: height })).find((it) => it.hash === hash)
-  panel.select({ slot: header.slot, ledgers: [ledger] })
+  panel.select([hash])
   const frame = (counts, ...body) => {
     const status = counts && (counts.open ? pill('warn', 'open') : pill('good', 'settled'))
     panel.show(
@@ -57,7 +57,7 @@ function facts({ ledger, height, slot, sealedAtMs, parent, links }, counts) {
     ['Slot', String(slot)],
     ['Sealed', preciseClock(sealedAtMs)],
     ['Parent', height > 1 && blockLink(ledger, height - 1, make('code', brief(parent)))],
-    ['Links', links.map((link) => link.group).join(', ') || 'none'],
+    ['Links', links.map((link) => `${link.group}, link ${number(link.number)}`).join('; ') || 'none'],
     ['Singles', counts && number(counts.singles)],
     ['Parts committed', counts && number(counts.committed)],
     ['Parts void', counts?.void && number(counts.void)],

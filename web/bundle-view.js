@@ -38,8 +38,8 @@ export async function showBundle(panel, id) {
   panel.show(panel.known)
   const receipt = await call('sb_getReceipt', { id })
   const headers = receipt.parts.map((part) => part.block.header)
-  panel.select({ slot: report.slot, ledgers: headers.map((header) => header.ledger) })
-  const stages = landing(receipt.commit, headers, (report.slot - headers[0].slotOffset) * network.slotMs)
+  panel.select(receipt.parts.map((part) => part.block.hash))
+  const stages = landing(receipt.commit, headers, headers[0].slot * network.slotMs)
   frame(
     pill('good', 'applied'),
     journey(stages, final),
@@ -73,7 +73,7 @@ function landing(commit, headers, slotStartMs) {
   const time = preciseClock(slotStartMs)
   if (!commit) return [stage('Cut', 'run in the block’s own section', { time }), ...seals]
   const certified = stage('Certified', 'each of its ledgers voted for it')
-  return [stage('Linked', `by ${commit.link.group}, in slot ${commit.link.slot}`, { time }), ...seals, certified]
+  return [stage('Linked', `by ${commit.link.group}, in link ${number(commit.link.number)}`, { time }), ...seals, certified]
 }
 
 function step({ ledger, action, amount, asset, from }) {

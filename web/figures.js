@@ -71,7 +71,7 @@ export class Figures {
 /** Transactions a second in each of the last slots. A bundle counts once, however many parts it has. */
 function ratesOf({ ledgers, dueSlot, network }) {
   const rates = Array(POINTS).fill(0)
-  for (const block of ledgers.flatMap((ledger) => ledger.blocks)) {
+  for (const block of ledgers.flatMap((ledger) => ledger.timeline)) {
     const place = POINTS - 1 - (dueSlot - block.slot)
     if (place in rates)
       rates[place] += ((block.singles + sum(block.links, (link) => link.first)) * 1000) / network.slotMs

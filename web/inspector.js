@@ -5,8 +5,8 @@ import { showBundle } from './bundle-view.js'
 import { find, make, sleep } from './dom.js'
 
 const ASK_AGAIN_AFTER_MS = 500
-/** The API's codes for *unavailable* and *in doubt*, and the lack of one for no answer at all. */
-const TRANSIENT = [2002, 2003, undefined]
+/** The API's codes for *unavailable*, *in doubt* and *unknown home*, and the lack of one for no answer at all. */
+const TRANSIENT = [2002, 2003, 2007, undefined]
 
 export function startInspector(model, lanes) {
   let current
@@ -20,7 +20,7 @@ export function startInspector(model, lanes) {
         panel.isCurrent() && find('#inspector').replaceChildren(...children.flat().filter(Boolean)),
       select: (selection) => panel.isCurrent() && (lanes.selection = selection),
     })
-    panel.select(null)
+    panel.select([])
     persist(panel, viewOf(model, location.hash.slice(1)))
   }
   addEventListener('hashchange', inspect)

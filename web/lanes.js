@@ -16,8 +16,8 @@ const NOW = 1.2
 const SLOTS_PER_LABEL = 5
 
 export class Lanes {
-  /** What the inspector shows, as `{ slot, ledgers }`. */
-  selection = null
+  /** The hashes of the blocks that the inspector shows. */
+  selection = []
   #canvas = find('#stage canvas')
   #pen = this.#canvas.getContext('2d')
   #colours = Object.fromEntries(['card', 'line', 'text', 'quiet', 'bad', 'link'].map((it) => [it, styleOf(`--${it}`)]))
@@ -79,14 +79,14 @@ export class Lanes {
 
   #drawGrid() {
     const { width, height, now, first, lane: laneHeight } = this.#view
-    const { groups, network, slotOffset } = this.#model
+    const { groups, network } = this.#model
     groups.forEach((group, lane) => {
       const top = Math.round(this.#y(lane) - laneHeight / 2)
       if (group.colour !== groups[lane - 1]?.colour) this.#box(this.#colours.line, 1, [0, top, width, 1])
       if (!group.isLedger) this.#box(group.colour, 0.035, [0, top, width, laneHeight])
     })
     for (let slot = first - (first % SLOTS_PER_LABEL); slot < now - 1; slot += SLOTS_PER_LABEL) {
-      this.#text(clock((slot - slotOffset) * network.slotMs), this.#colours.quiet, this.#x(slot) + OWN_WIDTH / 2, this.#axis / 2)
+      this.#text(clock(slot * network.slotMs), this.#colours.quiet, this.#x(slot) + OWN_WIDTH / 2, this.#axis / 2)
     }
     this.#box(this.#colours.text, 0.18, [this.#x(now) + COLUMN, this.#axis, 1, height])
     this.#text('now', this.#colours.text, this.#x(now) + COLUMN - 8, this.#axis / 2)
@@ -99,8 +99,8 @@ export class Lanes {
       const slotAt = (timeMs) => this.#model.slotAt(timeMs)
       return group.outages.map(({ fromMs, untilMs }) => [slotAt(fromMs) + 1, slotAt(untilMs) + NOW, untilMs - fromMs])
     }
-    const stalls = group.blocks.flatMap(({ height, slot }, place) => {
-      const parent = group.blocks[place - 1]
+    const stalls = group.timeline.flatMap(({ height, slot }, place) => {
+      const parent = group.timeline[place - 1]
       const skipped = parent?.height === height - 1 ? slot - parent.slot - 1 : 0
       return skipped ? [[slot - skipped, slot, skipped * slotMs]] : []
     })
@@ -114,8 +114,9 @@ export class Lanes {
     const height = Math.min(this.#view.lane - 8, 36)
     const top = this.#y(lane) - height / 2
     for (const [from, until] of this.#stallsOf(group)) {
-      const [left, right] = [this.#x(Math.max(from, this.#view.first)) - 4, this.#x(until) - 7]
-      if (right < 0) continue
+      const left = this.#x(Math.max(from, this.#view.first)) - 4
+      const right = Math.min(this.#x(until), this.#view.width + COLUMN) - 7
+      if (right <= left) continue
       pen.save()
       this.#box(this.#colours.bad, 0.13, [left, top, right - left, height], 6)
       pen.clip()
@@ -131,7 +132,7 @@ export class Lanes {
 
   #labelStall(group, lane) {
     for (const [from, until, lengthMs] of this.#stallsOf(group)) {
-      const [left, right] = [Math.max(this.#x(from), 0), this.#x(until)]
+      const [left, right] = [Math.max(this.#x(from), 0), Math.min(this.#x(until), this.#view.width)]
       if (right - left < 4 * COLUMN) continue
       const label = group.isLedger ? 'no block' : 'no leader'
       const [x, y] = [(left + right) / 2 - 5, this.#y(lane)]
@@ -145,9 +146,9 @@ export class Lanes {
     const { ledgers, groups } = this.#model
     const links = new Map()
     ledgers.forEach((ledger, lane) => {
-      for (const { slot, links: summaries } of ledger.blocks) {
+      for (const { slot, hash, links: summaries } of ledger.timeline) {
         const summary = slot >= this.#view.first && summaries.find((it) => it.group === builder.name)
-        if (summary) links.set(slot, [...(links.get(slot) ?? []), { ...summary, lane }])
+        if (summary) links.set(slot, [...(links.get(slot) ?? []), { ...summary, hash, lane }])
       }
     })
     const offset = THREAD + (THREAD_ROOM * (builderLane - ledgers.length)) / (groups.length - ledgers.length)
@@ -157,7 +158,7 @@ export class Lanes {
   #drawLink(slot, ends, x, bottom) {
     const [pen, colour] = [this.#pen, this.#colours.link]
     const isOpen = ends.some((end) => end.open > 0)
-    const isPicked = this.selection?.slot === slot
+    const isPicked = ends.some((end) => this.selection.includes(end.hash))
     pen.setLineDash(isOpen ? [3, 3] : [])
     this.#stroke(colour, isPicked ? 1 : 0.5, isPicked ? 1.5 : 1, () => {
       for (const { lane } of ends) {
@@ -185,11 +186,11 @@ export class Lanes {
 
   #drawChain(ledger, lane) {
     const y = this.#y(lane)
-    ledger.blocks.forEach((block, place) => {
+    ledger.timeline.forEach((block, place) => {
       if (block.slot < this.#view.first) return
       const [x, own] = [this.#x(block.slot), this.#heightOf(block.singles)]
       const gap = COLUMN - OWN_WIDTH
-      if (ledger.blocks[place - 1]?.slot === block.slot - 1) this.#box(ledger.colour, 0.2, [x - gap, y - 0.5, gap, 1])
+      if (ledger.timeline[place - 1]?.slot === block.slot - 1) this.#box(ledger.colour, 0.2, [x - gap, y - 0.5, gap, 1])
       this.#box(ledger.colour, block.singles ? 0.92 : 0.36, [x, y - own / 2, OWN_WIDTH, own], 3)
       if (block.links.length) this.#drawParts(block, x + OWN_WIDTH + 1, y)
     })
@@ -212,8 +213,9 @@ export class Lanes {
   #drawSelection() {
     const height = Math.min(this.#view.lane - 4, 42)
     this.#model.ledgers.forEach((ledger, lane) => {
-      if (!this.selection?.ledgers.includes(ledger.name)) return
-      const box = [this.#x(this.selection.slot) - 4, this.#y(lane) - height / 2, OWN_WIDTH + PARTS_WIDTH + 9, height]
+      const block = ledger.timeline.find(({ hash }) => this.selection.includes(hash))
+      if (!block) return
+      const box = [this.#x(block.slot) - 4, this.#y(lane) - height / 2, OWN_WIDTH + PARTS_WIDTH + 9, height]
       this.#stroke(this.#colours.text, 1, 1.5, () => this.#pen.roundRect(...box, 6))
     })
   }
@@ -248,7 +250,7 @@ export class Lanes {
   #blockAt({ offsetX, offsetY }) {
     if (!this.#view) return undefined
     const ledger = this.#model.ledgers[Math.floor((offsetY - this.#axis) / this.#view.lane)]
-    const block = ledger?.blocks.find(({ slot }) => Math.abs(offsetX - this.#x(slot) - OWN_WIDTH / 2) <= COLUMN / 2)
+    const block = ledger?.timeline.find(({ slot }) => Math.abs(offsetX - this.#x(slot) - OWN_WIDTH / 2) <= COLUMN / 2)
     return block && { ledger, block }
   }
 

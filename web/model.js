@@ -18,6 +18,8 @@ const KIND_COLOURS = 5
 class Group {
   /** A ledger's last summaries, oldest first. */
   blocks = []
+  /** Those that have a column. When a ledger's time goes back, its newer blocks take the place of those since that slot. */
+  timeline = []
   /** The times, as `{ fromMs, untilMs }`, in which this page saw it without a leader. */
   outages = []
   health = { leader: null, silentMs: 0, pulse: null }
@@ -46,6 +48,7 @@ class Group {
     try {
       const summaries = await call('sb_getSummaries', { ledger: this.name, fromHeight })
       this.blocks = [...this.blocks.filter((block) => block.height < fromHeight), ...summaries].slice(-MAX_BLOCKS)
+      this.timeline = this.blocks.filter(({ slot }, place) => this.blocks.slice(place + 1).every((it) => it.slot > slot))
     } catch {
       // The next pulse asks again.
     }
@@ -77,22 +80,22 @@ export class Model {
 
   /** The last slot whose blocks should all be sealed by now. */
   get dueSlot() {
-    return Math.floor(this.slotAt(this.nowMs - SEALED_WITHIN_MS))
+    return this.#dueSlotAt(this.nowMs)
   }
 
-  /** How far most ledgers' slot numbers are ahead of the time. */
-  get slotOffset() {
-    const offsets = this.ledgers.flatMap(({ health }) => health.pulse?.slotOffset ?? []).toSorted((one, other) => one - other)
-    return offsets[Math.floor(offsets.length / 2)] ?? 0
+  #dueSlotAt(timeMs) {
+    return Math.floor(this.slotAt(timeMs - SEALED_WITHIN_MS))
   }
 
   /** The slot of a moment, with its fraction. */
   slotAt(timeMs) {
-    return timeMs / this.network.slotMs + this.slotOffset
+    return timeMs / this.network.slotMs
   }
 
-  isStalled({ isLedger, health }) {
-    return isLedger ? (health.pulse?.slot ?? 0) < this.dueSlot : health.leader === null
+  /** A ledger is judged by its own time, which may be far from the gateway's. */
+  isStalled({ isLedger, health: { leader, pulse, silentMs } }) {
+    if (!isLedger) return leader === null
+    return !pulse || pulse.slot < this.#dueSlotAt(pulse.timeMs + silentMs)
   }
 
   /** Keeps itself up to date for ever, and calls `show` several times a second. */

@@ -35,6 +35,12 @@ export type SignedBundle = { bundle: Bundle; signatures: Hex[] }
 /** Why a bundle failed. A step counts from 1, and is absent for one that expired or was cancelled. */
 export type Failure = { reason: string; step?: number | null; ledger?: string | null }
 
+/**
+ * Where a bundle landed. A single, which touches one ledger, has the height of its block. Any other has the
+ * number of its builder group's link, and `sb_getPart` gives its height on each ledger.
+ */
+export type Landing = { height: number; link?: never } | { link: number; height?: never }
+
 /** EIP-5792's codes, and two outside its ranges. */
 export const Status = { unknown: 0, pruned: 1, pending: 100, applied: 200, failed: 400 } as const
 
@@ -42,7 +48,7 @@ export const Status = { unknown: 0, pruned: 1, pending: 100, applied: 200, faile
 export type Report = { id: Hex } & (
   | { status: typeof Status.unknown | typeof Status.pruned }
   | { status: typeof Status.pending; waitingFor: 'slot' | 'votes' | 'hold' | { ledger: string } }
-  | { status: typeof Status.applied; slot: number }
+  | ({ status: typeof Status.applied } & Landing)
   | ({ status: typeof Status.failed } & Failure)
 )
 
