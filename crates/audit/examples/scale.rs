@@ -39,7 +39,8 @@ fn make_up(directory: &Path, count: u64) -> io::Result<()> {
         for part in &parts {
             let (id, sent_ms) = (part.id, slot * 1000 - 500);
             record.sent(&Sent { id, sent_ms, flaw: None, signed: part.to_signed() });
-            for seen in [Seen::Attempt(id, Answer::Acknowledged), Seen::Status(id, Status::Applied { slot })]
+            for seen in
+                [Seen::Attempt(id, Answer::Acknowledged), Seen::Status(id, Status::Applied { at: slot })]
             {
                 record.call(&Call { gateway: 0, asked_ms: sent_ms, answered_ms: sent_ms + 600, seen });
             }
@@ -122,7 +123,7 @@ fn extend(chain: &mut Vec<Block>, network: Name, ledger: Name, parts: &[Arc<Chec
         sealed_at_ms: height * 1000,
         parent: chain.last().map(|parent| parent.seal.hash).unwrap_or_default(),
         own: root(own.iter().map(|single| single.id)),
-        links: vec![SealedLink { group: BUILDER, accepted: root(section.accepted()) }],
+        links: vec![SealedLink { group: BUILDER, number: height, accepted: root(section.accepted()) }],
         settled: Hash::default(),
         effects: Hash::default(),
     };

@@ -20,7 +20,7 @@ fn statuses_have_the_codes_of_eip_5792() {
             Status::Pending(WaitingFor::Ledger(ledger)),
             json!({ "id": ID, "status": 100, "waitingFor": { "ledger": "ticketing-0" } }),
         ),
-        (Status::Applied { at: 9 }, json!({ "id": ID, "status": 200, "slot": 9 })),
+        (Status::Applied { at: 9 }, json!({ "id": ID, "status": 200, "height": 9 })),
         (
             Status::Failed(Failure::whole(Reason::Expired)),
             json!({ "id": ID, "status": 400, "reason": "expired" }),
@@ -34,6 +34,14 @@ fn statuses_have_the_codes_of_eip_5792() {
         assert_eq!(to_value(Report { id: ID, status }).unwrap(), json);
         assert_eq!(from_value::<Report>(json).unwrap(), Report { id: ID, status });
     }
+}
+
+#[test]
+fn an_applied_bundle_names_its_link_where_a_single_names_its_block() {
+    let report = Report { id: BundleId([0xff; 32]), status: Status::Applied { at: 9 } };
+    let json = json!({ "id": report.id, "status": 200, "link": 9 });
+    assert_eq!(to_value(report).unwrap(), json);
+    assert_eq!(from_value::<Report>(json).unwrap(), report);
 }
 
 #[test]

@@ -66,14 +66,12 @@ impl Receipt {
         }
         let link = match (&self.commit, ledgers.len()) {
             (None, 1) => None,
-            (Some(commit), 2..)
-                if commit.link.height == self.parts[0].block.header.height
-                    && commit.proves(&id, ledgers[0], network) == Some(true) =>
-            {
-                Some(commit.link)
-            }
+            (Some(commit), 2..) if commit.proves(&id, ledgers[0], network) == Some(true) => Some(commit.link),
             _ => return Err(Forgery::Commit),
         };
+        if link.is_some_and(|link| link.height != self.parts[0].block.header.height) {
+            return Err(Forgery::Part(ledgers[0]));
+        }
         for (&ledger, part) in ledgers.iter().zip(&self.parts) {
             if part.proves(&id, ledger, link, network) != Some(true) {
                 return Err(Forgery::Part(ledger));

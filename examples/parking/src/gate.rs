@@ -18,7 +18,7 @@ pub(crate) struct Gate {
     staff: BTreeSet<Address>,
     /// How many bundles with arriving cars one block takes. The others queue for the next.
     arrivals_per_block: u32,
-    /// The last slot reviewed, and its arrivals so far.
+    /// The height of the last block reviewed, and its arrivals so far.
     #[serde(skip)]
     arrived: (u64, u32),
 }
@@ -43,8 +43,8 @@ impl Policy for Gate {
             return Some(Veto::Never);
         }
         arrivals().next()?;
-        let earlier = if self.arrived.0 == link.slot { self.arrived.1 } else { 0 };
-        self.arrived = (link.slot, earlier + 1);
+        let earlier = if self.arrived.0 == link.height { self.arrived.1 } else { 0 };
+        self.arrived = (link.height, earlier + 1);
         (earlier >= self.arrivals_per_block).then_some(Veto::NotNow)
     }
 }

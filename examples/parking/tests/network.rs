@@ -37,9 +37,9 @@ fn failed(step: u8, reason: Reason) -> Status {
     Status::Failed(Failure::at(step, GARAGES, reason))
 }
 
-fn slot_of(status: Status) -> u64 {
-    let Status::Applied { slot } = status else { panic!("it ended as {status:?}") };
-    slot
+fn applied_at(status: Status) -> u64 {
+    let Status::Applied { at } = status else { panic!("it ended as {status:?}") };
+    at
 }
 
 struct Town {
@@ -67,7 +67,7 @@ impl Town {
 
         let open = Step::new(GARAGES, OPEN_GARAGE, owner().address());
         let open = Step { asset: garage, amount: bays, price: PRICE, accepts: vec![MONEY], ..open };
-        slot_of(town.outcome(town.send(&owner(), vec![open]).await.unwrap()).await);
+        applied_at(town.outcome(town.send(&owner(), vec![open]).await.unwrap()).await);
         town
     }
 
@@ -114,7 +114,7 @@ async fn a_driver_pays_and_parks_or_does_neither() {
     assert_eq!(town.send(&first, vec![unpaid]).await, Err(Refusal::NoPayment { step: 1 }.into()));
     assert_eq!(town.park(&first, HARBOUR, PRICE - 1).await, failed(2, Reason::WrongAmount));
 
-    slot_of(town.park(&first, HARBOUR, PRICE).await);
+    applied_at(town.park(&first, HARBOUR, PRICE).await);
     assert_eq!((town.money(&first).await, town.free_bays(HARBOUR).await), (BALANCE - PRICE, 0));
 
     assert_eq!(town.park(&first, HARBOUR, PRICE).await, failed(2, Reason::RuleBroken));
@@ -122,23 +122,23 @@ async fn a_driver_pays_and_parks_or_does_neither() {
     assert_eq!(town.leave(&second, HARBOUR).await, failed(1, Reason::RuleBroken));
     assert_eq!((town.money(&second).await, town.money(&owner()).await), (BALANCE, PRICE));
 
-    slot_of(town.leave(&first, HARBOUR).await);
-    slot_of(town.park(&second, HARBOUR, PRICE).await);
+    applied_at(town.leave(&first, HARBOUR).await);
+    applied_at(town.park(&second, HARBOUR, PRICE).await);
     assert_eq!(town.money(&owner()).await, 2 * PRICE);
 }
 
 #[tokio::test]
 async fn the_gate_lets_two_cars_into_a_block_and_the_rest_queue() {
     let town = Town::with_garage(HARBOUR, DRIVERS).await;
-    let (mut ids, mut slots) = (Vec::new(), Vec::new());
+    let (mut ids, mut links) = (Vec::new(), Vec::new());
     for number in 0..DRIVERS {
         ids.push(town.arrive(&driver(number), HARBOUR, PRICE).await);
     }
     for id in ids {
-        slots.push(slot_of(town.outcome(id).await));
+        links.push(applied_at(town.outcome(id).await));
     }
-    slots.sort_unstable();
-    assert!(slots.chunk_by(u64::eq).all(|block| block.len() <= 2), "{slots:?}");
+    links.sort_unstable();
+    assert!(links.chunk_by(u64::eq).all(|block| block.len() <= 2), "{links:?}");
     assert_eq!((town.money(&owner()).await, town.free_bays(HARBOUR).await), (DRIVERS * PRICE, 0));
 }
 
@@ -171,6 +171,6 @@ async fn a_mistake_in_the_rules_fails_its_own_step_and_stops_no_node() {
     };
     // A bundle that stops its builder would be waited for until it expires.
     tokio::time::timeout(Duration::from_secs(50), mistakes).await.unwrap();
-    slot_of(town.park(&driver, HARBOUR, PRICE).await);
+    applied_at(town.park(&driver, HARBOUR, PRICE).await);
     assert_eq!(town.money(&driver).await, BALANCE - PRICE);
 }

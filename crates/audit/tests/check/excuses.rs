@@ -40,8 +40,6 @@ fn a_liar_is_taken_at_its_word_only_about_its_own_steps() {
 fn a_day_ahead_before<const HEIGHT: u64>(header: &mut Header) {
     if header.ledger == PAY && header.height < HEIGHT {
         header.sealed_at_ms += DAY_MS;
-    } else if header.ledger == PAY {
-        header.slot_offset = 1;
     }
 }
 
@@ -56,7 +54,7 @@ fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_th
         story.alter_header = a_day_ahead_before::<7>;
         story.applies(5, vec![pay(Ann, Bob, 1)]);
         story.see(7100, Seen::Block(Sighting::of_header(&story.chains()[&PAY][6].seal)));
-        (story.setting.allowances.slot_offsets, story.setting.allowances.wrong_times) = (true, wrong_times);
+        story.setting.allowances.wrong_times = wrong_times;
         keeps(Promise::Sovereignty, &story.verdict())
     };
     let day_ms = DAY_MS as i64;
@@ -70,12 +68,55 @@ fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_th
 }
 
 #[test]
+fn a_slot_comes_again_only_on_a_ledger_whose_clocks_were_wrong() {
+    let passes = |wrong_times| {
+        let mut story = Story::new();
+        story.alter_header = |header| header.slot -= u64::from(header.ledger == PAY && header.height >= 7);
+        story.setting.allowances.wrong_times = wrong_times;
+        keeps(Promise::Sovereignty, &story.verdict())
+    };
+    assert!(passes(wrong_time(PAY, 6500, 20_000, -1000)));
+    assert!(!passes(Vec::new()), "no clock was wrong");
+    assert!(!passes(wrong_time(TICKETS, 6500, 20_000, -1000)), "another group's were");
+}
+
+#[test]
+fn pruning_excuses_a_missing_part_only_if_its_block_may_be_gone() {
+    // The ticketing ledger has pruned two blocks, and lacks its part of a bundle of `slot`.
+    let passes = |slot, has_links: bool, wrong_times| {
+        let mut story = Story::new();
+        Arc::make_mut(&mut story.setting.network).retention_s = Some(9);
+        story.setting.allowances.wrong_times = wrong_times;
+        story.applies(slot, checkout(Ann, 0));
+        story.places.retain(|place| place.ledger != TICKETS);
+        story.alter_chains = |chains| drop(chains.get_mut(&TICKETS).unwrap().drain(..2));
+        if !has_links {
+            story.alter_header = |header| header.links.retain(|_| header.ledger != TICKETS);
+            story.alter_chains = |chains| {
+                let chain = chains.get_mut(&TICKETS).unwrap();
+                chain.drain(..2);
+                chain.iter_mut().for_each(|block| block.linked.clear());
+            };
+        }
+        keeps(Promise::NeverHalf, &story.verdict())
+    };
+    for has_links in [false, true] {
+        assert!(passes(2, has_links, Vec::new()));
+        assert!(!passes(3, has_links, Vec::new()), "the block of its slot is the first that is left");
+        assert!(!passes(12, has_links, Vec::new()), "it is the last");
+        assert!(!passes(8, has_links, wrong_time(PAY, 0, 6500, 9000)), "another ledger's clocks were wrong");
+    }
+    let its_own = || wrong_time(TICKETS, 0, 6500, 9000);
+    assert!(passes(8, false, its_own()), "that slot may also have come in a block that is gone");
+    assert!(!passes(8, true, its_own()), "an earlier link is still there");
+}
+
+#[test]
 fn a_hold_is_over_if_the_time_went_back_and_never_reached_the_date_of_its_settling_again() {
     // The hold is settled in slot 4, a day ahead. The single is sent after block 7 was seen.
     let passes = |alter_header, settled_at_ms| {
         let mut story = Story::new();
         story.alter_header = alter_header;
-        story.setting.allowances.slot_offsets = true;
         story.setting.allowances.wrong_times = wrong_time(PAY, 0, 20_000, DAY_MS as i64);
         let seat = story.send(3500, checkout(Cat, 7), Answer::Unknown);
         story.place(seat, 4, Some(settled_at_ms));

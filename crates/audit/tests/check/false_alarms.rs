@@ -16,15 +16,15 @@ fn broken(verdict: &Verdict) -> Vec<Promise> {
     verdict.violations.iter().map(|violation| violation.promise).collect()
 }
 
-/// The payments ledger's clocks fall behind, so that its time goes back before block `HEIGHT`.
+/// The clocks of the payments and ticketing ledgers fall behind, so that their time goes back before block `HEIGHT`.
 fn with_step_back<const HEIGHT: u64>() -> Story {
     let mut story = Story::new();
     let (during_ms, ahead_ms) = (time_ms(HEIGHT * 1000 - 500)..time_ms(60_000), -(STEP_S as i64) * 1000);
-    story.setting.allowances.slot_offsets = true;
-    story.setting.allowances.wrong_times = vec![WrongTime { group: PAY, during_ms, ahead_ms }];
+    story.setting.allowances.wrong_times =
+        [PAY, TICKETS].map(|group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms }).into();
     story.alter_header = |header: &mut Header| {
-        if header.ledger == PAY && header.height >= HEIGHT {
-            (header.slot_offset, header.sealed_at_ms) = (STEP_S, header.sealed_at_ms - STEP_S * 1000);
+        if [PAY, TICKETS].contains(&header.ledger) && header.height >= HEIGHT {
+            (header.slot, header.sealed_at_ms) = (header.slot - STEP_S, header.sealed_at_ms - STEP_S * 1000);
         }
     };
     story
@@ -38,7 +38,7 @@ fn fail_beside_a_hold(story: &mut Story, payer: Who, settled_ms: u64) {
     // This shows that the `held` came before the sixth block.
     story.applies(6, vec![pay(Bob, Issuer, 1)]);
     story.place(seat, 11, None);
-    story.see(11_100, Seen::Status(seat, applied(11)));
+    story.see(11_100, Seen::Status(seat, applied(seat, 11)));
     story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[3].linked[0].settled_at_ms -= STEP_S * 1000;
 }
 

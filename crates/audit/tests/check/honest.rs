@@ -38,7 +38,7 @@ pub(crate) fn history() -> (Story, Cast) {
     story.see(1700, Seen::Part(bundle, TICKETS, PartStatus::Absent));
     story.see(2010, balance(Ann, 90, 2, false));
     story.see(2200, balance(Ann, 60, 2, true));
-    story.see(2200, Seen::Part(bundle, PAY, PartStatus::Included { slot: START_S + 2 }));
+    story.see(2200, Seen::Part(bundle, PAY, PartStatus::Included { height: 2 }));
     story.see(2300, Seen::Attempt(bundle, Answer::Acknowledged));
     story.applies(3, checkout(Bob, 0));
     let loser = story.fails(3, checkout(Cat, 0), Failure::at(2, TICKETS, Reason::SoldOut));
@@ -48,7 +48,7 @@ pub(crate) fn history() -> (Story, Cast) {
     story.place(seat, 4, Some(5500));
     story.fails(5, vec![pay(Cat, Ann, 90)], held());
     story.place(seat, 6, None);
-    story.see(6100, Seen::Status(seat, applied(6)));
+    story.see(6100, Seen::Status(seat, applied(seat, 6)));
     let owner = Fact::SeatOwner { event: OPERA, seat: 7, owner: Some(Cat.address()) };
     story.see(6200, Seen::State(TICKETS, AsOf { height: 6, sealed: true }, owner));
 
@@ -141,14 +141,13 @@ fn a_hold_that_was_settled_after_its_ledgers_time_went_back_was_still_a_hold() {
     let (mut story, _) = history();
     // This shows that the `held` came before the sixth block.
     story.applies(6, vec![pay(Ann, Bob, 1)]);
-    story.setting.allowances.slot_offsets = true;
     story.setting.allowances.unrecorded_clocks = true;
-    story.alter_header = |header| header.slot_offset = if header.height < 9 { 0 } else { 45 };
+    story.alter_header = |header| header.slot -= if header.height < 9 { 0 } else { 45 };
     story.alter_chains = |chains| chains.get_mut(&PAY).unwrap()[3].linked[0].settled_at_ms -= 45_000;
-    assert!(!story.verdict().is_ok(), "slots can be renumbered while no time goes back");
+    assert!(!story.verdict().is_ok(), "the slots go back, but the time of the seals does not");
     story.alter_header = |header| {
         if header.height >= 9 {
-            (header.slot_offset, header.sealed_at_ms) = (45, header.sealed_at_ms - 45_000);
+            (header.slot, header.sealed_at_ms) = (header.slot - 45, header.sealed_at_ms - 45_000);
         }
     };
     assert_clean(&story);

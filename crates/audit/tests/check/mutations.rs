@@ -37,15 +37,16 @@ fn lost_repeated_and_misreported() {
     assert_caught(&[
         (Saved, "lost", |s, _| { s.send(7000, checkout(Ann, 1), Answer::Acknowledged); }),
         (Saved, "but in no block", |s, c| s.places.retain(|place| place.part.id != c.single)),
-        (Saved, "but in a block of slot", |s, _| s.places[0].slot = 2),
+        (Saved, "applied in block 1, but in block 2", |s, _| s.places[0].slot = 2),
+        (Saved, "applied in link 102, but in link 103", |s, _| s.alter_header = |header| header.links[0].number += 1),
         (Saved, "did not know it", |s, c| s.see(1550, Seen::Status(c.bundle, Status::Unknown))),
         (Saved, "keeps everything", |s, c| s.see(9000, Seen::Status(c.single, Status::Pruned))),
         (Once, "again", |s, c| s.place(c.single, 8, None)),
         (Once, "acknowledged it as", |s, c| s.see(600, Seen::Attempt(c.single, Answer::Misnamed(c.loser)))),
         (Once, "one payment twice", |s, _| { s.applies(8, [checkout(Ann, 1), checkout(Ann, 2).split_off(1)].concat()); }),
         (ForwardOnly, "said pending", |s, c| s.see(3200, Seen::Status(c.loser, PENDING))),
-        (ForwardOnly, "said Applied", |s, c| s.see(3200, Seen::Status(c.loser, applied(3)))),
-        (ForwardOnly, "said Applied", |s, c| s.see(3200, Seen::Status(c.bundle, applied(3)))),
+        (ForwardOnly, "said Applied", |s, c| s.see(3200, Seen::Status(c.loser, applied(c.loser, 3)))),
+        (ForwardOnly, "said Applied", |s, c| s.see(3200, Seen::Status(c.bundle, applied(c.bundle, 3)))),
         (ForwardOnly, "as expired", |s, c| s.see(61_000, Seen::Attempt(c.single, Answer::Refused(Refusal::Expired)))),
     ]);
 }
@@ -58,12 +59,15 @@ fn halves_at_the_end_and_on_the_way() {
         (NeverHalf, "only [\"ticketing-0\"]", |s, _| s.places[1].void_until_ms = Some(2060)),
         (NeverHalf, "only [\"payments-0\"]", |s, _| s.alter_chains = |c| c.get_mut(&TICKETS).unwrap().truncate(5)),
         (NeverHalf, "elsewhere", |s, _| s.places[2].slot = 3),
+        (NeverHalf, "elsewhere", |s, _| s.alter_header = |header| header.links[0].number += u64::from(header.ledger == TICKETS)),
+        (NeverHalf, "elsewhere", |s, _| s.alter_header = |header| header.slot -= u64::from(header.ledger == TICKETS)),
+        (NeverHalf, "at height 3, which is not so", |s, c| s.see(3200, Seen::Part(c.bundle, PAY, PartStatus::Included { height: 3 }))),
         (NeverHalf, "1 of its 2 parts fail", |s, _| { s.applies(8, checkout(Ann, 0)); }),
-        (NeverHalf, "which is not so", |s, c| s.see(3200, Seen::Part(c.loser, PAY, PartStatus::Included { slot: START_S + 3 }))),
+        (NeverHalf, "which is not so", |s, c| s.see(3200, Seen::Part(c.loser, PAY, PartStatus::Included { height: 3 }))),
         (NeverHalf, "lacks it", |s, c| s.see(2110, Seen::Part(c.bundle, TICKETS, PartStatus::Absent))),
         // Before anyone has the outcome, one reader sees the payment and the next misses the ticket.
         (NeverHalf, "lacks it", |s, c| {
-            s.see(2070, Seen::Part(c.bundle, PAY, PartStatus::Included { slot: START_S + 2 }));
+            s.see(2070, Seen::Part(c.bundle, PAY, PartStatus::Included { height: 2 }));
             s.see(2080, Seen::Part(c.bundle, TICKETS, PartStatus::Absent));
         }),
         (Reads, "had been seen before", |s, _| {
@@ -104,9 +108,9 @@ fn forks_seals_and_pace() {
         (Sovereignty, "no longer reaches", |s, _| s.alter_chains = |c| c.get_mut(&TICKETS).unwrap().truncate(1)),
         (Sovereignty, "as its parent", |s, _| s.alter_header = |header| header.parent = Hash::default()),
         (Sovereignty, "another network", |s, _| s.alter_header = |header| header.network = GIG),
-        (Sovereignty, "later slot", |s, _| s.alter_header = |header| header.slot = header.slot.min(START_S + 11)),
-        (Sovereignty, "sealed earlier", |s, _| s.alter_header = |header| header.sealed_at_ms -= header.height * 1001),
-        (Sovereignty, "a slot offset", |s, _| s.alter_header = |header| header.slot_offset = header.height),
+        (Sovereignty, "goes back by 1 ms at block 12", |s, _| s.alter_header = |header| header.slot = header.slot.min(START_S + 11)),
+        (Sovereignty, "goes back by 1 ms at block 6", |s, _| s.alter_header = |header| header.sealed_at_ms += u64::from(header.height == 5) * 1001),
+        (Sovereignty, "goes back by 1001 ms", |s, _| s.alter_header = |header| header.slot -= 2 * header.height),
         (Sovereignty, "two links", |s, _| s.alter_header = |header| header.links.extend_from_within(..)),
         (Sovereignty, "next height", |s, _| s.alter_chains = |c| drop(c.get_mut(&MARKET).unwrap().remove(8))),
         (Sovereignty, "next height", |s, _| s.alter_chains = |c| drop(c.get_mut(&MARKET).unwrap().remove(0))),
@@ -147,7 +151,7 @@ fn dishonest_failures_and_refusals() {
     }
     let never = "never true";
     assert_caught(&[
-        (HonestFailure, "but in a block", |s, c| s.place(c.loser, 8, None)),
+        (HonestFailure, "but in link 108", |s, c| s.place(c.loser, 8, None)),
         (HonestFailure, "every attempt", |s, _| s.calls[0].seen = Seen::Attempt(s.sent[0].id, Answer::Refused(Refusal::Overloaded { retry_after_ms: 1 }))),
         (HonestFailure, never, |s, _| fail(s, 8, vec![pay(Ann, Bob, 60)], poor())),
         // True only one slot later, and only until one slot earlier.

@@ -47,6 +47,6 @@ fn a_damaged_record_or_another_version_is_an_error_and_no_verdict() {
     fs::write(&calls, bytes).unwrap();
     assert!(check_saved(directory.path()).unwrap_err().to_string().contains("do not match its name"));
 
-    fs::write(directory.path().join("setting.json"), r#"{"version": 2}"#).unwrap();
-    assert!(check_saved(directory.path()).unwrap_err().to_string().contains("version 2"));
+    fs::write(directory.path().join("setting.json"), r#"{"version": 1}"#).unwrap();
+    assert!(check_saved(directory.path()).unwrap_err().to_string().contains("version 1"));
 }

@@ -71,8 +71,13 @@ pub(crate) fn time_ms(since_start_ms: u64) -> u64 {
     START_S * 1000 + since_start_ms
 }
 
-pub(crate) fn applied(slot: u64) -> Status {
-    Status::Applied { at: START_S + slot }
+/// The number of the link of `slot`.
+fn link_number(slot: u64) -> u64 {
+    100 + slot
+}
+
+pub(crate) fn applied(id: BundleId, slot: u64) -> Status {
+    Status::Applied { at: if id.single_on().is_some() { slot } else { link_number(slot) } }
 }
 
 pub(crate) fn pay(from: Who, to: Who, amount: u64) -> Step {
@@ -185,7 +190,7 @@ impl Story {
     pub(crate) fn applies(&mut self, slot: u64, steps: Vec<Step>) -> BundleId {
         let id = self.send(slot * 1000 - 500, steps, Answer::Acknowledged);
         self.place(id, slot, None);
-        self.see(slot * 1000 + 100, Seen::Status(id, applied(slot)));
+        self.see(slot * 1000 + 100, Seen::Status(id, applied(id, slot)));
         id
     }
 
@@ -241,7 +246,11 @@ impl Story {
             sealed_at_ms: time_ms(slot * 1000 + 40),
             parent,
             own: root(own.iter().map(|place| place.part.id)),
-            links: vec![SealedLink { group: BUILDER, accepted: root(section.accepted()) }],
+            links: vec![SealedLink {
+                group: BUILDER,
+                number: link_number(slot),
+                accepted: root(section.accepted()),
+            }],
             settled: Hash::default(),
             effects: Hash::default(),
         };

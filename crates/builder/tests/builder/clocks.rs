@@ -4,6 +4,8 @@ use sb_protocol::{BundleId, Name};
 
 use crate::stage::{LEDGERS, Stage};
 
+const AHEAD_MS: u64 = 3 * 3_600_000;
+
 /// Moves the time of some ledgers against the builder's, as fast as a group's time can move. All the
 /// while, a bundle on the last two lands in their next slot.
 fn drift(ledgers: &[Name], step_ms: i64) {
@@ -58,27 +60,71 @@ fn a_new_leader_that_is_behind_its_ledgers_closes_the_open_link_in_time() {
 }
 
 #[test]
-fn a_builder_that_boots_hours_ahead_fails_nothing_that_was_pending_and_renumbers_no_slot() {
+fn a_builder_that_boots_hours_ahead_fails_nothing_that_was_pending() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     let id = stage.save([a, b]).unwrap();
-    stage.jump_ms(3 * 3_600_000);
+    stage.jump_ms(AHEAD_MS);
     stage.replace_builder();
     stage.wait_ms(5000);
     stage.jump_back();
     stage.wait_ms(25_000);
     assert!(stage.has_commit_proof(id));
-    assert_eq!(stage.ledger(a).slot_offsets, (0, 0));
 }
 
 #[test]
-fn a_ledger_that_keeps_raising_its_slot_offset_costs_the_others_no_slot_and_cannot_use_up_the_numbers() {
+fn a_ledger_that_shows_ever_higher_numbers_costs_the_others_no_slot() {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     for bits in 0..64 {
-        stage.ledger(a).slot_offsets.0 = u64::MAX >> (63 - bits);
+        let number = u64::MAX >> (63 - bits);
+        stage.ledger(a).pulse_lie = Box::new(move |pulse| (pulse.slot, pulse.height) = (number, number));
         let id = stage.save([b, c]).unwrap();
         assert!(stage.waits_ms(id) < 1200);
     }
-    assert!((1 << 40..1 << 52).contains(&stage.ledger(b).slot_offsets.1));
+}
+
+#[track_caller]
+fn others_land_in_the_next_slot(stage: &mut Stage) {
+    let id = stage.save([LEDGERS[1], LEDGERS[2]]).unwrap();
+    stage.wait_until(0);
+    let waited_ms = stage.waits_ms(id);
+    assert!(waited_ms < 100, "{waited_ms} ms");
+}
+
+#[test]
+fn a_builder_whose_clock_was_ahead_is_back_within_30_s() {
+    let mut stage = Stage::start();
+    stage.jump_ms(AHEAD_MS);
+    stage.replace_builder();
+    stage.wait_ms(153_000);
+    stage.jump_back();
+    stage.wait_ms(28_000);
+    others_land_in_the_next_slot(&mut stage);
+}
+
+#[test]
+fn a_builder_that_linked_while_all_clocks_were_ahead_is_back_within_30_s() {
+    let mut stage = Stage::start();
+    stage.jump_ms(AHEAD_MS);
+    LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = AHEAD_MS as i64);
+    stage.replace_builder();
+    stage.wait_ms(153_000);
+    others_land_in_the_next_slot(&mut stage);
+    stage.wait_until(500);
+    stage.jump_back();
+    stage.wait_ms(20_000);
+    LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 0);
+    stage.wait_ms(8000);
+    others_land_in_the_next_slot(&mut stage);
+}
+
+#[test]
+fn a_ledger_that_comes_back_from_fifty_years_ahead_is_linked_again() {
+    let ([_, b, _], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(b).ahead_ms = 50 * 365 * 86_400_000;
+    stage.wait_ms(153_000);
+    stage.ledger(b).ahead_ms = 0;
+    stage.wait_ms(4000);
+    others_land_in_the_next_slot(&mut stage);
 }
 
 #[test]

@@ -61,11 +61,24 @@ fn a_record_that_no_step_could_have_written_decides_nothing() {
 #[test]
 fn a_pulse_may_hold_any_numbers() {
     for (number, is_open) in [(0, true), (1 << 63, true), (u64::MAX, true), (u64::MAX, false)] {
-        let open = is_open.then_some(LinkAt { slot: number, group: BUILDER.group });
+        let open = is_open.then_some(LinkAt { height: number, slot: number, group: BUILDER.group, number });
         let mut stage = Stage::start_with(|network| network.retention_s = Some(2));
         stage.ledger(LEDGERS[0]).pulse_lie = Box::new(move |pulse| {
             (pulse.slot, pulse.height, pulse.pending, pulse.time_ms) = (number, number, number, number);
             pulse.open = Vec::from_iter(open);
+        });
+        others_land(&mut stage, 50);
+    }
+}
+
+#[test]
+fn a_base_may_have_any_height() {
+    for height in [0, 1 << 63, u64::MAX] {
+        let mut stage = Stage::start_with(|network| network.retention_s = Some(2));
+        stage.ledger(LEDGERS[0]).lie = Box::new(move |_, response| {
+            if let Response::Base { base, .. } = response {
+                base.height = height;
+            }
         });
         others_land(&mut stage, 50);
     }

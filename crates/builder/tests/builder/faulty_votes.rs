@@ -11,8 +11,8 @@ use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 fn is_a_miss(spoil: fn(&mut Vote, LinkAt)) {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(a).lie = Box::new(move |request, response| {
-        if let (Request::Offer { base, .. }, Response::Vote(vote)) = (request, response) {
-            spoil(vote, LinkAt { slot: base.slot, group: BUILDER.group });
+        if let (Request::Offer { number, base, .. }, Response::Vote(vote)) = (request, response) {
+            spoil(vote, LinkAt::on(base, BUILDER.group, *number));
         }
     });
     let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());
@@ -35,7 +35,9 @@ fn sign_again(vote: &mut Vote, link: LinkAt) {
 #[test]
 fn a_vote_with_a_bad_signature_is_a_miss() {
     is_a_miss(|vote, _| vote.signature.0[5] ^= 1);
+    is_a_miss(|vote, link| sign_again(vote, LinkAt { number: link.number + 1, ..link }));
     is_a_miss(|vote, link| sign_again(vote, LinkAt { slot: link.slot - 1, ..link }));
+    is_a_miss(|vote, link| sign_again(vote, LinkAt { height: link.height - 1, ..link }));
 }
 
 #[test]

@@ -30,8 +30,6 @@ pub(crate) struct Ledger {
     pub(crate) is_full: bool,
     /// How far its time is ahead of the true one.
     pub(crate) ahead_ms: i64,
-    /// The offset of its slot numbers, as its pulses give it, and as it is in the present slot.
-    pub(crate) slot_offsets: (u64, u64),
     /// How far into a slot it votes, at the earliest.
     pub(crate) vote_ms: u64,
     /// How many bundles it has been sent.
@@ -45,6 +43,8 @@ pub(crate) struct Ledger {
     staged: BTreeMap<BundleId, Bundle>,
     /// The last slot whose grace has run out.
     sealed_slot: u64,
+    /// The height of that slot's block.
+    height: u64,
     /// The calls that it is working on, by serial, each with the time at which it came.
     calls: BTreeMap<u64, (u64, Request)>,
 }
@@ -58,7 +58,6 @@ impl Ledger {
             is_held: false,
             is_full: false,
             ahead_ms: 0,
-            slot_offsets: (0, 0),
             vote_ms: 0,
             checked: 0,
             certificates: Vec::new(),
@@ -67,6 +66,8 @@ impl Ledger {
             forgets: 0,
             staged: BTreeMap::new(),
             sealed_slot: 0,
+            // No two ledgers are at one height.
+            height: 1000 * u64::from(group.as_bytes()[0]),
             calls: BTreeMap::new(),
         }
     }
@@ -92,8 +93,8 @@ impl Ledger {
             Message::Ping { mut awaited } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
                 awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
-                let (term, slot_offset) = (self.id.number.into(), self.slot_offsets.0);
-                let mut pulse = Pulse { slot: self.sealed_slot, time_ms, slot_offset, ..Pulse::default() };
+                let (term, height) = (self.id.number.into(), self.height);
+                let mut pulse = Pulse { slot: self.sealed_slot, height, time_ms, ..Pulse::default() };
                 (self.pulse_lie)(&mut pulse);
                 Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, can_serve: true, pulse })
             }
@@ -104,11 +105,9 @@ impl Ledger {
     /// The answers that are due.
     pub(crate) fn advance(&mut self, network: &Network, wall_ms: u64) -> Vec<Message> {
         let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
-        if time_ms.is_multiple_of(network.slot_ms) {
-            self.slot_offsets.1 = self.slot_offsets.0;
-        }
         let sealed_slot = (time_ms - network.timing().overtime_ms) / network.slot_ms;
-        self.sealed_slot = sealed_slot.saturating_add(self.slot_offsets.1);
+        self.height += u64::from(sealed_slot > self.sealed_slot);
+        self.sealed_slot = sealed_slot;
         for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
             match self.respond(network, (came_ms, time_ms), &request) {
                 Some(mut response) => {
@@ -127,8 +126,7 @@ impl Ledger {
         (came_ms, time_ms): (u64, u64),
         request: &Request,
     ) -> Option<Response> {
-        let slot_offset = self.slot_offsets.1;
-        let start_ms = |slot: u64| sb_protocol::slot_start_ms(slot, slot_offset, network.slot_ms);
+        let start_ms = |slot: u64| slot * network.slot_ms;
         let is_sealed = |slot: u64| came_ms >= start_ms(slot) + network.timing().overtime_ms;
         Some(match *request {
             Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
@@ -150,27 +148,25 @@ impl Ledger {
                 Response::Missed
             }
             Request::Read { slot, ref keys, .. } => {
-                Response::Base { base: Base { slot, ..Base::default() }, views: self.views(keys, false) }
+                let height = self.height + u64::from(slot > self.sealed_slot);
+                Response::Base {
+                    base: Base { height, slot, ..Base::default() },
+                    views: self.views(keys, false),
+                }
             }
-            Request::Offer { base, ref parts } if self.is_full => {
+            Request::Offer { number, base, ref parts } if self.is_full => {
                 let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
-                let signer = (network.name, self.id.group, LinkAt { slot: base.slot, group: BUILDER.group });
+                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
                 Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
             }
-            Request::Offer { base, ref parts } => {
+            Request::Offer { number, base, ref parts } => {
                 let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
-                let signer = (network.name, self.id.group, LinkAt { slot: base.slot, group: BUILDER.group });
+                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
                 Response::Vote(Vote::sign(&key(), signer, vetoes, self.shares(parts)))
             }
             Request::Recall(ref ids) => {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
-            }
-            Request::Renumber { slot_offset } => {
-                if slot_offset <= sb_service::Context::<sb_builder::BuilderLeader>::max_slot_offset(time_ms) {
-                    self.slot_offsets.0 = self.slot_offsets.0.max(slot_offset);
-                }
-                Response::Done
             }
             Request::Look { ref keys, patient: false } => {
                 Response::Seen { as_of: AsOf { height: 0, sealed: true }, views: self.views(keys, true) }

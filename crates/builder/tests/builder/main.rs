@@ -6,5 +6,6 @@ mod faulty_ledgers;
 mod faulty_votes;
 mod ledger;
 mod load;
+mod pruning;
 mod stage;
 mod starvation;

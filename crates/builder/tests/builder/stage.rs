@@ -95,10 +95,6 @@ impl Stage {
         self.ledgers.get_mut(&name).unwrap()
     }
 
-    pub(crate) fn true_time_ms(&self) -> u64 {
-        START_MS + self.machine.uptime_ms
-    }
-
     /// Puts the builder's wall clock forward, and no other.
     pub(crate) fn jump_ms(&mut self, ahead_ms: u64) {
         self.machine.wall_ahead_ms += ahead_ms;
@@ -168,16 +164,23 @@ impl Stage {
 
     /// Whether the builder gives a gateway its share of the bundle's receipt, within a slot.
     pub(crate) fn has_commit_proof(&mut self, id: BundleId) -> bool {
+        matches!(self.ask(Request::CommitProof(id)), Some(Response::CommitProof(_)))
+    }
+
+    /// What the builder answers a gateway, if it does within a slot.
+    pub(crate) fn ask(&mut self, request: Request) -> Option<Response> {
         self.serial += 1;
-        let request = Request::CommitProof(id).into();
-        self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request });
-        let is_proof = |sent: &_| matches!(sent, Message::Answer { response: Response::CommitProof(_), .. });
-        (0..1000 / TICK_MS).any(|_| {
+        let asked = self.serial;
+        self.deliver(NodeId::gateway(0), &Message::Call { serial: asked, request: request.into() });
+        (0..1000 / TICK_MS).find_map(|_| {
             self.machine.uptime_ms += TICK_MS;
             self.work();
-            let is_given = self.machine.sent.iter().any(|(_, sent)| is_proof(sent));
+            let answer = self.machine.sent.iter().find_map(|(_, sent)| match sent {
+                Message::Answer { serial, response, .. } if *serial == asked => Some(response.clone()),
+                _ => None,
+            });
             self.exchange();
-            is_given
+            answer
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sb_client::api::{GetBlockBySlot, GetHead, GetReceipt};
+use sb_client::api::{GetBlock, GetHead, GetHeader, GetReceipt};
 use sb_node::Switches;
 use sb_protocol::Status;
 
@@ -15,7 +15,8 @@ async fn a_ledger_that_booted_hours_ahead_comes_back_by_itself_and_lands_bundles
     let running = Running::start(3).await;
     let Running { local, client, .. } = &running;
     let earlier = alice().sign(payment(&alice(), 1));
-    let first_slot = running.land(earlier.clone()).await;
+    let height = running.land(earlier.clone()).await;
+    let first_slot = client.call(GetHeader { ledger: MONEY, height }).await.unwrap().header.slot;
 
     let wrong: Vec<_> = local.nodes().filter(|id| id.group == MONEY && id.number < 2).collect();
     for &id in &wrong {
@@ -37,12 +38,13 @@ async fn a_ledger_that_booted_hours_ahead_comes_back_by_itself_and_lands_bundles
 
     // It waits at the builder until the ledger's time is back.
     let report = at_last(client.send_and_wait(bob().sign(purchase(&bob(), 1)))).await.unwrap();
-    let Status::Applied { slot } = report.status else { panic!("it ended as {:?}", report.status) };
+    let Status::Applied { at: link } = report.status else { panic!("it ended as {:?}", report.status) };
     let receipt = client.call(GetReceipt { id: report.id }).await.unwrap();
-    assert!(receipt.parts.iter().all(|part| part.block.header.slot == slot));
-    let block = client.call(GetBlockBySlot { ledger: TICKETS, slot }).await.unwrap();
+    let [money, tickets] = [0, 1].map(|place| &receipt.parts[place].block.header);
+    assert_eq!((money.slot, money.links[0].number, tickets.links[0].number), (tickets.slot, link, link));
+    let block = client.call(GetBlock { ledger: TICKETS, height: tickets.height }).await.unwrap();
     assert_eq!(block.linked[0].accepted(), [report.id]);
 
-    assert!(running.land(alice().sign(payment(&alice(), 1))).await >= slot);
-    assert_eq!(running.land(earlier).await, first_slot);
+    assert!(running.land(alice().sign(payment(&alice(), 1))).await >= money.height);
+    assert_eq!(running.land(earlier).await, height);
 }

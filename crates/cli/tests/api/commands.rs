@@ -45,10 +45,12 @@ async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
     assert_eq!(succeed(&running, &["status", id]), report);
     assert_eq!(succeed(&running, &["balance", "payments-0", &carol])["value"], 80);
     assert_eq!(succeed(&running, &["balance", "ticketing-0", &carol, "final"])["value"], 1);
-    let block = succeed(&running, &["block", "ticketing-0", "--slot", &report["slot"].to_string()]);
-    assert_eq!(block["linked"][0]["committed"][0]["id"], id);
 
     let mut receipt = succeed(&running, &["receipt", id]);
+    let header = &receipt["parts"][1]["block"]["header"];
+    assert_eq!(header["links"][0]["number"].as_u64(), Some(report["link"].as_u64().unwrap()));
+    let block = succeed(&running, &["block", "ticketing-0", &header["height"].to_string()]);
+    assert_eq!(block["linked"][0]["committed"][0]["id"], id);
     for node in running.local.nodes() {
         running.local.kill(node).await;
     }

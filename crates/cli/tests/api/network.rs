@@ -54,11 +54,11 @@ impl Running {
         Connection::open(&self.local.gateway_urls()[gateway]).await.unwrap()
     }
 
-    /// Returns the slot in which it was applied.
+    /// Returns the height of a single's block, or the number of any other bundle's link.
     pub(crate) async fn land(&self, signed: SignedBundle) -> u64 {
         let status = self.client.send_and_wait(signed).await.unwrap().status;
-        let Status::Applied { slot } = status else { panic!("it ended as {status:?}") };
-        slot
+        let Status::Applied { at } = status else { panic!("it ended as {status:?}") };
+        at
     }
 }
 

@@ -47,24 +47,25 @@ async fn a_purchase_shows_in_both_chains_with_a_certificate_and_a_receipt() {
     let signed = alice().sign(purchase(&alice(), 1));
     let id = signed.bundle.id(&network).unwrap();
     assert_eq!(client.call(GetReceipt { id }).await, Err(ApiError::NotFound));
-    let slot = running.land(signed).await;
+    let link = running.land(signed).await;
 
     for ledger in [MONEY, TICKETS] {
-        let block = client.call(GetBlockBySlot { ledger, slot }).await.unwrap();
-        let height = block.seal.header.height;
+        let Ok(PartStatus::Included { height }) = client.call(GetPart { ledger, id }).await else {
+            panic!("{ledger} lacks its part");
+        };
+        let block = client.call(GetBlock { ledger, height }).await.unwrap();
+        assert_eq!((block.seal.header.height, block.seal.header.links[0].number), (height, link));
         assert_eq!(block.linked[0].committed[0].id, id);
-        assert_eq!(client.call(GetBlock { ledger, height }).await.unwrap(), block);
         assert_eq!(client.call(GetEncodedBlock { ledger, height }).await.unwrap().decode().unwrap(), block);
         assert_eq!(client.call(GetHeader { ledger, height }).await.unwrap(), block.seal);
         assert!(client.call(GetHead { ledger }).await.unwrap().height >= height);
         assert_eq!(client.call(GetBlock { ledger, height: u64::MAX }).await, Err(ApiError::NotFound));
-        assert_eq!(client.call(GetPart { ledger, id }).await, Ok(PartStatus::Included { slot }));
         let certificate =
-            client.call(GetCertificate { group: block.linked[0].group, slot, ledger }).await.unwrap();
+            client.call(GetCertificate { group: block.linked[0].group, link, ledger }).await.unwrap();
         assert_eq!(certificate.parts, [(id, Decision::Committed)]);
         assert!(certificate.verify(&network).is_some());
         let settled = client
-            .call(GetSettledCertificate { group: certificate.link.group, slot, ledger, disowned: false })
+            .call(GetSettledCertificate { group: certificate.link.group, height, ledger, disowned: false })
             .await;
         assert_eq!(settled, Ok(Certificate { votes: Vec::new(), ..certificate }));
     }

@@ -1,9 +1,10 @@
 //! Following one bundle through the nodes' logs, as `docs/operations.md` says that one can.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use sb_client::api::GetPart;
 use sb_node::HostFolder;
-use sb_protocol::{BundleId, Name, Status};
+use sb_protocol::{BundleId, Name, PartStatus, Status};
 use serde_json::Value;
 
 use crate::fleet::Fleet;
@@ -31,7 +32,13 @@ async fn a_bundle_is_followed_by_its_id_from_saved_to_settled() {
     fleet.all_is_well().await;
     let bundle = transaction(fleet.file().network.name, PAYMENTS, true);
     let report = fleet.client().send_and_wait(bundle).await.unwrap();
-    let Status::Applied { slot } = report.status else { panic!("it ended as {report:?}") };
+    let Status::Applied { at: link } = report.status else { panic!("it ended as {report:?}") };
+    let mut heights = BTreeMap::new();
+    for ledger in [PAYMENTS, TICKETING] {
+        let part = fleet.client().call(GetPart { ledger, id: report.id }).await;
+        let Ok(PartStatus::Included { height }) = part else { panic!("{ledger} says {part:?}") };
+        heights.insert(ledger, height);
+    }
 
     // Who logs each step, and about which ledger. An earlier link may have left it void.
     let mut expected = BTreeSet::from([(BUILDER, "saved", None), (BUILDER, "final", None)]);
@@ -42,13 +49,14 @@ async fn a_bundle_is_followed_by_its_id_from_saved_to_settled() {
             (ledger, "settled", None),
         ]);
     }
-    eventually("every step is logged, with the slot in which it landed", async || {
+    eventually("every step is logged, with the link or the block in which it landed", async || {
         let trail = trail(&fleet, report.id);
         let is_logged = |&(group, step, ledger): &(Name, &str, Option<Name>)| {
             trail.iter().any(|(by, line)| {
                 (*by, &line["target"], &line["message"]) == (group, &"bundle".into(), &step.into())
                     && ledger.is_none_or(|ledger| line["ledger"] == ledger.as_str())
-                    && (line["slot"] == slot || !matches!(step, "offered" | "settled"))
+                    && (step != "offered" || line["link"] == link)
+                    && (step != "settled" || line["link.height"] == heights[&group])
             })
         };
         expected.iter().all(is_logged).then_some(())

@@ -104,7 +104,7 @@ pub(crate) fn bundles(round: u8) -> Vec<Bundle> {
 
 /// The calls of one round: new bundles, and questions about those of an earlier round.
 pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
-    let (network, account, slot) = (network(1), wallet().address(), START_S + u32::from(round));
+    let (network, account) = (network(1), wallet().address());
     let mut signed: Vec<_> = bundles(round).into_iter().map(|bundle| wallet().sign(bundle)).collect();
     let ids: Vec<_> = bundles(round.saturating_sub(2)).iter().map(|bundle| bundle.id(&network)).collect();
     let (id, last) = (ids[2], signed.remove(4));
@@ -135,9 +135,11 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ("sb_getTraffic", json!({})),
         ("sb_getBlock", json!({ "ledger": PAYMENTS, "height": 2 })),
         ("sb_getEncodedBlock", json!({ "ledger": PAYMENTS, "height": 2 })),
-        ("sb_getBlockBySlot", json!({ "ledger": TICKETING, "slot": slot })),
-        ("sb_getCertificate", json!({ "group": BUILDER, "slot": slot - 1, "ledger": PAYMENTS })),
-        ("sb_getSettledCertificate", json!({ "group": BUILDER, "slot": slot - 1, "ledger": PAYMENTS })),
+        (
+            "sb_getCertificate",
+            json!({ "group": BUILDER, "link": round.saturating_sub(1), "ledger": PAYMENTS }),
+        ),
+        ("sb_getSettledCertificate", json!({ "group": BUILDER, "height": round, "ledger": PAYMENTS })),
         ("sb_getReceipt", json!({ "id": id })),
         ("sb_getNetwork", json!({})),
         ("sb_getHealth", json!({})),

@@ -91,6 +91,9 @@ fn messages_between_roles() {
 #[test]
 fn results_for_clients() {
     let (codecs, (_, results)) = (Codecs::all(), sample_run());
+    for method in ["sb_getCertificate", "sb_getSettledCertificate"] {
+        assert!(results.iter().any(|(answered, _)| *answered == method), "{method} needs a sample result");
+    }
     fuzzer::inputs(|fuzzer| {
         let (method, result) = fuzzer.pick(&results);
         (codecs.0[method].parse_reply)(&fuzzer.json(result))

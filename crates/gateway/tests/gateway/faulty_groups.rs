@@ -80,7 +80,8 @@ fn a_height_that_no_chain_has_is_not_passed_on() {
 fn a_builder_cannot_have_a_gateway_flood_a_ledger_for_one_receipt() {
     let mut stage = Stage::new();
     let (receipt, asked) = (stage.call(GetReceipt { id: id_of(&purchase(1)) }), stage.asked(BUILDER));
-    let (link, proof) = (LinkAt { slot: 1, group: BUILDER }, Proof::new([Hash::default()], 0));
+    let (link, proof) =
+        (LinkAt { height: 1, slot: 1, group: BUILDER, number: 1 }, Proof::new([Hash::default()], 0));
     let commit = CommitProof { link, proof, void: Hash::default(), signature: Default::default() };
     stage.respond(&asked, Response::CommitProof((vec![MONEY; 5000], commit).into()));
     assert_eq!(stage.all_asked(MONEY).len(), 0);

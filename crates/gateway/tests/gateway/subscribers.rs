@@ -121,7 +121,7 @@ fn a_shared_read_takes_the_earliest_turn_of_those_who_ask_for_it() {
         stage.call(wanted.clone());
     }
     blocks[..2].iter().for_each(|asked| stage.respond(asked, Response::Trouble(Trouble::Pruned)));
-    let is_wanted = |asked: &Asked| matches!(asked.request, Request::Block(BlockAt::Height(SEALED)));
+    let is_wanted = |asked: &Asked| matches!(asked.request, Request::Block(SEALED));
     assert!(stage.all_asked(MONEY).iter().any(is_wanted));
 }
 

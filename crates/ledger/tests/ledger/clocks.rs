@@ -40,6 +40,32 @@ fn a_ledger_that_boots_on_a_wrong_clock_is_back_within_30_s_of_its_correction() 
 }
 
 #[test]
+fn blocks_are_between_half_a_slot_and_one_and_a_half_apart_through_a_step_back() {
+    // Each whole step is tried at ten points of the slot.
+    let steps_ms = [9000, 3 * HOUR_MS].into_iter().flat_map(|step_ms| (step_ms..step_ms + 1000).step_by(100));
+    for (step_ms, builder_pings) in steps_ms.flat_map(|step_ms| [(step_ms, false), (step_ms, true)]) {
+        let mut net = Net::start();
+        net.builder_pings = builder_pings;
+        net.wait_ms(3000);
+        net.node(CASH).move_clock(-step_ms);
+
+        let (mut cuts_ms, mut slots, end_ms) = (vec![0], Vec::new(), 35_000);
+        for now_ms in (10..=end_ms).step_by(10) {
+            let height = net.last_cut(CASH);
+            net.wait_ms(10);
+            if net.last_cut(CASH) > height {
+                cuts_ms.push(now_ms);
+                slots.push(net.chain(CASH).tip().unwrap().header.slot);
+            }
+        }
+        assert!(!slots.is_sorted(), "a step of {step_ms} ms brings slots back");
+        let gaps_ms: Vec<_> = cuts_ms.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        assert!(gaps_ms.iter().all(|gap_ms| (500..=1500).contains(gap_ms)), "{step_ms} ms: {gaps_ms:?}");
+        assert!(cuts_ms.last() >= Some(&(end_ms - 1500)), "{step_ms} ms: {cuts_ms:?}");
+    }
+}
+
+#[test]
 fn a_clock_that_is_ahead_by_more_than_the_retention_prunes_nothing() {
     let mut net = Net::start();
     let single = payment(&mut net, 0);
@@ -103,7 +129,8 @@ fn a_ledger_that_was_off_for_a_week_serves_at_once_and_prunes_in_the_end() {
     net.next_slot();
     let single = payment(&mut net, WEEK_MS);
     let status = lands_at_the_next_cut(&mut net, &single);
-    assert_eq!(status, Status::Applied { at: net.slot() + WEEK_MS as u64 / 1000 });
+    let cut = net.chain(CASH).base().unwrap();
+    assert_eq!((status, cut.slot), (Status::Applied { at: cut.height }, net.slot() + WEEK_MS as u64 / 1000));
 
     net.wait_ms(20_000);
     assert!(matches!(net.status(&left_pending), Status::Failed(it) if it.reason == Reason::Expired));

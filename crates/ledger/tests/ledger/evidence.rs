@@ -15,7 +15,8 @@ fn disowned(net: &mut Net, ledger: Name, link: LinkAt) -> Result<Certificate, Tr
 }
 
 fn ask_for(net: &mut Net, ledger: Name, link: LinkAt, disowned: bool) -> Result<Certificate, Trouble> {
-    match net.ask(gateway(), ledger, Request::SettledCertificate { link, disowned }) {
+    let LinkAt { height, group, .. } = link;
+    match net.ask(gateway(), ledger, Request::SettledCertificate { height, group, disowned }) {
         Response::Certificate(certificate) => Ok(*certificate),
         Response::Trouble(trouble) => Err(trouble),
         other => panic!("{other:?}"),
@@ -34,12 +35,12 @@ fn two_ledgers_can_prove_that_a_builder_decided_a_bundle_both_ways() {
     assert_eq!(net.owns(&BOB), (100, 1), "the second bundle is half applied");
 
     net.restart(CASH);
-    let [cash, tickets] = [CASH, TICKETS].map(|ledger| shown(&mut net, ledger, link.id).unwrap());
+    let [cash, tickets] = [CASH, TICKETS].map(|ledger| shown(&mut net, ledger, link.at(ledger)).unwrap());
     assert_eq!(cash.contradiction(&tickets, &net.network), Some(second.id));
     assert_eq!(tickets.contradiction(&cash, &net.network), Some(second.id));
 
     net.wait_ms(2000 * u64::from(RETENTION_S));
-    assert_eq!(shown(&mut net, CASH, link.id), Err(Trouble::Pruned));
+    assert_eq!(shown(&mut net, CASH, link.at(CASH)), Err(Trouble::Pruned));
 }
 
 #[test]
@@ -48,19 +49,19 @@ fn a_builder_cannot_hide_the_proof_by_leaving_a_part_open_or_by_taking_its_word_
         let mut net = Net::start();
         let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
         let link = net.link(&[&first, &second]);
-        assert_eq!(shown(&mut net, CASH, link.id), Err(Trouble::InDoubt));
+        assert_eq!(shown(&mut net, CASH, link.at(CASH)), Err(Trouble::InDoubt));
         assert_eq!(net.settle(CASH, link.certificate(CASH, &[Void, Open])), Ok(()));
         assert_eq!(net.settle(TICKETS, link.certificate(TICKETS, &[Committed, Committed])), Ok(()));
-        let tickets = shown(&mut net, TICKETS, link.id).unwrap();
+        let tickets = shown(&mut net, TICKETS, link.at(TICKETS)).unwrap();
 
         assert_eq!(
-            shown(&mut net, CASH, link.id).unwrap().contradiction(&tickets, &net.network),
+            shown(&mut net, CASH, link.at(CASH)).unwrap().contradiction(&tickets, &net.network),
             Some(first.id)
         );
         assert_eq!(net.settle(CASH, link.certificate(CASH, &later)), Ok(()));
         net.restart(CASH);
         assert_eq!(
-            disowned(&mut net, CASH, link.id).unwrap().contradiction(&tickets, &net.network),
+            disowned(&mut net, CASH, link.at(CASH)).unwrap().contradiction(&tickets, &net.network),
             Some(first.id)
         );
         assert_eq!(net.owns(&ALICE), (100, 1), "the first decision stands");
@@ -75,16 +76,20 @@ fn a_builder_that_takes_its_word_back_undoes_nothing_and_both_its_words_are_kept
             let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
             let link = net.link(&[&first, &second]);
             net.decide(&link, &[first_word, Open]);
-            let instalment = shown(&mut net, CASH, link.id).unwrap();
+            let instalment = shown(&mut net, CASH, link.at(CASH)).unwrap();
             for ledger in [CASH, TICKETS] {
-                let last = later.map_or(lost(link.id, ledger), |it| link.certificate(ledger, &[it, Void]));
+                let last =
+                    later.map_or(lost(link.at(ledger), ledger), |it| link.certificate(ledger, &[it, Void]));
                 assert_eq!(net.settle(ledger, last.clone()), Ok(()));
                 net.restart(ledger);
-                assert_eq!(shown(&mut net, ledger, link.id), Ok(Certificate { votes: Vec::new(), ..last }));
+                assert_eq!(
+                    shown(&mut net, ledger, link.at(ledger)),
+                    Ok(Certificate { votes: Vec::new(), ..last })
+                );
             }
             assert_eq!((net.owns(&ALICE).0, net.owns(&BOB)), (balance, (100, 0)));
             let kept = if later == Some(first_word) { Err(Trouble::NotFound) } else { Ok(instalment) };
-            assert_eq!(disowned(&mut net, CASH, link.id), kept);
+            assert_eq!(disowned(&mut net, CASH, link.at(CASH)), kept);
         }
     }
 }
@@ -109,7 +114,7 @@ fn a_builder_can_take_its_word_back_only_once_and_commits_nothing_by_it_without_
     net.decide(&link, &[Committed, Void, Committed]);
     assert_eq!((net.owns(&ALICE), net.owns(&BOB)), ((70, 1), (70, 1)));
     let (last, earlier) =
-        (shown(&mut net, CASH, link.id).unwrap(), disowned(&mut net, CASH, link.id).unwrap());
+        (shown(&mut net, CASH, link.at(CASH)).unwrap(), disowned(&mut net, CASH, link.at(CASH)).unwrap());
     assert_eq!(last.contradiction(&earlier, &net.network), Some(sales[0].id));
 }
 
@@ -120,11 +125,12 @@ fn an_honest_builder_cannot_be_framed() {
     let void = net.link(&[&sale]);
     net.decide(&void, &[Void]);
     let landed = net.land(&sale);
-    let [void, cash, tickets] = [(CASH, void.id), (CASH, landed.id), (TICKETS, landed.id)]
-        .map(|(ledger, link)| shown(&mut net, ledger, link).unwrap());
-    assert_eq!(shown(&mut net, POINTS, landed.id), Err(Trouble::NotFound));
+    let [void, cash, tickets] =
+        [(CASH, void.at(CASH)), (CASH, landed.at(CASH)), (TICKETS, landed.at(TICKETS))]
+            .map(|(ledger, link)| shown(&mut net, ledger, link).unwrap());
+    assert_eq!(shown(&mut net, POINTS, landed.at(CASH)), Err(Trouble::NotFound));
 
-    let redated = Certificate { link: landed.id, ..void.clone() };
+    let redated = Certificate { link: landed.at(CASH), ..void.clone() };
     let altered = Certificate { parts: void.parts.clone(), ..cash.clone() };
     for other in [cash, void, redated, altered] {
         assert!(tickets.verify(&net.network).is_some());
@@ -143,10 +149,10 @@ fn a_builder_that_commits_on_one_ledger_and_tells_another_that_the_link_is_lost_
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
     let link = net.link(&[&sale]);
     assert_eq!(net.settle(TICKETS, link.certificate(TICKETS, &[Committed])), Ok(()));
-    assert_eq!(net.settle(CASH, lost(link.id, CASH)), Ok(()));
+    assert_eq!(net.settle(CASH, lost(link.at(CASH), CASH)), Ok(()));
     assert_eq!(net.owns(&ALICE), (100, 1));
 
     net.restart(CASH);
-    assert_eq!(shown(&mut net, CASH, link.id), Ok(lost(link.id, CASH)));
-    assert!(shown(&mut net, TICKETS, link.id).unwrap().ids(Committed).eq([&sale.id]));
+    assert_eq!(shown(&mut net, CASH, link.at(CASH)), Ok(lost(link.at(CASH), CASH)));
+    assert!(shown(&mut net, TICKETS, link.at(TICKETS)).unwrap().ids(Committed).eq([&sale.id]));
 }

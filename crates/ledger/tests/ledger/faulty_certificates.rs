@@ -11,6 +11,13 @@ use crate::{
     net::Net,
 };
 
+/// Each makes a link differ in one of its numbers.
+const EARLIER: [fn(LinkAt) -> LinkAt; 3] = [
+    |it| LinkAt { number: it.number - 1, ..it },
+    |it| LinkAt { slot: it.slot - 1, ..it },
+    |it| LinkAt { height: it.height - 1, ..it },
+];
+
 /// Alice's checkout is open on both its ledgers. The payments ledger is sent what `forge` makes of
 /// its honest certificate, which must be rejected and change nothing. Then the honest one lands.
 #[track_caller]
@@ -34,25 +41,31 @@ fn is_rejected(forge: impl FnOnce(Certificate, &Link) -> Certificate) {
 fn revoted(honest: Certificate, signer: Name, context: (Name, Name, LinkAt), id: BundleId) -> Certificate {
     let vote =
         Vote::sign(&key_of(signer), context, Vec::new(), vec![Share { peer: CASH, accepted: root([id]) }]);
-    Certificate { votes: vec![vote.for_peer(&vote.tree(), TICKETS, CASH, vec![0]).unwrap()], ..honest }
+    let voter = (TICKETS, honest.votes[0].height);
+    Certificate { votes: vec![vote.for_peer(&vote.tree(), voter, CASH, vec![0]).unwrap()], ..honest }
 }
 
 #[test]
 fn a_vote_counts_only_from_its_own_key_for_its_own_network_link_and_bundle() {
     let id = |link: &Link| link.candidates[&CASH].parts[0];
     let (elsewhere, other_id) = (Name::new("elsewhere"), BundleId([9; 32]));
-    let (earlier, rival) =
-        (|it: LinkAt| LinkAt { slot: it.slot - 1, ..it }, |it| LinkAt { group: RIVAL.group, ..it });
+    let rival = |it| LinkAt { group: RIVAL.group, ..it };
     is_rejected(|honest, link| {
         // The control: made with all the right things, it is the ticketing ledger's very vote.
-        assert_eq!(revoted(honest.clone(), TICKETS, (NETWORK, TICKETS, link.id), id(link)), honest);
-        revoted(honest, BUILDER.group, (NETWORK, TICKETS, link.id), id(link))
+        assert_eq!(revoted(honest.clone(), TICKETS, (NETWORK, TICKETS, link.at(TICKETS)), id(link)), honest);
+        revoted(honest, BUILDER.group, (NETWORK, TICKETS, link.at(TICKETS)), id(link))
     });
-    is_rejected(|honest, link| revoted(honest, POINTS, (NETWORK, POINTS, link.id), id(link)));
-    is_rejected(|honest, link| revoted(honest, TICKETS, (elsewhere, TICKETS, link.id), id(link)));
-    is_rejected(|honest, link| revoted(honest, TICKETS, (NETWORK, TICKETS, earlier(link.id)), id(link)));
-    is_rejected(|honest, link| revoted(honest, TICKETS, (NETWORK, TICKETS, rival(link.id)), id(link)));
-    is_rejected(|honest, link| revoted(honest, TICKETS, (NETWORK, TICKETS, link.id), other_id));
+    is_rejected(|honest, link| revoted(honest, POINTS, (NETWORK, POINTS, link.at(TICKETS)), id(link)));
+    is_rejected(|honest, link| revoted(honest, TICKETS, (elsewhere, TICKETS, link.at(TICKETS)), id(link)));
+    for earlier in EARLIER {
+        is_rejected(|honest, link| {
+            revoted(honest, TICKETS, (NETWORK, TICKETS, earlier(link.at(TICKETS))), id(link))
+        });
+    }
+    is_rejected(|honest, link| {
+        revoted(honest, TICKETS, (NETWORK, TICKETS, rival(link.at(TICKETS))), id(link))
+    });
+    is_rejected(|honest, link| revoted(honest, TICKETS, (NETWORK, TICKETS, link.at(TICKETS)), other_id));
 }
 
 #[test]
@@ -69,12 +82,39 @@ fn a_certificate_counts_only_from_its_own_group_for_its_own_network_link_and_led
         signature: sign(BUILDER.group, honest.digest(Name::new("elsewhere"))),
         ..honest
     });
-    is_rejected(|honest, link| {
-        let earlier = Certificate { link: LinkAt { slot: link.id.slot - 1, ..link.id }, ..honest.clone() };
-        Certificate { signature: signed(earlier).signature, ..honest }
-    });
-    is_rejected(|_, link| link.certificate(TICKETS, &[Void]));
-    is_rejected(|_, link| Certificate { ledger: CASH, ..link.certificate(TICKETS, &[Void]) });
+    for earlier in EARLIER {
+        is_rejected(|honest, _| {
+            let earlier = Certificate { link: earlier(honest.link), ..honest.clone() };
+            Certificate { signature: signed(earlier).signature, ..honest }
+        });
+    }
+    // The ticketing ledger's, as it would be if the two were at one height.
+    let theirs = |link: &Link| {
+        signed(Certificate { link: link.at(CASH), votes: Vec::new(), ..link.certificate(TICKETS, &[Void]) })
+    };
+    is_rejected(|_, link| theirs(link));
+    is_rejected(|_, link| Certificate { ledger: CASH, ..theirs(link) });
+}
+
+#[test]
+fn a_well_signed_certificate_on_another_number_slot_or_height_settles_nothing() {
+    for earlier in EARLIER {
+        let mut net = Net::start();
+        let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+        let link = net.link(&[&sale]);
+        let (before, other) = (net.picture(), earlier(link.at(CASH)));
+
+        let decided = |decision| signed(Certificate { link: other, ..link.certificate(CASH, &[decision]) });
+        let unvoted = Certificate { votes: Vec::new(), ..decided(Void) };
+        let lost = Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), other, CASH);
+        for certificate in [decided(Committed), unvoted, lost] {
+            assert_eq!(net.settle(CASH, certificate), Ok(()), "that link has nothing open");
+            assert_eq!(net.picture(), before);
+        }
+
+        net.decide(&link, &[Committed]);
+        assert_eq!(net.owns(&ALICE), (70, 1));
+    }
 }
 
 #[test]
@@ -137,7 +177,7 @@ fn a_vote_on_a_void_link_does_not_count_when_the_bundle_is_linked_again() {
     let replayed = first.certificate(TICKETS, &[Committed]);
     assert_eq!(net.settle(TICKETS, replayed.clone()), Ok(()), "that link has nothing open");
     assert_eq!(
-        net.settle(TICKETS, signed(Certificate { link: second.id, ..replayed })),
+        net.settle(TICKETS, signed(Certificate { link: second.at(TICKETS), ..replayed })),
         Err(Trouble::Rejected)
     );
     assert_eq!(net.picture(), before);

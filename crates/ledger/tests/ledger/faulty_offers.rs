@@ -169,7 +169,7 @@ fn a_bundle_of_another_group() {
     net.ask(BUILDER, CASH, Request::Stage { bundles: Vec::new(), forget: vec![theirs.id] });
     net.next_slot();
     let base = net.base(CASH);
-    let response = net.ask(RIVAL, CASH, Request::Offer { base, parts: vec![theirs.id] });
+    let response = net.ask(RIVAL, CASH, Request::Offer { number: 1, base, parts: vec![theirs.id] });
     assert!(matches!(response, Response::Vote(vote) if vote.vetoes.is_empty()));
 }
 
@@ -206,8 +206,8 @@ fn a_single() {
     let single = net.sign(&ALICE, pay(&ALICE, 10));
     is_not_kept(&mut net, &single.to_signed());
     net.save(&single).unwrap();
-    let slot = net.next_slot();
-    assert_eq!((net.status(&single), net.owns(&ALICE)), (Status::Applied { slot }, (90, 0)));
+    let at = net.next_block();
+    assert_eq!((net.status(&single), net.owns(&ALICE)), (Status::Applied { at }, (90, 0)));
 }
 
 #[test]
@@ -227,8 +227,10 @@ fn a_base_that_is_not_the_ledgers_own() {
     let slot = net.next_slot();
     let (own, another_ledgers) = (net.base(CASH), net.base(TICKETS));
 
-    let forged = Base { slot, digest: Hash([9; 32]) };
-    for base in [stale, Base { slot, ..stale }, Base { slot: slot + 1, ..own }, another_ledgers, forged] {
+    let forged = Base { digest: Hash([9; 32]), ..own };
+    let [redated, foreign] = [stale, another_ledgers].map(|it| Base { digest: it.digest, ..own });
+    let (later, higher) = (Base { slot: slot + 1, ..own }, Base { height: own.height + 1, ..own });
+    for base in [stale, redated, later, higher, another_ledgers, foreign, forged] {
         assert_eq!(net.offer(CASH, base, &[sale.id]), None, "{base:?}");
     }
     net.next_slot();
@@ -254,6 +256,23 @@ fn an_offer_replayed_or_changed_after_its_seal() {
 }
 
 #[test]
+fn another_link_on_a_base_that_has_one_gets_no_vote() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.stage_everywhere(&sale);
+    net.next_slot();
+    let base = net.base(CASH);
+    // The ledger waits for the rival's offer, so the second link comes before the seal and then after it.
+    net.ask(RIVAL, CASH, Request::Read { slot: base.slot, keys: Vec::new(), extra_ms: 0 });
+    let offer = |number| Request::Offer { number, base, parts: vec![sale.id] };
+    let [first, second] = [1, 2].map(|number| net.send(BUILDER, CASH, offer(number)));
+    assert!(net.answer(first).is_none());
+    assert!(matches!(net.await_answer(first), Response::Vote(_)));
+    assert!(matches!(net.await_answer(second), Response::Missed));
+    assert!(matches!(net.ask(BUILDER, CASH, offer(2)), Response::Missed));
+}
+
+#[test]
 fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
@@ -262,7 +281,7 @@ fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let requests = [
         Request::Stage { bundles: vec![sale.to_signed()], forget: vec![sale.id] },
         Request::Read { slot, keys: Vec::new(), extra_ms: 0 },
-        Request::Offer { base: net.base(CASH), parts: vec![sale.id] },
+        Request::Offer { number: 1, base: net.base(CASH), parts: vec![sale.id] },
         Request::Pass { slot },
     ];
     for poser in [gateway(), NodeId { group: TICKETS, number: 0 }] {
@@ -285,6 +304,6 @@ fn one_groups_failing_parts_do_not_take_all_the_room_from_the_group_after_it() {
     // The rival comes first in odd slots.
     while net.next_slot().is_multiple_of(2) {}
     let (base, parts) = (net.base(CASH), vec![unfunded.id; Request::MAX_LINK_WEIGHT / CHECKOUT_WEIGHT]);
-    net.send(RIVAL, CASH, Request::Offer { base, parts });
+    net.send(RIVAL, CASH, Request::Offer { number: 1, base, parts });
     assert_eq!(net.offer(CASH, base, &[sale.id]).unwrap().vetoes, []);
 }

@@ -6,7 +6,7 @@ use sb_service::{Request, Response, Trouble};
 
 use crate::{cast::*, net::Net};
 
-const FIRST: BlockAt = 1;
+const FIRST: u64 = 1;
 
 #[test]
 fn one_gateways_reads_of_the_history_neither_refuse_nor_hold_up_anothers() {

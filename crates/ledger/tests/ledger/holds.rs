@@ -38,9 +38,9 @@ fn range_in(response: Option<Response>) -> Option<(u64, u64)> {
 fn a_single_fails_as_held_only_if_the_open_part_decides_it() {
     let (mut net, _, link) = with_open_part();
     let singles = [101, 41, 40].map(|amount| alice_pays(&mut net, amount));
-    let slot = net.next_slot();
+    let at = net.next_block();
     let statuses = singles.map(|single| net.status(&single));
-    assert_eq!(statuses, [failed(Reason::InsufficientFunds), failed(Reason::Held), Status::Applied { slot }]);
+    assert_eq!(statuses, [failed(Reason::InsufficientFunds), failed(Reason::Held), Status::Applied { at }]);
     net.decide(&link, &[Committed]);
     assert_eq!(net.owns(&ALICE), (0, 2));
 }
@@ -55,9 +55,9 @@ fn a_single_that_has_time_waits_one_slot_for_the_certificate() {
         assert!(matches!(net.status(&single), Status::Pending(_)));
 
         net.decide(&link, &[decision]);
-        let slot = net.next_slot();
+        let at = net.next_block();
         let expected = match decision {
-            Void => Status::Applied { slot },
+            Void => Status::Applied { at },
             Committed => failed(Reason::InsufficientFunds),
             Open => failed(Reason::Held),
         };
@@ -69,21 +69,21 @@ fn a_single_that_has_time_waits_one_slot_for_the_certificate() {
 fn what_an_open_part_touches_is_in_doubt_and_nothing_else_is() {
     let (mut net, sale, link) = with_open_part();
     assert_eq!(net.part(CASH, &sale), Err(Trouble::InDoubt));
-    assert_eq!(net.block(CASH, BlockAt::Slot(link.id.slot)), Err(Trouble::InDoubt));
+    assert_eq!(net.block(CASH, link.at(CASH).height), Err(Trouble::InDoubt));
     let proof = net.ask(gateway(), CASH, Request::PartProof(sale.id));
     assert!(matches!(proof, Response::Trouble(Trouble::InDoubt)));
     assert_eq!(range_in(Some(net.ask(gateway(), CASH, balance(&ALICE)))), Some((40, 100)));
 
     let asked = net.send(gateway(), CASH, balance(&BOB));
     assert_eq!(range_in(net.answer(asked)), Some((100, 100)), "at once");
-    assert!(net.block(CASH, BlockAt::Slot(link.id.slot + 1)).is_ok());
+    assert!(net.block(CASH, link.at(CASH).height + 1).is_ok());
 }
 
 #[test]
 fn a_reader_who_saw_one_half_never_sees_the_other_absent() {
     let (mut net, sale, link) = with_open_part();
     net.settle(TICKETS, link.certificate(TICKETS, &[Committed])).unwrap();
-    assert_eq!(net.part(TICKETS, &sale), Ok(PartStatus::Included { slot: link.id.slot }));
+    assert_eq!(net.part(TICKETS, &sale), Ok(PartStatus::Included { height: link.at(TICKETS).height }));
     assert_eq!(net.part(CASH, &sale), Err(Trouble::InDoubt));
 }
 
@@ -107,7 +107,7 @@ fn an_instalment_frees_its_own_parts_and_the_block_waits_for_the_last() {
     let mut net = Net::start();
     let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
     let link = net.link(&[&first, &second]);
-    let at = BlockAt::Slot(link.id.slot);
+    let at = link.at(CASH).height;
 
     net.decide(&link, &[Open, Committed]);
     assert_eq!(net.owns(&BOB), (70, 1));

@@ -12,7 +12,6 @@ use crate::{cast::*, net::Net};
 
 /// A link that its ledgers have voted on.
 pub(crate) struct Link {
-    pub(crate) id: LinkAt,
     pub(crate) candidates: BTreeMap<Name, Candidate>,
 }
 
@@ -22,7 +21,18 @@ pub(crate) struct Candidate {
     pub(crate) vote: Vote,
 }
 
+/// What [`BUILDER`] numbers its link on `base`. It is like neither the slot nor any height.
+pub(crate) fn number_on(base: Base) -> u64 {
+    base.slot + (1 << 40)
+}
+
 impl Link {
+    /// The link as `ledger` knows it.
+    pub(crate) fn at(&self, ledger: Name) -> LinkAt {
+        let base = self.candidates[&ledger].base;
+        LinkAt::on(&base, BUILDER.group, number_on(base))
+    }
+
     pub(crate) fn vetoes(&self, ledger: Name) -> &[(u32, Veto)] {
         &self.candidates[&ledger].vote.vetoes
     }
@@ -38,13 +48,18 @@ impl Link {
         let mut shared: Vec<_> = (0..).zip(parts).filter(|(_, id)| self.has_accepted(voter, id)).collect();
         shared.dedup_by_key(|(_, id)| *id);
         let vote = &self.candidates[&voter].vote;
-        vote.for_peer(&vote.tree(), voter, ledger, shared.into_iter().map(|(index, _)| index).collect())
+        vote.for_peer(
+            &vote.tree(),
+            (voter, self.at(voter).height),
+            ledger,
+            shared.into_iter().map(|(index, _)| index).collect(),
+        )
     }
 
     /// A certificate with these `decisions` and the genuine votes, whether or not they bear it out.
     pub(crate) fn certificate(&self, ledger: Name, decisions: &[Decision]) -> Certificate {
         signed(Certificate {
-            link: self.id,
+            link: self.at(ledger),
             ledger,
             parts: self.candidates[&ledger].parts.iter().copied().zip(decisions.iter().copied()).collect(),
             votes: self.candidates.keys().filter_map(|&voter| self.vote_for(ledger, voter)).collect(),
@@ -82,7 +97,11 @@ impl Net {
 
     /// The vote, or `None` if `ledger` says that it has missed the candidate.
     pub(crate) fn offer(&mut self, ledger: Name, base: Base, parts: &[BundleId]) -> Option<Vote> {
-        match self.ask(BUILDER, ledger, Request::Offer { base, parts: parts.to_vec() }) {
+        match self.ask(
+            BUILDER,
+            ledger,
+            Request::Offer { number: number_on(base), base, parts: parts.to_vec() },
+        ) {
             Response::Vote(vote) => Some(vote),
             Response::Missed => None,
             other => panic!("{other:?}"),
@@ -91,12 +110,12 @@ impl Net {
 
     /// Offers these candidates in the next slot.
     pub(crate) fn offer_next(&mut self, candidates: impl IntoIterator<Item = (Name, Vec<BundleId>)>) -> Link {
-        let id = LinkAt { slot: self.next_slot(), group: BUILDER.group };
+        self.next_slot();
         let candidates = candidates.into_iter().map(|(ledger, parts)| {
             let base = self.base(ledger);
             (ledger, Candidate { base, vote: self.offer(ledger, base, &parts).expect("a vote"), parts })
         });
-        Link { id, candidates: candidates.collect() }
+        Link { candidates: candidates.collect() }
     }
 
     /// Stages `bundles`, and offers them to their ledgers in the next slot without simulating them.

@@ -39,11 +39,11 @@ fn a_link_is_void_once_its_own_group_says_that_it_has_lost_it() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));
     let link = net.link(&[&sale]);
-    let lost = |signer, ledger| Certificate::of_lost_link(NETWORK, &key_of(signer), link.id, ledger);
-    assert_eq!(net.settle(CASH, lost(RIVAL.group, CASH)), Err(Trouble::Rejected));
-    assert_eq!(net.settle(CASH, lost(BUILDER.group, TICKETS)), Err(Trouble::Rejected));
+    let lost = |signer, at, ledger| Certificate::of_lost_link(NETWORK, &key_of(signer), link.at(at), ledger);
+    assert_eq!(net.settle(CASH, lost(RIVAL.group, CASH, CASH)), Err(Trouble::Rejected));
+    assert_eq!(net.settle(CASH, lost(BUILDER.group, CASH, TICKETS)), Err(Trouble::Rejected));
     for ledger in [CASH, TICKETS] {
-        assert_eq!(net.settle(ledger, lost(BUILDER.group, ledger)), Ok(()));
+        assert_eq!(net.settle(ledger, lost(BUILDER.group, ledger, ledger)), Ok(()));
     }
     assert_eq!(net.owns(&ALICE), (100, 0));
 }
@@ -54,7 +54,7 @@ fn many_copies_of_a_certificate_are_logged_once() {
         let mut net = Net::start();
         let sale = net.sign(&ALICE, checkout(&ALICE, 1));
         let link = net.link(&[&sale]);
-        let lost = Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link.id, CASH);
+        let lost = Certificate::of_lost_link(NETWORK, &key_of(BUILDER.group), link.at(CASH), CASH);
         let (node, mut serials) = (net.node(CASH), 1000..1000 + copies);
         let copy = |serial| Message::Call { serial, request: Request::Settle(lost.clone()).into() };
         node.receive_at_once(BUILDER, serials.clone().map(copy));

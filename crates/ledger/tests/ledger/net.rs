@@ -43,12 +43,16 @@ pub(crate) struct Net {
 }
 
 impl Net {
-    /// Ledgers that have made a few blocks, at the start of a slot.
+    /// Ledgers that have made a few blocks, at the start of a slot. The ticketing ledger is a block behind.
     pub(crate) fn start() -> Self {
         let network = Arc::new(network());
         let nodes = LEDGERS.map(|name| (name, Node::found(&network, name))).into();
         let mut net = Self { network, builder_pings: true, nodes, uptime_ms: 0, serial: 0 };
-        net.wait_ms(3000);
+        let late = net.nodes.remove(&TICKETS).unwrap();
+        net.wait_ms(1000);
+        net.nodes.insert(TICKETS, late);
+        net.wait_ms(2000);
+        assert_ne!(net.last_cut(TICKETS), net.last_cut(CASH));
         net
     }
 
@@ -76,6 +80,17 @@ impl Net {
     pub(crate) fn next_slot(&mut self) -> u64 {
         self.wait_ms(1000 - self.ms_into_slot());
         self.slot()
+    }
+
+    /// Waits for the next cut, and returns the payments ledger's height at it.
+    pub(crate) fn next_block(&mut self) -> u64 {
+        self.next_slot();
+        self.last_cut(CASH)
+    }
+
+    /// The height of the last block that `ledger` has cut.
+    pub(crate) fn last_cut(&self, ledger: Name) -> u64 {
+        self.chain(ledger).base().map_or(self.chain(ledger).height(), |base| base.height)
     }
 
     pub(crate) fn node(&mut self, ledger: Name) -> &mut Node {
@@ -179,8 +194,8 @@ impl Net {
         }
     }
 
-    pub(crate) fn block(&mut self, ledger: Name, at: BlockAt) -> Result<Block, Trouble> {
-        match self.ask(gateway(), ledger, Request::Block(at)) {
+    pub(crate) fn block(&mut self, ledger: Name, height: u64) -> Result<Block, Trouble> {
+        match self.ask(gateway(), ledger, Request::Block(height)) {
             Response::Block(bytes) => Ok(wire::decode(&bytes).unwrap()),
             Response::Trouble(trouble) => Err(trouble),
             other => panic!("{other:?}"),

@@ -4,10 +4,14 @@ use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Veto::*};
 use sb_service::Request;
 
-use crate::{cast::*, net::Net};
+use crate::{cast::*, link::Link, net::Net};
 
-fn parts_in_block(net: &mut Net, ledger: Name, slot: u64) -> Vec<BundleId> {
-    net.block(ledger, BlockAt::Slot(slot)).unwrap().linked[0].committed.iter().map(|part| part.id).collect()
+fn parts_in_block(net: &mut Net, ledger: Name, link: &Link) -> Vec<BundleId> {
+    net.block(ledger, link.at(ledger).height).unwrap().linked[0]
+        .committed
+        .iter()
+        .map(|part| part.id)
+        .collect()
 }
 
 #[test]
@@ -90,8 +94,8 @@ fn singles_that_were_acknowledged_outlast_a_smaller_block() {
     assert!(singles.iter().all(|single| net.save(single).is_ok()));
     let block_size = BlockSize { singles: 1, ..BlockSize::default() };
     net.set_policy(CASH, StandardPolicy { block_size, ..StandardPolicy::default() });
-    let slots = [net.next_slot(), net.next_slot()];
-    assert_eq!(singles.map(|single| net.status(&single)), slots.map(|slot| Status::Applied { slot }));
+    let heights = [net.next_block(), net.next_block()];
+    assert_eq!(singles.map(|single| net.status(&single)), heights.map(|at| Status::Applied { at }));
 }
 
 #[test]
@@ -104,8 +108,8 @@ fn each_ledger_has_its_own_order_and_the_votes_still_fit() {
     let link = net.link(&sales.each_ref());
     net.decide(&link, &[Committed; 3]);
 
-    assert_eq!(parts_in_block(&mut net, CASH, link.id.slot), [2, 1, 0].map(|place| sales[place].id));
-    assert_eq!(parts_in_block(&mut net, TICKETS, link.id.slot), [1, 0, 2].map(|place| sales[place].id));
+    assert_eq!(parts_in_block(&mut net, CASH, &link), [2, 1, 0].map(|place| sales[place].id));
+    assert_eq!(parts_in_block(&mut net, TICKETS, &link), [1, 0, 2].map(|place| sales[place].id));
     assert_eq!(net.owns(&ALICE), (10, 3));
 }
 

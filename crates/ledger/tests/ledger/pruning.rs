@@ -13,19 +13,17 @@ fn a_pruned_single() {
     let mut net = Net::start();
     let single = net.sign(&ALICE, pay(&ALICE, 10));
     net.save(&single).unwrap();
-    let slot = net.next_slot();
+    let height = net.next_block();
 
     // It has expired, and only the disk knows of it.
     net.wait_ms(LONG_MS / 2);
-    assert_eq!(net.save(&single), Ok(Status::Applied { slot }));
-    let height = net.block(CASH, BlockAt::Slot(slot)).unwrap().seal.header.height;
+    assert_eq!(net.save(&single), Ok(Status::Applied { at: height }));
+    assert_eq!(net.block(CASH, height).unwrap().own[0].id, single.id);
 
     net.wait_ms(LONG_MS / 2);
     for _ in ["before", "after a restart"] {
         assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Err(Refusal::Expired)));
-        for at in [BlockAt::Slot(slot), height] {
-            assert_eq!(net.block(CASH, at), Err(Trouble::Pruned));
-        }
+        assert_eq!(net.block(CASH, height), Err(Trouble::Pruned));
         net.next_slot();
         assert_eq!(net.owns(&ALICE), (90, 0));
         net.restart(CASH);
@@ -57,7 +55,7 @@ fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
     net.next_slot();
     net.decide(&link, &[Committed]);
     assert_eq!(net.owns(&ALICE), (70, 1));
-    assert_eq!(net.block(CASH, BlockAt::Slot(link.id.slot)).unwrap().linked[0].accepted(), [sale.id]);
+    assert_eq!(net.block(CASH, link.at(CASH).height).unwrap().linked[0].accepted(), [sale.id]);
     net.next_slot();
     assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
 }

@@ -5,9 +5,11 @@ use sb_service::{Request, Response};
 
 use crate::{cast::*, net::Net};
 
-/// How far into `slot` its block was sealed.
+/// How far into `slot`, which is that of the last cut, its block was sealed.
 fn sealed_after_ms(net: &mut Net, ledger: Name, slot: u64) -> u64 {
-    net.block(ledger, BlockAt::Slot(slot)).unwrap().seal.header.sealed_at_ms - slot * 1000
+    let header = net.block(ledger, net.last_cut(ledger)).unwrap().seal.header;
+    assert_eq!(header.slot, slot);
+    header.sealed_at_ms - slot * 1000
 }
 
 #[test]
@@ -116,10 +118,10 @@ fn with_the_builder_gone_and_a_link_open_there_is_still_one_block_a_slot() {
         let single = net.sign(&ALICE, pay(&ALICE, 1));
         net.save(&single).unwrap();
         let slot = net.next_slot();
-        assert_eq!(net.status(&single), Status::Applied { slot });
+        assert_eq!(net.status(&single), Status::Applied { at: parent.header.height + 1 });
         assert_eq!(sealed_after_ms(&mut net, CASH, slot), 0);
 
-        let seal = net.block(CASH, BlockAt::Height(parent.header.height + 1)).unwrap().seal;
+        let seal = net.block(CASH, parent.header.height + 1).unwrap().seal;
         assert_eq!((seal.header.slot, seal.header.parent), (slot, parent.hash));
         parent = seal;
     }
@@ -153,7 +155,7 @@ fn links_may_be_settled_in_any_order() {
     let links = sales.each_ref().map(|sale| net.link(&[sale]));
     links.iter().rev().for_each(|link| net.decide(link, &[Committed]));
     for (link, sale) in links.iter().zip(&sales) {
-        let block = net.block(CASH, BlockAt::Slot(link.id.slot)).unwrap();
+        let block = net.block(CASH, link.at(CASH).height).unwrap();
         assert_eq!(block.linked[0].accepted(), [sale.id]);
     }
     assert_eq!(net.owns(&ALICE), (10, 3));
@@ -169,5 +171,8 @@ fn a_ledger_whose_clocks_went_back_says_how_far_its_time_is_ahead_until_they_cat
     net.wait_ms(2000);
     assert!((233..350).contains(&ahead_ms(&mut net)));
     net.wait_ms(8000);
-    assert_eq!((ahead_ms(&mut net), net.chain(CASH).tip().unwrap().header.slot_offset), (0, 0));
+    assert_eq!(ahead_ms(&mut net), 0);
+    let slots =
+        (1..=net.chain(CASH).height()).map(|height| net.block(CASH, height).unwrap().seal.header.slot);
+    assert!(slots.collect::<Vec<_>>().is_sorted_by(|before, after| before < after), "no slot came again");
 }

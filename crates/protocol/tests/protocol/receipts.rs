@@ -1,6 +1,6 @@
 //! Receipts and certificates hold as they were made, and with no change at all.
 
-use sb_protocol::{Certificate, Decision, Forgery, Receipt, wire};
+use sb_protocol::{Certificate, Decision, Forgery, Header, Receipt, wire};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::sample::*;
@@ -48,13 +48,33 @@ fn a_receipt_with_a_piece_missing_or_moved_is_rejected() {
 }
 
 #[test]
+fn a_receipt_with_a_well_signed_block_of_another_link_slot_or_height_is_rejected() {
+    type Row = (usize, fn(&mut Header), Forgery);
+    let rows: [Row; _] = [
+        (0, |header| header.links[0].number += 1, Forgery::Part(PAYMENTS)),
+        (1, |header| header.links[0].number += 1, Forgery::Part(TICKETING)),
+        (0, |header| header.slot += 1, Forgery::Part(PAYMENTS)),
+        (1, |header| header.slot += 1, Forgery::Part(TICKETING)),
+        // The commit is the first ledger's certificate, so it names that ledger's height alone.
+        (0, |header| header.height += 1, Forgery::Part(PAYMENTS)),
+    ];
+    for (place, change, forgery) in rows {
+        let mut receipt = checkout_receipt();
+        let mut header = receipt.parts[place].block.header.clone();
+        change(&mut header);
+        receipt.parts[place].block = signed(header);
+        assert_eq!(receipt.verify(&network()), Err(forgery));
+    }
+}
+
+#[test]
 fn a_place_in_both_blocks_is_no_proof_without_the_commit() {
     // Both ledgers sealed it, but the builder's certificate has it among the void.
     let mut receipt = checkout_receipt();
     let parts = candidate().into_iter().zip([Decision::Committed, Decision::Void]).collect();
     let digest = Certificate { parts, ..certificate() }.digest(NETWORK);
     let commit = receipt.commit.as_mut().unwrap();
-    commit.signature = sb_protocol::GroupKey::from_secret(secret(LINK.group)).sign(&digest);
+    commit.signature = key(LINK.group).sign(&digest);
     assert_eq!(receipt.verify(&network()), Err(Forgery::Commit));
 }
 

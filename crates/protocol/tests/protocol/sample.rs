@@ -9,7 +9,9 @@ use sb_protocol::{
 pub(crate) const NETWORK: Name = Name::new("example");
 pub(crate) const PAYMENTS: Name = Name::new("payments-0");
 pub(crate) const TICKETING: Name = Name::new("ticketing-0");
-pub(crate) const LINK: LinkAt = LinkAt { slot: 1_800_000_000, group: Name::new("builder-0") };
+/// As the payments ledger knows it.
+pub(crate) const LINK: LinkAt =
+    LinkAt { height: 2, slot: 1_800_000_000, group: Name::new("builder-0"), number: 7 };
 /// Another bundle of the link, which both ledgers accept but the builder declares void.
 const VOID: BundleId = BundleId([0xff; 32]);
 
@@ -17,7 +19,7 @@ pub(crate) fn secret(group: Name) -> [u8; 32] {
     [group.as_bytes()[0]; 32]
 }
 
-fn key(group: Name) -> GroupKey {
+pub(crate) fn key(group: Name) -> GroupKey {
     GroupKey::from_secret(secret(group))
 }
 
@@ -69,26 +71,35 @@ pub(crate) fn own_section(ledger: Name) -> Vec<BundleId> {
     if ledger == PAYMENTS { vec![id(&single())] } else { Vec::new() }
 }
 
+/// The ticketing ledger has the longer chain.
+pub(crate) fn link_on(ledger: Name) -> LinkAt {
+    if ledger == PAYMENTS { LINK } else { LinkAt { height: 5, ..LINK } }
+}
+
 pub(crate) fn seal(ledger: Name) -> SignedHeader {
     let header = Header {
         network: NETWORK,
         ledger,
-        height: 2,
+        height: link_on(ledger).height,
         slot: LINK.slot,
         sealed_at_ms: LINK.slot * 1000 + 25,
         parent: Hash([0xaa; 32]),
         own: root(own_section(ledger)),
-        links: vec![SealedLink { group: LINK.group, accepted: root(candidate()) }],
+        links: vec![SealedLink { group: LINK.group, number: LINK.number, accepted: root(candidate()) }],
         settled: root([Hash([0xbb; 32])]),
         effects: Hash([0xcc; 32]),
     };
-    SignedHeader { hash: header.hash(), signature: key(ledger).sign(&header.hash()), header }
+    signed(header)
+}
+
+pub(crate) fn signed(header: Header) -> SignedHeader {
+    SignedHeader { hash: header.hash(), signature: key(header.ledger).sign(&header.hash()), header }
 }
 
 /// The ticketing ledger's.
 pub(crate) fn vote() -> Vote {
     let share = Share { peer: PAYMENTS, accepted: root(candidate()) };
-    Vote::sign(&key(TICKETING), (NETWORK, TICKETING, LINK), Vec::new(), vec![share])
+    Vote::sign(&key(TICKETING), (NETWORK, TICKETING, link_on(TICKETING)), Vec::new(), vec![share])
 }
 
 /// For the payments ledger.
@@ -97,7 +108,10 @@ pub(crate) fn certificate() -> Certificate {
         link: LINK,
         ledger: PAYMENTS,
         parts: candidate().into_iter().zip([Decision::Void, Decision::Committed]).collect(),
-        votes: vote().for_peer(&vote().tree(), TICKETING, PAYMENTS, vec![0, 1]).into_iter().collect(),
+        votes: vote()
+            .for_peer(&vote().tree(), (TICKETING, link_on(TICKETING).height), PAYMENTS, vec![0, 1])
+            .into_iter()
+            .collect(),
         signature: Default::default(),
     };
     Certificate { signature: key(LINK.group).sign(&unsigned.digest(NETWORK)), ..unsigned }

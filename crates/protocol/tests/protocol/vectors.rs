@@ -20,12 +20,14 @@ fn vote_vector() -> Value {
     let digest = hasher
         .name(NETWORK)
         .name(LINK.group)
+        .number(LINK.number)
         .number(LINK.slot)
         .name(TICKETING)
+        .number(link_on(TICKETING).height)
         .bytes(&root([leaf]).0)
         .finish();
     assert!(network().ledger(TICKETING).unwrap().key.signed(&digest, &vote().signature));
-    json!({ "voter": TICKETING, "link": LINK, "candidate": candidate(), "shareLeaf": leaf, "digest": digest, "vote": vote() })
+    json!({ "voter": TICKETING, "link": link_on(TICKETING), "candidate": candidate(), "shareLeaf": leaf, "digest": digest, "vote": vote() })
 }
 
 fn vectors() -> Value {
@@ -52,7 +54,7 @@ fn vectors() -> Value {
         "block": {
             "own": own_section(PAYMENTS),
             "accepted": candidate(),
-            "base": Base::new(header.slot, &header.parent, &header.own),
+            "base": Base::new(header.height, header.slot, &header.parent, &header.own),
             "seal": seal(PAYMENTS),
         },
         "vote": vote_vector(),

@@ -49,11 +49,11 @@ fn holds_end_after_an_override_and_what_was_applied_stays() {
             assert_eq!(story.balance(ledger, Story::user(2).address()), Ok(0));
         }
         assert_eq!(story.balance(CASH, SHOP), Ok(101));
-        let Ok(PartStatus::Included { slot }) = story.ask(0, GetPart { ledger: CASH, id: purchase }) else {
+        let Ok(PartStatus::Included { height }) = story.ask(0, GetPart { ledger: CASH, id: purchase }) else {
             panic!("her payment was undone");
         };
         let [last, earlier] = [false, true].map(|disowned| {
-            story.ask(0, GetSettledCertificate { group: BUILDER, slot, ledger: CASH, disowned }).unwrap()
+            story.ask(0, GetSettledCertificate { group: BUILDER, height, ledger: CASH, disowned }).unwrap()
         });
         assert_eq!(last.contradiction(&earlier, &Story::network(&THREE_LEDGERS)), Some(purchase));
     }

@@ -4,6 +4,7 @@ mod clocks;
 mod failover;
 mod founding;
 mod held;
+mod link_numbers;
 mod lost_decisions;
 mod lost_groups;
 mod outages;

@@ -1,0 +1,70 @@
+//! A link is kept until its own ledgers have settled it, and no other ledger has a say in that.
+
+use sb_protocol::LinkAt;
+use sb_service::{Request, Response, Trouble};
+
+use crate::stage::{LEDGERS, Stage};
+
+/// Enough for a link to be released, and to outlive its retention.
+const LONG_MS: u64 = 15_000;
+
+fn with_short_retention() -> Stage {
+    Stage::start_with(|network| network.retention_s = Some(2))
+}
+
+/// Lands a bundle of `a` and `b`, and returns its link as `b` knows it. Neither has yet shown that block in a pulse.
+fn link(stage: &mut Stage) -> LinkAt {
+    let [a, b, _] = LEDGERS;
+    stage.wait_until(500);
+    let id = stage.save([a, b]).unwrap();
+    stage.wait_until(100);
+    assert!(!stage.is_pending(id));
+    stage.ledger(b).certificates.iter().map(|it| it.link).max().unwrap()
+}
+
+fn is_kept(stage: &mut Stage, link: LinkAt) -> bool {
+    match stage.ask(Request::Certificate { number: link.number, ledger: LEDGERS[1] }) {
+        Some(Response::Certificate(_)) => true,
+        Some(Response::Trouble(Trouble::Pruned)) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn links_are_pruned_while_a_ledger_that_has_no_part_in_them_is_down() {
+    let ([.., c], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(c).is_up = false;
+    let link = link(&mut stage);
+    assert!(is_kept(&mut stage, link));
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, link));
+}
+
+#[test]
+fn a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    let (earlier, open) = (link(&mut stage), link(&mut stage));
+    stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![open]);
+    link(&mut stage);
+    stage.wait_ms(2 * LONG_MS);
+    assert_eq!([earlier, open].map(|link| is_kept(&mut stage, link)), [false, true]);
+
+    stage.ledger(b).pulse_lie = Box::new(|_| {});
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, open));
+}
+
+#[test]
+fn a_link_is_kept_for_a_ledger_that_went_down_before_it_showed_that_block() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    let link = link(&mut stage);
+    stage.ledger(b).is_up = false;
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(LONG_MS);
+    assert!(is_kept(&mut stage, link));
+
+    stage.ledger(b).elect();
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, link));
+}
