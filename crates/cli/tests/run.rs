@@ -233,6 +233,63 @@ fn the_search_for_capacity_stops_at_the_highest_rate_allowed() {
     let (output, found) = superbuilder("capacity", "", &arguments);
     assert!(output.status.success());
     assert_eq!((&found["trials"][0]["rate"], &found["capacity_per_s"]), (&200.0.into(), &300.0.into()));
+    assert_eq!(found["peak_per_s"], 300.0);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("as a mean over 1 s of steady load"));
+}
+
+#[test]
+fn regions_stay_apart_after_a_restart_and_after_a_delay_fault() {
+    // Gateway 0 is in the other region than `payments-1`, so no answer can come sooner than a round trip.
+    let tables = r#"
+        [[traffic]]
+        name = "far"
+        steps = ["pay"]
+        on = ["payments-1"]
+        rate = 50
+        from_s = 4
+
+        [[fault]]
+        at_s = 0
+        do = "delay"
+        target = "gateway-0"
+        ms = 5
+        for_s = 0.5
+
+        [[fault]]
+        at_s = 0
+        do = "kill"
+        target = "payments-1:all"
+        for_s = 0.5
+        "#;
+    let set = |settings: &[&'static str]| -> Vec<&str> {
+        let always =
+            ["duration_s=6", "network.gateways=1", "network.regions=2", "network.region_delay_ms=150"];
+        always.iter().chain(settings).flat_map(|&setting| ["--set", setting]).collect()
+    };
+    passing_run_with(tables, &set(&[]));
+
+    // In short slots, waiting for a block cannot pass for the delay. No link fits in them, so this has only singles.
+    let (output, report) =
+        superbuilder("run", tables, &set(&["network.slot_ms=100", "traffic.checkout.steps=['pay']"]));
+    assert!(output.status.success() && faults(&report) == [("delay", 1), ("kill", 3)]);
+    assert_eq!((&report["warnings"], &report["singles"]["lost"]), (&Value::Array(Vec::new()), &0.into()));
+    assert!(report["traffic"]["far"]["p50_ms"].as_f64().unwrap() >= 300.0);
+}
+
+#[test]
+fn the_busy_seconds_leave_out_the_quiet_ones() {
+    let rush =
+        "[[traffic]]\nname = 'rush'\nsteps = ['pay', 'ticket']\nrate = 1000\nfrom_s = 2\nuntil_s = 4\n";
+    let report = passing_run(6, rush);
+    let seals = |measures: &Value| count(&measures["sealed_ms"]["count"]);
+    let busy = &report["busy"];
+    assert!(
+        (1..seals(&report["nodes"]["ledger"]["measures"]) / 2).contains(&seals(&busy["measures"]["ledger"]))
+    );
+    assert!(busy["busiest"][0]["core_percent"].as_f64().unwrap() > 0.0);
+    let written = |whose: &str| report["written_bytes_per_tx"][whose].as_f64().unwrap();
+    assert!(written("ledger") > 3.0 * 65.0, "three replicas each save at least the signature");
+    assert!(written("builder") > 0.0 && written("gateway") == 0.0);
 }
 
 #[test]

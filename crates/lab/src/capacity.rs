@@ -34,7 +34,7 @@ pub struct Goal {
 /// One run of the search.
 #[derive(Debug, Clone, Serialize)]
 pub struct Trial {
-    /// The transactions a second that it was to offer.
+    /// The transactions a second that it was to offer, as a mean.
     pub rate: f64,
     /// Why it did not pass, if it did not.
     pub fault: Option<String>,
@@ -45,8 +45,12 @@ pub struct Trial {
 /// What the search found.
 #[derive(Debug, Clone, Serialize)]
 pub struct Capacity {
-    /// The highest rate that passed.
+    /// The highest rate that passed, as a mean over `duration_s`.
     pub capacity_per_s: Option<f64>,
+    /// The rate of that trial's busiest second.
+    pub peak_per_s: Option<f64>,
+    /// For how long each trial was timed.
+    pub duration_s: f64,
     /// As in each trial's report.
     pub vector_signatures: Option<bool>,
     /// The longest p99 wait that was allowed.
@@ -63,6 +67,8 @@ pub async fn search(scenario: &Scenario, goal: Goal, options: &Options) -> Resul
     ensure!(first_rate > 0.0, "traffic: the scenario has none");
     let mut found = Capacity {
         capacity_per_s: None,
+        peak_per_s: None,
+        duration_s: scenario.duration_s,
         vector_signatures: None,
         p99_limit_ms: goal.p99_ms,
         cut_short: None,
@@ -88,6 +94,7 @@ pub async fn search(scenario: &Scenario, goal: Goal, options: &Options) -> Resul
     }
     found.trials.sort_by(|one, other| one.rate.total_cmp(&other.rate));
     found.capacity_per_s = found.trials.iter().rfind(|trial| trial.fault.is_none()).map(|trial| trial.rate);
+    found.peak_per_s = found.capacity_per_s.map(|rate| rate * scenario.peak_rate() / first_rate);
     if found.trials.iter().all(|trial| trial.fault.is_none()) {
         found.cut_short.get_or_insert("every rate that was tried passed".into());
     }
@@ -170,16 +177,18 @@ impl Display for Capacity {
             ];
             [fault.clone().unwrap_or("passed".into())].into_iter().chain(figures.map(whole)).collect()
         };
-        let heading = vec!["trial", "offered/s", "final/s", "singles p99 ms", "bundles p99 ms", "CPU µs/tx"];
+        let heading =
+            vec!["trial", "mean offered/s", "final/s", "singles p99 ms", "bundles p99 ms", "CPU µs/tx"];
         let table = Table { heading, rows: self.trials.iter().map(row).collect(), word_columns: 1 };
         writeln!(f, "{table}\n{}\n", self.chart().text())?;
         self.trials.last().map_or(Ok(()), |trial| writeln!(f, "{}", trial.report.signatures()))?;
-        match (self.capacity_per_s, &self.cut_short) {
-            (None, _) => write!(f, "no rate passed"),
-            (Some(rate), None) => write!(f, "capacity: {} transactions a second", whole(rate)),
-            (Some(rate), Some(why)) => {
-                write!(f, "capacity: at least {} transactions a second ({why})", whole(rate))
-            }
+        let Some(rate) = self.capacity_per_s else { return write!(f, "no rate passed") };
+        let (mean, peak) = (whole(rate), whole(self.peak_per_s));
+        let load = if peak == mean { "of steady load".into() } else { format!("with a peak of {peak}") };
+        let figure = format!("{mean} transactions a second, as a mean over {} s {load}", self.duration_s);
+        match &self.cut_short {
+            None => write!(f, "capacity: {figure}"),
+            Some(why) => write!(f, "capacity: at least {figure} ({why})"),
         }
     }
 }

@@ -5,7 +5,7 @@ use sb_lab::{
     capacity::{Goal, next_rate},
     clock::Schedule,
     driver::{Fate, Sample},
-    report::{Findings, Report, Struck},
+    report::{BusyReadings, ByRole, Costs, Findings, Report, Role, Spread, Struck},
     scenario::{Effect, Overrides, Scenario},
 };
 use sb_protocol::{NodeId, Reason};
@@ -174,4 +174,27 @@ fn what_was_not_checked_is_no_pass_unless_it_was_pruned() {
         !ok && word.starts_with("FAILED")
             && [word, said].iter().all(|it| it.ends_with("NOT ALL WAS CHECKED"))
     );
+}
+
+#[test]
+fn core_threads_and_bytes_written_are_given_by_role() {
+    let core_s = [
+        (Role::Ledger, "payments-0/0", 1.0),
+        (Role::Ledger, "payments-1/0", 3.0),
+        (Role::Builder, "builder-0/0", 2.0),
+    ];
+    let core_s = core_s.map(|(role, node, used_s)| ((role, node.parse().unwrap()), used_s)).into();
+    let costs = Costs {
+        written_mb: ByRole { ledger: 0.006, builder: 0.002, gateway: 0.0, driver: 5.0 },
+        busy: BusyReadings { duration_s: 4.0, core_s, ..BusyReadings::default() },
+        ..Costs::default()
+    };
+    let samples = vec![vec![sample(0, 700, Fate::Applied, &[0]), sample(1, 700, Fate::Applied, &[1])]];
+    let report = report_of("", Findings { samples, costs: Some(costs), ..Findings::default() });
+    let written = ["ledger", "builder", "all"].map(|whose| report.written_bytes_per_tx[whose]);
+    assert_eq!(written, [3_000.0, 1_000.0, 4_000.0].map(Some));
+    let busy = report.busy.unwrap();
+    assert_eq!(busy.core_percent[&Role::Ledger], Spread { mean: 50.0, max: 75.0 });
+    let busiest: Vec<_> = busy.busiest.iter().map(|thread| thread.node.to_string()).collect();
+    assert_eq!(busiest, ["payments-1/0", "builder-0/0", "payments-0/0"]);
 }

@@ -6,6 +6,8 @@ use sb_lab::{
     report::Report,
     scenario::{BadScenario, Bound, Overrides, Scenario},
 };
+use sb_node::Switches;
+use sb_protocol::NodeId;
 
 const FILE: &str = r#"
 duration_s = 60
@@ -68,6 +70,9 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("warmup_s=nan", "warmup_s"),
         ("network.ledgers=3", "network.ledgers"),
         ("network.replicas=0", "network.replicas"),
+        ("network.regions=0", "network.regions"),
+        ("network.region_delay_ms=10001", "network.region_delay_ms"),
+        ("network.evm=['payments-1']", "network.evm"),
         ("network.users=many", "network.users"),
         ("event.opera.ledger=payments-0", "event[0].ledger"),
         ("event.opera.price=0", "event[0].price"),
@@ -123,4 +128,47 @@ fn a_fault_repeats_until_its_own_end_or_the_runs() {
     assert_eq!(times_s(&["fault.0.every_s=15"]), [20.0, 35.0, 50.0]);
     assert_eq!(times_s(&["fault.0.every_s=15", "fault.0.until_s=50"]), [20.0, 35.0]);
     assert!(times_s(&["fault.0.at_s=60"]).is_empty());
+}
+
+#[test]
+fn each_kind_is_dealt_round_the_regions_and_their_delay_adds_to_the_others() {
+    let set = ["network.payments=4", "network.regions=3", "network.region_delay_ms=40", "network.delay_ms=1"];
+    let shape = with(&set).unwrap().network;
+    let delay_ms = |from: &str, to: &str, fault_ms| {
+        let [from, to]: [NodeId; 2] = [from, to].map(|node| node.parse().unwrap());
+        let faults = Switches { delay_ms: fault_ms, ..Switches::default() };
+        shape.delays().added_to(faults, from, [from, to].into_iter()).delay_to_ms(to)
+    };
+    for (one, other, expected_ms) in [
+        ("payments-1/0", "payments-1/2", 1),
+        ("payments-0/0", "payments-3/1", 1),
+        ("payments-0/0", "ticketing-0/1", 1),
+        ("payments-1/0", "gateway/1", 1),
+        ("payments-3/2", "builder-0/1", 1),
+        ("payments-1/0", "builder-0/1", 41),
+        ("payments-1/0", "payments-2/0", 41),
+        ("gateway/1", "builder-0/1", 41),
+    ] {
+        assert_eq!([delay_ms(one, other, 0), delay_ms(other, one, 0)], [expected_ms; 2], "{one} {other}");
+        assert_eq!(delay_ms(one, other, 200), expected_ms + 200);
+    }
+}
+
+#[test]
+fn nodes_are_told_the_longest_delay_between_any_two() {
+    let told_ms = |more: &[&str]| {
+        let settings = [&["network.delay_ms=1", "network.region_delay_ms=40"], more].concat();
+        with(&settings).unwrap().network.applied_to(Default::default()).delay_ms
+    };
+    assert_eq!([told_ms(&[]), told_ms(&["network.regions=2"])], [1, 41]);
+    let one_of_each =
+        ["network.regions=2", "network.payments=1", "network.gateways=1", "fault.0.target=gateway-0"];
+    assert_eq!(told_ms(&one_of_each), 1, "all are in the first region");
+}
+
+#[test]
+fn the_busy_seconds_are_those_near_the_peak() {
+    assert_eq!(with(&[]).unwrap().busy_seconds(), (0..60).collect());
+    let rush = with(&["traffic.0.from_s=10.5", "traffic.0.until_s=14"]).unwrap();
+    assert_eq!((rush.busy_seconds(), rush.peak_rate()), ([11, 12, 13].into(), 500.0));
 }

@@ -36,6 +36,14 @@ impl Histogram {
         self.sum = self.sum.saturating_add(other.sum);
     }
 
+    /// The samples that were added after it was as `earlier`.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            buckets: std::array::from_fn(|place| self.buckets[place].saturating_sub(earlier.buckets[place])),
+            sum: self.sum.saturating_sub(earlier.sum),
+        }
+    }
+
     /// How many samples there are.
     pub fn count(&self) -> u64 {
         self.buckets.iter().sum()

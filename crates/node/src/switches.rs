@@ -15,6 +15,10 @@ pub struct Switches {
     pub cut_from: Peers,
     /// Added to every message that it sends.
     pub delay_ms: u64,
+    /// The nodes in other regions.
+    pub far: Peers,
+    /// Also added to every message that it sends to those.
+    pub far_delay_ms: u64,
     /// The share of the messages that it sends which is lost.
     pub loss_percent: f64,
     /// Added to each of its fsyncs.
@@ -25,6 +29,13 @@ pub struct Switches {
     pub skew_ms: i64,
     /// Its policy says *not now* to this share of the parts offered, and reverses the rest.
     pub veto_percent: Option<u8>,
+}
+
+impl Switches {
+    /// For how long a message to `peer` is held back.
+    pub fn delay_to_ms(&self, peer: NodeId) -> u64 {
+        self.delay_ms.saturating_add(if self.far.contains(peer) { self.far_delay_ms } else { 0 })
+    }
 }
 
 /// Some of the other nodes.

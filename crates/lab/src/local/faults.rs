@@ -60,7 +60,7 @@ impl LocalNetwork {
         }
     }
 
-    /// Replaces the node's switches, now and after any restart. The network's own delay is added.
+    /// Replaces the node's switches, now and after any restart. The site's own delays are added.
     pub async fn set_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
         self.save_switches(id, switches.clone())?;
         self.send_switches(id, switches).await
@@ -69,7 +69,7 @@ impl LocalNetwork {
     async fn send_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
         let deadline = Instant::now() + SWITCH_PATIENCE;
         while self.should_run(id) {
-            match self.admin.switch(id, self.with_delay(switches.clone())).await {
+            match self.admin.switch(id, self.with_delays(id, switches.clone())).await {
                 Err(AdminError::Unreachable(..)) if Instant::now() < deadline => sleep(RETRY).await,
                 outcome => return Ok(outcome?),
             }
@@ -90,7 +90,7 @@ impl LocalNetwork {
         for (id, strike) in strikes {
             let admin = self.admin.clone();
             let sent = match strike.clone() {
-                Strike::Switch(switches) => Strike::Switch(self.with_delay(switches)),
+                Strike::Switch(switches) => Strike::Switch(self.with_delays(id, switches)),
                 other => other,
             };
             traps.spawn(async move {

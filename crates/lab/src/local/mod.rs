@@ -3,6 +3,7 @@
 //! Its directory holds the operator's folder (`operator/`) and that of its one host (`host/`), just
 //! as a deployment's would. Every node is a lab node.
 
+mod delays;
 mod faults;
 mod ports;
 
@@ -13,6 +14,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use delays::Delays;
 use ports::Ports;
 use sb_node::admin::{Admin, Health, NodeStatus};
 pub use sb_node::deploy::Shape;
@@ -37,6 +39,8 @@ pub struct Site {
     pub controls_port: Option<u16>,
     /// Whether its nodes may check users' signatures with the vector code, from this start until the next.
     pub vector_signatures: bool,
+    /// How long its messages take, from this start until the next.
+    pub delays: Delays,
 }
 
 impl Site {
@@ -48,6 +52,7 @@ impl Site {
             rpc_port: None,
             controls_port: None,
             vector_signatures: false,
+            delays: Delays::default(),
         }
     }
 
@@ -255,12 +260,12 @@ impl LocalNetwork {
     }
 
     fn save_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
-        let switches = self.with_delay(switches);
+        let switches = self.with_delays(id, switches);
         Ok(NodeConfig::edit(&self.host.config_file(id), |config| config.lab = Some(switches))?)
     }
 
-    fn with_delay(&self, switches: Switches) -> Switches {
-        Switches { delay_ms: switches.delay_ms + self.network().delay_ms, ..switches }
+    fn with_delays(&self, id: NodeId, switches: Switches) -> Switches {
+        self.site.delays.added_to(switches, id, self.nodes())
     }
 }
 

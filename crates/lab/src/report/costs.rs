@@ -11,7 +11,7 @@ use sb_protocol::{Network, NodeId};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
-use super::rounded;
+use super::{BusyReadings, rounded};
 
 /// What a process does in a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -96,7 +96,7 @@ pub struct Tallies {
     pub measures: BTreeMap<String, Histogram>,
 }
 
-fn summarize<S: Serializer>(
+pub(super) fn summarize<S: Serializer>(
     measures: &BTreeMap<String, Histogram>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
@@ -139,6 +139,10 @@ pub struct Costs {
     pub peak_rss_mb: ByRole,
     /// The files at the end.
     pub disk_mb: ByRole,
+    /// What the nodes wrote to disk while traffic was timed.
+    pub written_mb: ByRole,
+    /// What was read from the nodes in the busy seconds.
+    pub busy: BusyReadings,
     /// What the nodes counted.
     pub tallies: BTreeMap<Role, Tallies>,
     /// One for each second.

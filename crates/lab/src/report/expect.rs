@@ -11,8 +11,16 @@ use crate::{
 };
 
 /// Fields whose keys or entries are not known before the run.
-const OPEN_FIELDS: [&str; 6] =
-    ["faults.", "nodes.", "footprints.", "violation_totals.", "unchecked.", "pruned."];
+const OPEN_FIELDS: [&str; 8] = [
+    "faults.",
+    "nodes.",
+    "busy.measures.",
+    "busy.busiest.",
+    "footprints.",
+    "violation_totals.",
+    "unchecked.",
+    "pruned.",
+];
 
 /// One bound, and what came of it.
 #[derive(Debug, Clone, PartialEq, Serialize)]

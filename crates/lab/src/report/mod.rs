@@ -1,5 +1,6 @@
 //! What a run showed: for programs as JSON, and for people as a table or a page. No I/O.
 
+mod busy;
 mod chart;
 mod costs;
 mod expect;
@@ -10,6 +11,7 @@ mod waits;
 
 use std::collections::BTreeMap;
 
+pub use busy::{Busy, BusyReadings, CoreThread, Measures, Spread};
 pub(crate) use chart::{Chart, Line};
 pub use costs::{ByRole, Costs, Footprint, Role, Tallies};
 pub use expect::Expected;
@@ -95,6 +97,9 @@ pub struct Report {
     pub cpu_s: Option<ByRole>,
     pub peak_rss_mb: Option<ByRole>,
     pub disk_mb: Option<ByRole>,
+    pub written_mb: Option<ByRole>,
+    pub written_bytes_per_tx: BTreeMap<&'static str, Option<f64>>,
+    pub busy: Option<Busy>,
     pub rss_growth_percent: Option<f64>,
     pub longest_log_mb: Option<f64>,
     pub cpu_us_per_tx: Option<f64>,
@@ -124,6 +129,12 @@ impl Report {
         let finals_in_time: u64 = timeline.iter().map(|second| second.finals).sum();
         let per_tx = |total: f64, count: u64| (count > 0).then(|| rounded(total / count as f64));
         let floor_us = findings.signature_check.cost_us * timed.signature_checks() as f64;
+        let written_mb = costs.as_ref().map(|costs| costs.written_mb);
+        let written_bytes_per_tx = (Role::ALL.into_iter())
+            .filter(|&(role, _)| role != Role::Driver)
+            .map(|(role, name)| (name, written_mb.map(|mb| mb[role])))
+            .chain([("all", written_mb.map(|mb| mb.nodes()))])
+            .map(|(name, mb)| (name, mb.and_then(|mb| per_tx(mb * 1e6, finals_in_time))));
         let mut report = Self {
             name: scenario.name.clone(),
             ok: verdict.is_ok() && findings.problems.is_empty(),
@@ -157,6 +168,9 @@ impl Report {
             cpu_s: costs.as_ref().map(|costs| costs.cpu_s.rounded()),
             peak_rss_mb: costs.as_ref().map(|costs| costs.peak_rss_mb.rounded()),
             disk_mb: costs.as_ref().map(|costs| costs.disk_mb.rounded()),
+            written_mb: written_mb.map(ByRole::rounded),
+            written_bytes_per_tx: written_bytes_per_tx.collect(),
+            busy: costs.as_ref().map(|costs| Busy::new(&costs.busy)),
             rss_growth_percent: costs.as_ref().and_then(Costs::rss_growth_percent),
             longest_log_mb: costs.as_ref().and_then(Costs::longest_log_mb),
             cpu_us_per_tx: costs.as_ref().and_then(|costs| per_tx(costs.cpu_s.nodes() * 1e6, finals_in_time)),

@@ -1,6 +1,11 @@
 //! The report as text.
 
-use std::fmt::{self, Display, Formatter};
+use std::{
+    collections::BTreeMap,
+    fmt::{self, Display, Formatter},
+};
+
+use sb_node::admin::Histogram;
 
 use super::{Report, Role, Struck, Waits};
 
@@ -52,7 +57,9 @@ impl Report {
             self.chains(),
             self.fault_log(),
             self.attack_log(),
-            self.measures(),
+            measures("since the start", |role| Some(&self.nodes.get(&role)?.measures)),
+            measures("in the busy seconds", |role| Some(&self.busy.as_ref()?.measures.get(&role)?.0)),
+            self.core_threads(),
             self.costs(),
             self.bounds(),
         ];
@@ -139,30 +146,29 @@ impl Report {
         Table { heading, rows: rows.collect(), word_columns: 1 }
     }
 
-    fn measures(&self) -> Table {
+    fn core_threads(&self) -> Table {
         let mut rows = Vec::new();
-        for (role, name) in Role::ALL {
-            for (measure, samples) in self.nodes.get(&role).into_iter().flat_map(|tallies| &tallies.measures)
-            {
-                let words =
-                    [name.into(), measure.clone(), count(samples.count()), format!("{:.1}", samples.mean())];
-                let bounds =
-                    [50, 99, 100].map(|percent| samples.bound_of(percent).map_or("more".into(), count));
-                rows.push(words.into_iter().chain(bounds).collect());
+        if let Some(busy) = &self.busy {
+            let row = |whose: String, percent: f64| vec![whose, format!("{percent:.1}")];
+            rows.extend(busy.busiest.iter().map(|thread| row(thread.node.to_string(), thread.core_percent)));
+            for (role, name) in Role::ALL {
+                let Some(spread) = busy.core_percent.get(&role) else { continue };
+                rows.push(row(format!("busiest {name}"), spread.max));
+                rows.push(row(format!("mean {name}"), spread.mean));
             }
         }
-        let heading =
-            vec!["measured by", "measure", "samples", "mean", "p50 within", "p99 within", "all within"];
-        Table { heading, rows, word_columns: 2 }
+        Table { heading: vec!["core thread in the busy seconds", "% busy"], rows, word_columns: 1 }
     }
 
     fn costs(&self) -> Table {
         let row = |(role, name): (Role, &str)| {
-            let (cpu_s, rss_mb, disk_mb) = (self.cpu_s?[role], self.peak_rss_mb?[role], self.disk_mb?[role]);
-            let cores = format!("{:.2}", cpu_s / self.duration_s);
-            Some(vec![name.into(), format!("{cpu_s:.1}"), cores, whole(rss_mb), whole(disk_mb)])
+            let cpu_s = self.cpu_s?[role];
+            let words = [name.into(), format!("{cpu_s:.1}"), format!("{:.2}", cpu_s / self.duration_s)];
+            let sizes_mb = [self.peak_rss_mb?, self.disk_mb?, self.written_mb?].map(|mb| whole(mb[role]));
+            let per_tx = whole(self.written_bytes_per_tx.get(name).copied().flatten());
+            Some(words.into_iter().chain(sizes_mb).chain([per_tx]).collect())
         };
-        let heading = vec!["role", "CPU s", "cores", "peak RSS MB", "disk MB"];
+        let heading = vec!["role", "CPU s", "cores", "peak RSS MB", "disk MB", "written MB", "written B/tx"];
         Table { heading, rows: Role::ALL.into_iter().filter_map(row).collect(), word_columns: 1 }
     }
 
@@ -189,6 +195,16 @@ impl Report {
                 "{cpu_us:.0} µs of CPU a transaction: {times:.1} times the signatures' {floor_us:.0} µs with {code}"
             ));
         }
+        if let (Some(mb), Some(bytes)) = (self.written_mb, self.written_bytes_per_tx["all"]) {
+            let (mb, bytes) = (whole(mb.nodes()), whole(bytes));
+            notes.push(format!("the nodes wrote {mb} MB to disk: {bytes} bytes a transaction"));
+        }
+        notes.extend(self.busy.as_ref().map(|busy| {
+            format!(
+                "the busy seconds, when the load was highest, were {:.0} of {}",
+                busy.duration_s, self.duration_s
+            )
+        }));
         notes.extend(self.ready_s.map(|ready_s| format!("the network was ready in {ready_s:.1} s")));
         if let (Some(growth), Some(log_mb)) = (self.rss_growth_percent, self.longest_log_mb) {
             notes.push(format!(
@@ -261,6 +277,21 @@ impl Struck {
             many => format!("{} and {} more", self.nodes[0], many - 1),
         }
     }
+}
+
+/// What the nodes of each role measured, over the time that `when` names.
+fn measures<'a>(when: &'static str, of: impl Fn(Role) -> Option<&'a BTreeMap<String, Histogram>>) -> Table {
+    let mut rows = Vec::new();
+    for (role, name) in Role::ALL {
+        for (measure, samples) in of(role).into_iter().flatten() {
+            let words =
+                [name.into(), measure.clone(), count(samples.count()), format!("{:.1}", samples.mean())];
+            let bounds = [50, 99, 100].map(|percent| samples.bound_of(percent).map_or("more".into(), count));
+            rows.push(words.into_iter().chain(bounds).collect());
+        }
+    }
+    let heading = vec!["measured by", when, "samples", "mean", "p50 within", "p99 within", "all within"];
+    Table { heading, rows, word_columns: 2 }
 }
 
 /// `topic: 3 this, 1 that`, without the counts that are 0.

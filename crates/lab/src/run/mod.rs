@@ -115,6 +115,7 @@ impl Run<'_> {
         let genesis = spawn_blocking(move || workload::genesis(&scenario, seed)).await?;
         let site = Site {
             vector_signatures: shape.vector_signatures,
+            delays: shape.delays(),
             ..Site::new(self.workspace.network(), &options.binary)
         };
         let local = LocalNetwork::create(site, &shape.applied_to(Default::default()), &genesis)?;
@@ -148,7 +149,7 @@ impl Run<'_> {
         let (meter, counters) = (Meter::default(), driver.counters());
         let injector = Injector::new(local, &meter, schedule, self.workspace.disk_copies());
         let traffic = async {
-            meter.run(local, schedule).await;
+            meter.run(local, schedule, &self.scenario.busy_seconds()).await;
             sleep_until(schedule.end_us).await;
             driver.drain().await.context("cannot write the record")
         };
@@ -182,7 +183,7 @@ impl Run<'_> {
             skews_ms.iter().map(move |&ahead_ms| WrongTime { group, during_ms: 0..u64::MAX, ahead_ms })
         });
         Allowances {
-            group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.delay_ms,
+            group_clocks_ms: GROUP_CLOCK_ERROR_MS + self.scenario.network.longest_delay_ms(),
             wrong_times: wrong_times.collect(),
             ..Allowances::default()
         }

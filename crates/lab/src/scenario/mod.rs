@@ -10,7 +10,7 @@ mod overrides;
 mod shape;
 mod traffic;
 
-use std::path::Path;
+use std::{collections::BTreeSet, ops::Range, path::Path};
 
 pub use attack::{Attack, AttackKind};
 pub use expect::{Bound, Expectations};
@@ -22,6 +22,8 @@ pub use traffic::{StepKind, Traffic};
 
 /// The longest time that any key may name.
 const MAX_TIME_S: f64 = 1e7;
+/// A second is busy if its rate is at least this share of the highest.
+const BUSY_SHARE_OF_PEAK: f64 = 0.9;
 
 /// A key of a scenario is unknown, or its value has no meaning.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -124,11 +126,35 @@ impl Scenario {
 
     /// The valid transactions that are due in an average second after warm-up.
     pub fn mean_rate(&self) -> f64 {
-        let timed = |stream: &Traffic| {
+        self.rate_during(0.0..self.duration_s)
+    }
+
+    /// The same, in the second that has the most.
+    pub fn peak_rate(&self) -> f64 {
+        self.rates_by_second().fold(0.0, f64::max)
+    }
+
+    /// The seconds after warm-up whose rate is at or near the peak.
+    pub fn busy_seconds(&self) -> BTreeSet<u64> {
+        let least = self.peak_rate() * BUSY_SHARE_OF_PEAK;
+        (0..)
+            .zip(self.rates_by_second())
+            .filter(|&(_, rate)| rate >= least)
+            .map(|(second, _)| second)
+            .collect()
+    }
+
+    fn rates_by_second(&self) -> impl Iterator<Item = f64> {
+        let starts_s = (0..self.duration_s.ceil() as u64).map(|second| second as f64);
+        starts_s.map(|start_s| self.rate_during(start_s..self.duration_s.min(start_s + 1.0)))
+    }
+
+    fn rate_during(&self, span_s: Range<f64>) -> f64 {
+        let due = |stream: &Traffic| {
             let active_s = stream.active_s(self);
-            stream.rate * (active_s.end - active_s.start.max(0.0)).max(0.0)
+            stream.rate * (active_s.end.min(span_s.end) - active_s.start.max(span_s.start)).max(0.0)
         };
-        self.traffic.iter().map(timed).sum::<f64>() / self.duration_s
+        self.traffic.iter().map(due).sum::<f64>() / (span_s.end - span_s.start)
     }
 
     /// What is allowed but probably not meant, often after an override.

@@ -7,6 +7,7 @@ use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind};
 use serde::Deserialize;
 
 use super::{BadScenario, require};
+use crate::local::Delays;
 
 /// The most ledgers of one kind, builder groups or gateways.
 const MAX_GROUPS: u16 = 10_000;
@@ -34,6 +35,10 @@ pub struct Shape {
     pub slot_ms: u64,
     /// The one-way delay between any two nodes.
     pub delay_ms: u64,
+    /// How many regions the ledgers of each kind, the builder groups and the gateways are dealt round.
+    pub regions: u16,
+    /// The one-way delay that is added between nodes in different regions.
+    pub region_delay_ms: u64,
     /// Whether nodes may check users' signatures with our own vector code.
     pub vector_signatures: bool,
     /// The accounts on all ledgers together.
@@ -60,6 +65,8 @@ impl Default for Shape {
             gateways: 2,
             slot_ms: 1000,
             delay_ms: 0,
+            regions: 1,
+            region_delay_ms: 0,
             vector_signatures: false,
             accounts: 1_000_000,
             users: 10_000,
@@ -82,16 +89,29 @@ impl Shape {
 
     /// `base`, with these groups and this timing.
     pub fn applied_to(&self, base: deploy::Shape) -> deploy::Shape {
-        let Self { replicas, builder_groups, gateways, slot_ms, delay_ms, .. } = *self;
+        let Self { replicas, builder_groups, gateways, slot_ms, .. } = *self;
         deploy::Shape {
             ledgers: self.kinds().into(),
             replicas,
             builder_groups,
             gateways,
             slot_ms,
-            delay_ms,
+            delay_ms: self.longest_delay_ms(),
             ..base
         }
+    }
+
+    /// The delays that a local network of this shape puts on its messages.
+    pub fn delays(&self) -> Delays {
+        Delays { delay_ms: self.delay_ms, regions: self.regions, region_delay_ms: self.region_delay_ms }
+    }
+
+    /// The longest one-way delay between any two of its nodes.
+    pub fn longest_delay_ms(&self) -> u64 {
+        let counts =
+            self.kinds().map(|(_, count)| count).into_iter().chain([self.builder_groups, self.gateways]);
+        let regions_in_use = counts.fold(1, u16::max).min(self.regions);
+        self.delay_ms + if regions_in_use > 1 { self.region_delay_ms } else { 0 }
     }
 
     /// Each ledger's name and kind, in the network's order.
@@ -143,6 +163,8 @@ impl Shape {
         within("gateways", self.gateways.into(), 1, MAX_GROUPS.into())?;
         within("slot_ms", self.slot_ms, 10, 60_000)?;
         within("delay_ms", self.delay_ms, 0, 10_000)?;
+        within("regions", self.regions.into(), 1, MAX_GROUPS.into())?;
+        within("region_delay_ms", self.region_delay_ms, 0, 10_000)?;
         within("accounts", self.accounts, 1, MAX_AMOUNT)?;
         within("users", self.users.into(), 1, u32::MAX.into())?;
         within("merchants", self.merchants.into(), 1, u32::MAX.into())?;

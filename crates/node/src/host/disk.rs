@@ -30,6 +30,7 @@ pub struct FileDisk {
     naming: Mutex<()>,
     slow_disk_ms: AtomicU64,
     is_full: AtomicBool,
+    written_bytes: AtomicU64,
 }
 
 impl FileDisk {
@@ -52,7 +53,13 @@ impl FileDisk {
             naming: Mutex::default(),
             slow_disk_ms: AtomicU64::new(0),
             is_full: AtomicBool::new(false),
+            written_bytes: AtomicU64::new(0),
         })
+    }
+
+    /// How much it has been asked to write since it was opened.
+    pub(super) fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
     }
 
     pub(super) fn switch(&self, switches: &Switches) {
@@ -137,6 +144,7 @@ impl Disk for FileDisk {
     }
 
     fn write(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.on(file, || {
             self.check_room().and_then(|()| self.handle(file, true)?.write_all_at(bytes, offset))
         })

@@ -42,16 +42,17 @@ impl Faults {
     }
 
     pub(super) fn send(&mut self, envelope: Envelope, transport: &mut Transport) {
-        let Switches { cut_to, loss_percent, delay_ms, .. } = &self.switches;
+        let Switches { cut_to, loss_percent, .. } = &self.switches;
         if cut_to.contains(envelope.peer) || rand::random::<f64>() * 100.0 < *loss_percent {
             return;
         }
-        if *delay_ms == 0 {
+        let delay_ms = self.switches.delay_to_ms(envelope.peer);
+        if delay_ms == 0 {
             transport.send(envelope);
         } else if self.delayed_bytes <= MAX_DELAYED_BYTES {
             self.delayed_bytes += envelope.message.len();
             self.delayed_so_far += 1;
-            self.delayed.insert((uptime() + Duration::from_millis(*delay_ms), self.delayed_so_far), envelope);
+            self.delayed.insert((uptime() + Duration::from_millis(delay_ms), self.delayed_so_far), envelope);
             self.release(transport);
         }
     }

@@ -71,6 +71,10 @@ impl RealHost {
         self.done.take()
     }
 
+    pub(crate) fn disk_written_bytes(&self) -> Option<u64> {
+        Some(self.disk.as_ref()?.written_bytes())
+    }
+
     pub(crate) fn disk_free_bytes(&self) -> Option<u64> {
         self.disk.as_ref()?.free_bytes().ok()
     }
