@@ -153,7 +153,7 @@ impl Fleet {
             if self.statuses().await.iter().any(|status| status.revision < revision) {
                 self.run_admin("finish").await.unwrap();
             }
-            self.run("status").await.ok()
+            self.run("status").await.inspect_err(|complaint| eprintln!("{complaint}")).ok()
         })
         .await;
     }
