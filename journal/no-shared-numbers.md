@@ -20,7 +20,7 @@ height to slot, and `sb_getBlockBySlot` are gone.
 | A pass for a slot that is not the next | It counts for nothing, so a builder whose time is far off makes the ledger wait out its grace. | Counting it for the next slot, which needs an order among slots. |
 
 An override can keep a deposed leader's link in place of another with the same number, slot and heights. The ledger then refuses the certificate, and the
-builder answers that refusal by calling the link lost. An independent check found this; it was there with slots as names too.
+builder answers the refusal of a whole certificate, though not of an instalment, by calling the link lost. An independent check found this; it was there with slots as names too.
 
 ## What it costs
 

@@ -25,8 +25,8 @@ struct Owed {
     links: BTreeSet<LinkAt>,
     /// The link of the last one sent, and how many parts it decided.
     sent: Option<(LinkAt, usize)>,
-    /// The last link on which it refused a certificate.
-    refused: Option<LinkAt>,
+    /// The same of the last one that it refused.
+    refused: Option<(LinkAt, usize)>,
     /// `None` while that one is on its way.
     answered_ms: Option<u64>,
     /// The uptime from which its pulse is heeded again.
@@ -76,7 +76,7 @@ impl Certificates {
         let owed = self.owed.get_mut(&ledger).expect("it was sent to");
         owed.answered_ms = Some(cx.host.uptime_ms());
         if matches!(response, Response::Trouble(Trouble::Rejected)) {
-            owed.refused = owed.sent.map(|(link, _)| link);
+            owed.refused = owed.sent;
         }
     }
 
@@ -86,7 +86,7 @@ impl Certificates {
                 && let Some(link) = owed.links.pop_first()
             {
                 let stale = owed.sent.filter(|_| cx.host.uptime_ms() < answered_ms + REPEAT_AFTER_MS);
-                match certificate_with_news(cx, (ledger, link), owed.refused == Some(link), stale) {
+                match certificate_with_news(cx, (ledger, link), owed.refused, stale) {
                     Ok(Some((decided, certificate))) => {
                         (owed.sent, owed.answered_ms) = (Some((link, decided)), None);
                         ledgers.call(cx.host, ledger, Request::Settle(certificate), Asked::Settle);
@@ -143,7 +143,7 @@ impl Certificates {
 fn certificate_with_news(
     cx: &mut Context,
     (ledger, at): (Name, LinkAt),
-    was_refused: bool,
+    refused: Option<(LinkAt, usize)>,
     stale: Option<(LinkAt, usize)>,
 ) -> Result<Option<(usize, Certificate)>, StoreError> {
     // Rare, and a ledger's keys are held meanwhile, so this one read is made in line.
@@ -153,9 +153,12 @@ fn certificate_with_news(
     };
     let link = if let Found::Present(link) = &archived { Some(&**link) } else { cx.core().recent(at.number) };
     let QueueSetup { network, ref key, .. } = cx.core().setup;
-    // An override may have kept a deposed leader's link, in place of another of the same number.
+    // An override may have kept a deposed leader's link, in place of another of the same number. Only the
+    // refusal of a whole certificate shows that: an instalment is also refused for taking back a lost one.
     let is_old = Queue::is_before(at.number, cx.epoch());
-    if let Some(link) = link.filter(|link| link.at(ledger) == Some(at) && !(is_old && was_refused)) {
+    let is_another =
+        |link: &Link| is_old && link.is_decided() && refused == Some((at, link.decided_parts(ledger)));
+    if let Some(link) = link.filter(|link| link.at(ledger) == Some(at) && !is_another(link)) {
         let decided = link.decided_parts(ledger);
         let is_news = decided > 0 && stale != Some((at, decided));
         return Ok(is_news.then(|| Some((decided, link.certificate(network, key, ledger)?))).flatten());

@@ -2,7 +2,7 @@
 
 use sb_client::api::{GetPart, GetSettledCertificate};
 use sb_host::Point;
-use sb_protocol::{BundleId, PartStatus, Status, Step};
+use sb_protocol::{BundleId, Network, PartStatus, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
@@ -12,16 +12,23 @@ use crate::{
 
 /// One link has Alice's purchase, for 1, and Bob's payments of all that he has. An instalment commits hers
 /// while his waits for a vote, which `is_cast` or not. The survivor then voids hers, for lack of a vote.
-fn override_after_an_instalment(is_cast: bool) -> (Story, [BundleId; 2]) {
-    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 100));
+/// If Carol has steps, they are a third bundle of that link.
+fn override_after_an_instalment(
+    network: Network,
+    is_cast: bool,
+    carols: Option<Vec<Step>>,
+) -> (Story, [BundleId; 2]) {
+    let mut story = Story::start(0, network, genesis(4, 100));
     let (alice, bob, leader) = (Story::user(1), Story::user(2), story.leader(BUILDER));
     let mut lost = story.members(BUILDER);
     let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
     let purchase = story.sign(&alice, 300, buy_seats(alice.address(), CASH, 1, 1));
     let payments =
         story.sign(&bob, 300, [CASH, FEES].map(|it| Step::transfer(it, bob.address(), SHOP, 100)).into());
+    let mut bundles = vec![purchase, payments];
+    bundles.extend(carols.map(|steps| story.sign(&Story::user(3), 300, steps)));
     story.wait_until_slot_age(500);
-    let ids = story.send_all(&[purchase, payments]).try_into().unwrap();
+    let ids = story.send_all(&bundles)[..2].try_into().unwrap();
 
     let mut is_offered = false;
     story.lose(move |_, from, to, message| {
@@ -43,7 +50,8 @@ fn override_after_an_instalment(is_cast: bool) -> (Story, [BundleId; 2]) {
 #[test]
 fn holds_end_after_an_override_and_what_was_applied_stays() {
     for is_cast in [false, true] {
-        let (mut story, [purchase, payments]) = override_after_an_instalment(is_cast);
+        let (mut story, [purchase, payments]) =
+            override_after_an_instalment(Story::network(&THREE_LEDGERS), is_cast, None);
         assert!(matches!(story.status(payments), Status::Applied { .. }));
         for ledger in [CASH, FEES] {
             assert_eq!(story.balance(ledger, Story::user(2).address()), Ok(0));
@@ -57,6 +65,20 @@ fn holds_end_after_an_override_and_what_was_applied_stays() {
         });
         assert_eq!(last.contradiction(&earlier, &Story::network(&THREE_LEDGERS)), Some(purchase));
     }
+}
+
+/// Carol's bundle waits for both late votes. So the survivor's first instalment commits Bob's payments, takes
+/// back Alice's purchase and leaves Carol's open, which the ledger refuses.
+#[test]
+fn an_instalment_that_is_refused_after_an_override_splits_nothing_that_the_survivor_commits() {
+    let carol = Story::user(3).address();
+    let steps = [buy_seats(carol, CASH, 2, 1), vec![Step::transfer(FEES, carol, SHOP, 1)]].concat();
+    // With some distance the survivor keeps the link open for long enough to send an instalment.
+    let network = Network { delay_ms: 40, ..Story::network(&THREE_LEDGERS) };
+    let (mut story, [_, payments]) = override_after_an_instalment(network, true, Some(steps));
+    assert!(story.times_reached(Point::BadCertificate) > 0, "the story needs a refusal");
+    assert!(matches!(story.status(payments), Status::Applied { .. }));
+    assert_eq!([CASH, FEES].map(|ledger| story.balance(ledger, Story::user(2).address())), [Ok(0), Ok(0)]);
 }
 
 /// A leader logs a link and dies before anyone has it. The next leader opens another link in the same
