@@ -101,15 +101,20 @@ impl Judge<'_> {
         // A group's links come in the order of their numbers, and unless the time went back, of their slots.
         let links = self.audit.network.home(&id).and_then(|home| trace.links.get(&home));
         let wrong_ms = [1, -1].map(|sign| self.audit.wrong_by_ms(Some(trace.ledger), 0, u64::MAX, sign));
-        let may_go_back = wrong_ms != [0, 0] || self.audit.setting.allowances.unrecorded_clocks;
+        // How much later than the first block's slot that of a pruned one may be.
+        let back_ms = match wrong_ms[0].saturating_add(wrong_ms[1]) {
+            _ if self.audit.setting.allowances.unrecorded_clocks => u64::MAX,
+            0 => 0,
+            wrong_ms => wrong_ms.saturating_add(self.audit.setting.allowances.group_clocks_ms),
+        };
         let (earliest_ms, latest_ms) = if known.landed_on.is_empty() {
             let behind_ms = self.audit.setting.allowances.group_clocks_ms + slot_ms;
             (self.audit.surely_before(known.sent_ms).saturating_sub(behind_ms), u64::MAX)
         } else {
             (known.slot.saturating_mul(slot_ms), known.slot.saturating_mul(slot_ms))
         };
-        let is_before =
-            links.is_none_or(|&(lowest, _)| at < lowest) && (may_go_back || earliest_ms < first.start_ms);
+        let is_before = links.is_none_or(|&(lowest, _)| at < lowest)
+            && earliest_ms < first.start_ms.saturating_add(back_ms);
         let is_after = links.is_none_or(|&(_, highest)| at > highest) && latest_ms > last.start_ms;
         (trace.is_pruned() && is_before, is_after)
     }

@@ -109,6 +109,7 @@ fn pruning_excuses_a_missing_part_only_if_its_block_may_be_gone() {
     let its_own = || wrong_time(TICKETS, 0, 6500, 9000);
     assert!(passes(8, false, its_own()), "that slot may also have come in a block that is gone");
     assert!(!passes(8, true, its_own()), "an earlier link is still there");
+    assert!(!passes(8, false, wrong_time(TICKETS, 0, 6500, 2000)), "its time cannot have gone back so far");
 }
 
 #[test]
