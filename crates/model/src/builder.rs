@@ -37,15 +37,25 @@ impl Builder {
         let free = self.log.core().free_from(0);
         let (turns, bundles): (_, Vec<_>) =
             free.filter(|(_, it)| places.contains(&self.scenario.place_of(&it.id))).unzip();
-        // These ledgers have a block in every slot, so the slot is enough to tell a stale one.
+        // These ledgers are never restored, so the height is enough to tell a stale base.
+        let (height, slot) = (slot, self.scenario.slot_at(slot));
         let ledgers = bundles.into_iter().flat_map(|it| it.bundle.ledgers());
-        let bases = ledgers.map(|ledger| (ledger, Base { height: slot, slot, ..Base::default() })).collect();
+        let bases = ledgers.map(|ledger| (ledger, Base { height, slot, ..Base::default() })).collect();
         QueueCommand::Open { epoch: 0, slot, turns, bases }
     }
 
-    /// The number of the link of `slot`, or 0, which no link has.
+    /// Whether it may yet open a link in `slot`.
+    fn may_link_in(&self, slot: u64) -> bool {
+        if self.scenario.time_goes_back {
+            self.slots.len() < LAST_SLOT as usize
+        } else {
+            self.slots.last() < Some(&slot)
+        }
+    }
+
+    /// The number of the last link of `slot`, or 0, which no link has.
     fn number_in(&self, slot: u64) -> u64 {
-        self.slots.iter().position(|&own| own == slot).map_or(0, |place| place as u64 + 1)
+        self.slots.iter().rposition(|&own| own == slot).map_or(0, |place| place as u64 + 1)
     }
 
     /// All that a leader might send of `link` as it now stands.
@@ -77,7 +87,7 @@ impl Role for Builder {
     }
 
     fn has_reached(&self, message: &Message) -> bool {
-        matches!(message, Message::Vote { slot, .. } if *slot <= self.log.core().last_slot())
+        matches!(message, Message::Vote { slot, .. } if !self.may_link_in(*slot))
     }
 
     fn moves(&self, _: &[Rc<Message>]) -> Vec<Move> {
@@ -88,7 +98,7 @@ impl Role for Builder {
         for slot in 1..=LAST_SLOT {
             moves.push(Move::Close { slot });
         }
-        for slot in self.log.core().last_slot() + 1..=LAST_SLOT {
+        for slot in (1..=LAST_SLOT).filter(|&slot| self.may_link_in(slot)) {
             moves.extend(subsets(&own).map(|bundles| Move::Open { slot, bundles }));
         }
         moves
@@ -108,6 +118,7 @@ impl Role for Builder {
                         .expect("these ledgers vote honestly")
                 };
                 let number = self.number_in(slot);
+                let vote = vote.and_then(|(voted_on, vote)| (voted_on == number).then_some(vote));
                 let vote =
                     vote.zip(self.log.core().recent(number).filter(|link| !link.is_decided())).map(check);
                 (own(QueueCommand::Vote { number, ledger, vote }), Some(slot))
@@ -127,7 +138,7 @@ impl Role for Builder {
             Move::Cut { .. } | Move::Seal { .. } => unreachable!("those are a ledger's moves"),
         };
         let mut slots = self.slots.clone();
-        slots.resize(log.core().last_record() as usize, log.core().last_slot());
+        slots.resize(log.core().last_record() as usize, slot.unwrap_or(0));
         let next = Self { scenario: self.scenario.clone(), name: self.name, log, slots };
         let link = slot.and_then(|slot| next.log.core().recent(next.number_in(slot)));
         let sent = link.map(|link| self.messages(link)).unwrap_or_default();

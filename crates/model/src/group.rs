@@ -14,11 +14,11 @@ pub(crate) enum Message {
         link: LinkAt,
         parts: Vec<BundleId>,
     },
-    /// With no vote if the ledger sealed without the link.
+    /// With the number of the link that it is on, or with no vote if the ledger sealed none of that group.
     Vote {
         slot: u64,
         ledger: Name,
-        vote: Option<Vote>,
+        vote: Option<(u64, Vote)>,
     },
     Certificate(Certificate),
 }

@@ -1,6 +1,10 @@
 //! A ledger: the real [`Chain`], under a leader who may seal with any of the offers that it has.
 
-use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+};
 
 use sb_execution::{Footprint, Verdict, View, run};
 use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup, Delivery};
@@ -74,7 +78,7 @@ impl Ledger {
     }
 
     fn next_slot(&self) -> u64 {
-        self.log.core().sealed_slot() + 1
+        self.log.core().height() + 1
     }
 
     fn views(&self) -> Vec<View> {
@@ -83,8 +87,8 @@ impl Ledger {
 
     /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
     fn after_cut(&self, before: Option<Command<ChainCommand>>, after: Option<ChainCommand>) -> Log<Chain> {
-        let slot = self.next_slot();
-        let cut = ChainCommand::Cut { height: slot, slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
+        let (height, slot) = (self.next_slot(), self.fixed.scenario.slot_at(self.next_slot()));
+        let cut = ChainCommand::Cut { height, slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
         self.log
             .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
     }
@@ -104,8 +108,8 @@ impl Ledger {
         for Candidate { group, number, parts, order, .. } in candidates {
             let link = LinkAt::on(&base, group, number);
             let vote = log.core().vote(group, number, base).expect("a vote on each candidate");
-            let vetoes = &votes.entry(group).or_insert(vote).vetoes;
-            for index in order.into_iter().filter(|&index| vetoes.iter().all(|veto| veto.0 != index)) {
+            votes.insert(group, (number, vote.clone()));
+            for index in order.into_iter().filter(|&index| vote.vetoes.iter().all(|veto| veto.0 != index)) {
                 accepted.push(Entry {
                     bundle: scenario.place_of(&parts[index as usize]),
                     slot,
@@ -113,8 +117,7 @@ impl Ledger {
                 });
             }
         }
-        let vote =
-            |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).map(|&vote| vote.clone()) };
+        let vote = |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).cloned() };
         let votes = groups.iter().map(|&group| (group, Rc::new(vote(group)))).collect();
         (log, accepted, votes)
     }
@@ -183,8 +186,8 @@ impl Role for Ledger {
 
     fn has_reached(&self, message: &Message) -> bool {
         match message {
-            Message::Offer { link, .. } => link.slot < self.next_slot(),
-            Message::Certificate(certificate) => certificate.link.slot < self.next_slot(),
+            Message::Offer { link, .. } => link.height < self.next_slot(),
+            Message::Certificate(certificate) => certificate.link.height < self.next_slot(),
             Message::Vote { .. } => unreachable!("ledgers are sent no votes"),
         }
     }
@@ -196,9 +199,15 @@ impl Role for Ledger {
         }
         let singles = scenario.saved_by(*name).filter(|_| self.log.core().base().is_none());
         let mut moves: Vec<_> = singles.map(|(single, _)| Move::Cut { single }).collect();
-        let is_due = |it: &&Rc<Message>| matches!(***it, Message::Offer { link, .. } if link.slot == slot);
+        let is_due = |it: &&Rc<Message>| matches!(***it, Message::Offer { link, .. } if link.height == slot);
         let stances = scenario.stances.iter().filter(|(ledger, _)| ledger == name).map(|&(_, stance)| stance);
         for offers in subsets(&inbox.iter().filter(is_due).cloned().collect::<Vec<_>>()) {
+            let groups: BTreeSet<_> =
+                offers.iter().map(|it| candidate(it, Stance::AsOffered).group).collect();
+            if groups.len() < offers.len() {
+                // A leader takes one offer from each group.
+                continue;
+            }
             let stances = stances.clone().chain([Stance::AsOffered]);
             moves.extend(stances.map(|stance| Move::Seal { offers: offers.clone(), stance }));
         }

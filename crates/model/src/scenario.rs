@@ -9,7 +9,7 @@ use sb_protocol::{
 };
 
 pub(crate) const SLOT_MS: u64 = 1000;
-/// Slots run from 1 to this.
+/// Slots run from 1 to this. The model names each by the height of its blocks.
 pub(crate) const LAST_SLOT: u64 = 2;
 /// Every bundle expires just after the last slot.
 pub(crate) const EXPIRY_S: u32 = LAST_SLOT as u32 + 1;
@@ -39,6 +39,8 @@ pub struct Scenario {
     pub(crate) sent: Vec<Arc<CheckedBundle>>,
     /// What a ledger may do besides taking a candidate as offered.
     pub(crate) stances: Vec<(Name, Stance)>,
+    /// Whether every block is in the first slot, and a builder may offer its links on any of them in any order.
+    pub(crate) time_goes_back: bool,
 }
 
 impl Scenario {
@@ -78,6 +80,16 @@ impl Scenario {
             .with(CASH, &shop(), vec![refund(CASH)])
     }
 
+    /// The same, while every group's time keeps going back.
+    pub fn as_time_goes_back(self) -> Self {
+        Self { time_goes_back: true, ..self }
+    }
+
+    /// The slot that is signed for the block at `height`.
+    pub(crate) fn slot_at(&self, height: u64) -> u64 {
+        if self.time_goes_back { 1 } else { height }
+    }
+
     fn new(stances: Vec<(Name, Stance)>) -> Self {
         let kinds = [(CASH, kind::PAYMENTS), (TICKETS, kind::TICKETING), (POINTS, kind::LOYALTY)];
         let ledger = |(name, kind)| LedgerInfo { name, kind, key: key_of(name).public(), members: vec![0] };
@@ -94,7 +106,7 @@ impl Scenario {
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
         };
-        Self { network, sent: Vec::new(), stances }
+        Self { network, sent: Vec::new(), stances, time_goes_back: false }
     }
 
     /// Adds a bundle, with a salt that makes `home` the group that saves it.

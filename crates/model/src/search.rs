@@ -145,16 +145,16 @@ fn in_words(scenario: &Scenario, made: &Move) -> String {
     let message = |message: &Rc<Message>| match &**message {
         Message::Offer { link, parts } => {
             let places: Vec<_> = parts.iter().map(|id| scenario.place_of(id)).collect();
-            format!("{}'s offer of {places:?} for slot {}", link.group, link.slot)
+            format!("{}'s offer of {places:?} for slot {}", link.group, link.height)
         }
         Message::Vote { slot, ledger, vote: None } => format!("word that {ledger} missed slot {slot}"),
-        Message::Vote { slot, ledger, vote: Some(vote) } => {
+        Message::Vote { slot, ledger, vote: Some((_, vote)) } => {
             format!("{ledger}'s vote in slot {slot}, with the vetoes {:?}", vote.vetoes)
         }
         Message::Certificate(it) => {
             let parts: Vec<_> =
                 it.parts.iter().map(|(id, decision)| (scenario.place_of(id), decision)).collect();
-            format!("{}'s certificate for slot {}: {parts:?}", it.link.group, it.link.slot)
+            format!("{}'s certificate for slot {}: {parts:?}", it.link.group, it.link.height)
         }
     };
     match made {

@@ -32,3 +32,9 @@ fn money_is_refunded_once_and_only_after_it_was_paid() {
 fn a_seat_goes_once_while_its_link_is_decided_in_instalments() {
     holds(Scenario::rivals_in_instalments(), &["000", "001", "010", "011", "100", "110"]);
 }
+
+#[test]
+fn a_slot_may_come_again_and_links_may_be_offered_twice_on_one_block_or_out_of_order() {
+    holds(Scenario::instalments().as_time_goes_back(), &["00", "01", "10", "11"]);
+    holds(Scenario::refund().as_time_goes_back(), &["000", "100", "101", "110"]);
+}
