@@ -104,3 +104,18 @@ fn one_slow_clock_of_two_does_not_stop_a_ledger_whose_replicas_restart_together(
     story.wait_ms(35_000);
     assert_a_single_lands(&mut story);
 }
+
+/// With one of the two put right, the group would see just what it sees in the test above, and must stay.
+#[test]
+fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
+    let mut story = start();
+    leave_two_voters(&mut story);
+    REPLICAS[..2].iter().for_each(|&id| story.move_clock(id, HOUR_MS));
+    story.wait_ms(25_000);
+
+    story.move_clock(REPLICAS[0], -HOUR_MS);
+    story.wait_ms(35_000);
+    story.move_clock(REPLICAS[1], -HOUR_MS);
+    story.wait_ms(30_000);
+    assert_a_single_lands(&mut story);
+}
