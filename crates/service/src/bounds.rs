@@ -3,7 +3,7 @@
 
 use sb_execution::{Key, MAX_CELL_BYTES};
 use sb_host::MAX_MESSAGE_BYTES;
-use sb_protocol::{KEYS_PER_WEIGHT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
+use sb_protocol::{KEYS_PER_WEIGHT, MAX_AMOUNT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
 
 use crate::{Message, Request};
 
@@ -68,7 +68,10 @@ impl Request {
                 is_builder && is_one_batch(bundles) && forget.len() <= Self::MAX_IDS
             }
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
-            Self::Offer { parts, .. } => is_builder && parts.len() <= max_parts(network),
+            // The number goes into a header, and every JSON reader must hold it exactly.
+            Self::Offer { number, parts, .. } => {
+                is_builder && *number <= MAX_AMOUNT && parts.len() <= max_parts(network)
+            }
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
             Self::Pass { .. } => is_builder,
             _ => is_gateway,

@@ -272,6 +272,19 @@ fn another_link_on_a_base_that_has_one_gets_no_vote() {
     assert!(matches!(net.ask(BUILDER, CASH, offer(2)), Response::Missed));
 }
 
+/// The number goes into the header, which is in the receipt of everything in that block.
+#[test]
+fn a_number_that_a_json_reader_would_round() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.stage_everywhere(&sale);
+    net.next_slot();
+    let base = net.base(CASH);
+    let mut offer = |number| net.ask(BUILDER, CASH, Request::Offer { number, base, parts: vec![sale.id] });
+    assert!(matches!(offer((1 << 53) + 1), Response::Trouble(Trouble::Rejected)));
+    assert!(matches!(offer((1 << 53) - 1), Response::Vote(_)));
+}
+
 #[test]
 fn a_gateway_or_a_ledger_that_poses_as_a_builder() {
     let mut net = Net::start();
