@@ -86,9 +86,7 @@ impl<'a> Replay<'a> {
             }
             section.committed.iter().for_each(|part| self.part(part, block, Some(section.group)));
         }
-        for SealedLink { group, number, .. } in &header.links {
-            self.trace.links.entry(*group).or_insert((*number, 0)).1 = *number;
-        }
+        self.note_links(header);
         let was_seen_whole = self.watch.whole_blocks_ms.contains_key(&header.height);
         self.trace.blocks.push(Mark {
             height: header.height,
@@ -120,6 +118,23 @@ impl<'a> Replay<'a> {
             self.audit.index.with(part.id, |known| known.reverted = known.reverted.saturating_add(1));
         }
         self.sales.count(self.audit, part, self.ledger.name, succeeded);
+    }
+
+    /// An honest group's links come in the order of their numbers. What pruning excuses rests on that.
+    fn note_links(&mut self, header: &Header) {
+        for &SealedLink { group, number, .. } in &header.links {
+            let last = self.trace.links.get(&group).map(|&(_, last)| last);
+            if last >= Some(number) && self.audit.options.liar != Some(group) {
+                let (height, ledger) = (header.height, self.ledger.name);
+                let detail = format_args!(
+                    "block {height} of {ledger} has link {number} of {group} again or out of order"
+                );
+                self.audit.findings.broken(Promise::Once, None, detail);
+            }
+        }
+        for &SealedLink { group, number, .. } in &header.links {
+            self.trace.links.entry(group).or_insert((number, 0)).1 = number;
+        }
     }
 
     /// Notes that the part landed, and says whether it is exactly a valid one that was sent.

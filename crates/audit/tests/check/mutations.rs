@@ -42,6 +42,7 @@ fn lost_repeated_and_misreported() {
         (Saved, "did not know it", |s, c| s.see(1550, Seen::Status(c.bundle, Status::Unknown))),
         (Saved, "keeps everything", |s, c| s.see(9000, Seen::Status(c.single, Status::Pruned))),
         (Once, "again", |s, c| s.place(c.single, 8, None)),
+        (Once, "link 111 of builder-0 again", |s, _| s.alter_header = |header| header.links[0].number = header.links[0].number.min(111)),
         (Once, "acknowledged it as", |s, c| s.see(600, Seen::Attempt(c.single, Answer::Misnamed(c.loser)))),
         (Once, "one payment twice", |s, _| { s.applies(8, [checkout(Ann, 1), checkout(Ann, 2).split_off(1)].concat()); }),
         (ForwardOnly, "said pending", |s, c| s.see(3200, Seen::Status(c.loser, PENDING))),
