@@ -1,0 +1,54 @@
+# An independent review of the checks that changed
+
+It covers every check that changed from 8c0f706 to e484064, and the change to [heights and link numbers](no-shared-numbers.md). A verdict is by reading unless it gives a result.
+
+## Two bugs in the product, each seen failing and then mended
+
+| bug | test, and what it printed | fix |
+| --- | --- | --- |
+| **An override split a bundle that the survivor itself committed.** A ledger refuses an instalment that takes one decision back and leaves a part open. The builder took any refusal to mean that the link was lost, and voided the rest on that ledger alone. | `an_instalment_that_is_refused_after_an_override_…`: the bundle is applied, and its two balances are `[Ok(100), Ok(0)]` | Only the refusal of a whole certificate counts. |
+| **A builder could put any number into an honest ledger's header.** JavaScript rounds it above 2^53, which by reasoning spoils every receipt of that block. Slots had been kept below that. | `a_number_that_a_json_reader_would_round`: the offer was taken | The ledger refuses it. |
+
+Sending a single and a bundle again while their slot comes again lands neither, pruned or not (`nothing_lands_again_…`). A builder that decides both ways still leaves two certificates
+of one link, since a commit needs the other ledger's vote on the same number and slot.
+
+## Weaker without need, and now tightened
+
+| check | what was lost | now |
+| --- | --- | --- |
+| The model | It stopped opening links in a slot that was not later, just as the builder's log stopped refusing them. Heights were always slots. | Two scenarios also run with every block in one slot, and links on either block in any order: 550,551 and 385,689 states, and no promise broken. |
+| Audit: a part in a pruned block | Any wrong clock, however slight, made the time count for nothing. | It counts, less the amount by which the clocks were wrong. The new case passed the old audit. |
+| Audit: the order of links | Rising slots had implied it. The excuse for pruning relied on it, and nothing checked it. | An honest group's numbers must rise in each chain. |
+| The test of two wrong clocks, one of them put right | It was dropped, with nothing in its place. It was wrong: the group then sees what it sees when one of two goes wrong, and another test has it stay. | It puts both right, and allows 30 s. |
+
+With all of that, 300 seeds from 312,000,000 passed, and 100 from 313,000,000 with `--wrong-clocks --retention-s 4`.
+
+## Weaker, with reason
+
+| check | why it stands |
+| --- | --- |
+| Audit: a slot may come again | Only on a ledger whose own clocks were wrong, then, and that far. The pace is still checked. `report` with unrecorded clocks accepts any step, as before. |
+| Audit: an applied bundle that is in no chain may have been pruned | A status no longer gives a slot. It must be older than the first block that is left, and than the first link. |
+| Simulator: `can_serve` and `OpenCall.known` | They excuse only a gateway that the operator left without a revision, which is a new fault. A little too kind: any change of the home's members counts, though the gateway may know the leader. |
+| Simulator: a lying builder group at a gateway that takes it for the home | That gateway cannot know better. It is a real limit, and `docs/security.md` states it. |
+| Simulator: an outage of a majority is not calm; a long stall is a pause | Both are new faults. Short stalls excuse nothing. |
+| A certificate that takes an instalment back is accepted | It is how holds end after an override. The tests still show that the first decision stands, and that the proof is kept. |
+| 25 changes of leader in a day of doubt, not 24 | A step is doubted for 86,401 s, which holds 25 hourly ones. With 24 the test fails. |
+| The six tests of renumbering, and that lie | What they tested is gone. The three about the way back from wrong clocks live on in the builder's `clocks.rs`. |
+| The way back with a liar: 12 seeds for each of two roles, not 24 for one | It now has the other lies. The 12 seeds that it dropped pass too. |
+
+## As strict, or stricter
+
+- **Audit:** a liar's word, steps back, holds after a step, room under the cap, and a part's height under a lying home. The lab now allows a skew only to the group that had it.
+- **Simulator:** wrong times, timed bundles, retention and missed slots. No kept seed was removed. After a replacement, one wrong clock still excuses its group for the whole run.
+- **The driver's choice of gateway** changes neither when anything is due nor how a wait is timed. It gives up on fewer groups and leaves fewer gateways, so it hides no wait.
+  As before, it watches `sb_getHealth`, so its figures are those of a client that does.
+- **The tests that were ported to heights** keep their limits, and add cases in which only the number, the slot or the height differs.
+- **The scenarios** are unchanged. `builder-outage` does not yet bound the bundles refused.
+
+## Not settled
+
+- **A test of promise 5 fails and is ignored**: the cut that heals and strikes again, which gave 2,050 ms here. Its limits are intact and the cost is documented, but the system is not mended.
+- **A staircase of small steps is kept out of the seeds**, because four of 100 then [make blocks too fast](small-steps.md). That is promise 6, and is not mended either.
+- The sample of format 4 was made again under the same number. That is right only if no disk from before heights has to be refused by name.
+- A lying ledger's height is not bounded in a base, so it can pass 2^53 in the votes of a certificate that a client fetches.
