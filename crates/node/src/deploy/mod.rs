@@ -40,6 +40,8 @@ const ESTATE: &str = "deployment.toml";
 const SAVED_NETWORK: &str = "network.saved.toml";
 /// A dead machine costs this much each time that the nodes are asked.
 const ROUND_PATIENCE: Duration = Duration::from_secs(1);
+/// Many times what an election takes.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 
 /// What the operator knows beyond the network file.
@@ -109,12 +111,27 @@ impl Deployment {
     pub async fn open(operator: OperatorFolder) -> Result<Self> {
         let mut deployment = Self::take_turn(operator)?;
         deployment.survey().await?;
+        let asked = Instant::now();
+        while deployment.may_be_electing() && asked.elapsed() < ELECTION_PATIENCE {
+            tokio::time::sleep(POLL).await;
+            deployment.survey().await?;
+        }
         Ok(deployment)
+    }
+
+    /// Whether most of some group answers, and is not ready. A command must not take an election for an outage.
+    fn may_be_electing(&self) -> bool {
+        self.file.network.groups().any(|group| {
+            let members = self.file.group(group);
+            let answering = members.iter().filter(|id| !self.silent.contains(id)).count();
+            2 * answering > members.len() && !self.has_majority(group, None)
+        })
     }
 
     /// Asks every node how it is doing, and refuses to go on if any knows a file that this folder does not.
     async fn survey(&mut self) -> Result<()> {
         let own = self.file.revision();
+        (self.silent, self.answers) = Default::default();
         for (id, status) in self.admin()?.statuses(self.file.members()).await {
             let Ok(status) = status else {
                 self.silent.insert(id);
