@@ -1,0 +1,52 @@
+# Open
+
+What was noticed and left alone, worst first in each part. Attacks are in [`docs/security.md`](../docs/security.md).
+
+## Promises that can be missed
+
+Nothing here loses data or gives a wrong answer, unless an operator has overridden a group.
+
+| what | how it is known | why it was left |
+| --- | --- | --- |
+| **A single can take over 2 s** (promise 5) when the machine with its ledger's leader and its client's gateway is cut off, heard for 50 ms and cut off again: 2,038 ms at 10 ms each way, 2,166 ms at 20. | The story in `crates/sim/tests/stories/partitions.rs` that is marked `#[ignore]`. It keeps the bound of 2 s, and fails. | The gateway and the group each wait out their own silence twice. Two other causes of such waits are fixed; which of the three struck on five real machines is not known. The cure is one failure detector for both, which belongs to [the new slot](the-new-slot.md). |
+| **Blocks can come over 5% too fast** (promise 6) while most clocks of a group take a staircase of small steps forward. | 4 of 100 seeds, when such a staircase was added to the simulator ([small steps](small-steps.md)). It was the same before steps were summed. | A step under 10 s is followed at once. The staircase is a story, and is not drawn by the seeds. |
+| **Healthy singles are refused on a starved machine** just after a builder outage: 7,253 in one run. | [Read from a report](starved-machines.md), and not reproduced. | Staged bundles and singles share one queue of checks. The five rules for overload replace it. |
+| **Bundles are refused after a builder outage**, and `on-sale.toml` misses its bound. | `scenarios/builder-outage.toml`, `scenarios/on-sale.toml` | The same. Our `builder-outage.toml` does not yet bound `bundles.refused`. |
+| **One far ledger stops all bundles** when the slot is too short for its distance: 644 of 644 expired with slots of 250 ms and one ledger 150 ms away, though none touched it. | [Instruments](instruments.md) | Every deadline allows for the network's one `delayMs`. They should follow each ledger's measured round trip. |
+| A flood of waits from 24 addresses has an honest subscription to 500 ids refused. | An earlier independent check | The five rules again. |
+| A subscriber is not told when its gateway has lost only some groups. | By reading | |
+| After an override, a bundle that the survivor voids stays half applied if a lost instalment had committed it. The ledger logs that, and keeps both certificates. | [Disowned decisions](disowned-decisions.md) | Nothing is ever rolled back, and the operator has accepted the loss. |
+
+## Not explained
+
+- Six tests of real networks once failed together. That was [reproduced](starved-machines.md) only with 24 busy threads for each core, and the machine had 8.
+
+## Operations
+
+- A group with two voters whose clocks were both wrong needs both put right.
+- If the operator's folder is lost before any node has heard its last revision, a replica's number could be given out again.
+- Gateways have no log, so one that missed a revision stays behind until `admin finish`. It then answers with errors that are not final.
+- `replace-host` exits with success when it had to leave a replica behind. It warns, and `status` complains until `replace-replica` is run.
+- No test makes `replace-host` meet an election on purpose. `a_dead_machine_is_replaced` met one in about a hundred runs.
+- The formats on disk and on the wire are at version 4, and nothing converts version 3.
+
+## Checks that are still kind
+
+- The audit accepts `held` if any open part shared a key. It caught 1,583 of 2,463 planted errors.
+- One wrong clock counts as most in a group that has lost a founder, and in a seed with an override. No bundle is timed while most clocks are wrong.
+- How far a ledger's time may step forward is not checked, and `report --wrong-clocks` accepts any step back.
+- The simulator's operator knows nothing of replicas that are starting or were left behind, nor of revisions that are held back or withdrawn. Only tests of real networks cover those.
+- The older seeds in `failed-seeds.txt` name no test, and may no longer tell their stories.
+- The attack `conflicting_programmes` probably tests nothing: all its bundles fail as `not_authorised`.
+- That blocks are half a slot to one and a half apart after a step back is tested under one leader, and not across a restart.
+
+## Small things
+
+- Expired singles that a step of the time left behind take no room in a block, but stay pending for the rest of their life.
+- `Certificate::contradiction` does not count a lost link's certificate.
+- A well-signed certificate for a link that the ledger does not have is answered `Done`, not `Rejected`.
+- A lying ledger's height is not bounded, so it can pass 2^53 inside a certificate.
+- A block that many subscribers share is read once, but still decoded and written as JSON for each.
+- The log line "settled" has no link number, nor has `LinkSummary`. So in a slot that comes again, the live page can draw two links as one.
+- `docs/live-page.png` is older than heights.
+- The report's bytes written are what the nodes wrote to their files, without rounding to pages. Measure any older build the same way before comparing.
