@@ -1,33 +1,25 @@
 """Puts a proxy between every two nodes, so that any of them can be cut off from any other, in one direction or both."""
 import asyncio
 import json
-import re
 import sys
 from collections import Counter
 from pathlib import Path
 
 
 class Cables:
-    def __init__(self, nodes, network_file):
-        """Gives each node a network file of its own, in which every other node has an address that only it dials."""
-        self.routes, self.proxies, self.cuts, self.turn = {}, [], Counter(), asyncio.Lock()
-        for caller_number, caller in enumerate(nodes, 1):
-            text = network_file.read_text()
-            for number, node in enumerate(nodes, 1):
-                if node is not caller:
-                    address, port = f"127.1.{caller_number}.{number}", node.ports["peer_port"]
-                    text = text.replace(f'"{node.id}"]\naddress = "{node.ports["address"]}"', f'"{node.id}"]\naddress = "{address}"')
-                    assert f'"{address}"' in text, "the network file's layout has changed"
-                    self.routes.setdefault(node.group, []).append(
-                        {"way": [caller.id, node.id], "at": [address, port], "to": [node.ports["address"], port]})
-            caller.config.with_name("network.toml").write_text(text)
-            caller.config.write_text(re.sub(r"(?m)^network = .*", 'network = "network.toml"', caller.config.read_text()))
+    def __init__(self):
+        self.proxies, self.plugged, self.cuts, self.turn = {}, [], Counter(), asyncio.Lock()
 
-    async def start(self):
-        for routes in self.routes.values():
-            self.proxies.append(await asyncio.create_subprocess_exec(
-                sys.executable, Path(__file__).with_name("proxy.py"), stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE))
-            await tell(self.proxies[-1], routes)
+    async def plug(self, nodes):
+        """Lays the ways between these nodes and all others. `dial.c` leads each node to its own, whatever its network file says."""
+        async with self.turn:
+            self.plugged += nodes
+            for group in {node.group for node in nodes} - set(self.proxies):
+                self.proxies[group] = await asyncio.create_subprocess_exec(
+                    sys.executable, Path(__file__).with_name("proxy.py"), stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE)
+            await asyncio.gather(*(tell(proxy, {"cut": list(self.cuts), "reset": [], "routes": [
+                route(caller, node) for caller in self.plugged for node in self.plugged
+                if node.group == group and node is not caller and (node in nodes or caller in nodes)]}) for group, proxy in self.proxies.items()))
 
     async def cut(self, ways):
         self.cuts += Counter(ways)
@@ -40,12 +32,17 @@ class Cables:
 
     async def publish(self, reset):
         async with self.turn:
-            await asyncio.gather(*(tell(proxy, {"cut": list(self.cuts), "reset": reset}) for proxy in self.proxies))
+            await asyncio.gather(*(tell(proxy, {"cut": list(self.cuts), "reset": reset, "routes": []}) for proxy in self.proxies.values()))
 
     async def stop(self):
-        for proxy in self.proxies:
+        for proxy in self.proxies.values():
             proxy.kill()
             await proxy.wait()
+
+
+def route(caller, node):
+    address, port = node.ports["address"], node.ports["peer_port"]
+    return {"way": [caller.id, node.id], "at": [f"127.1.{caller.number}.{address.split('.')[-1]}", port], "to": [address, port]}
 
 
 async def tell(proxy, command):

@@ -3,13 +3,14 @@ import asyncio
 import random
 import time
 
-from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_digest, hexed
+from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_digest, hexed, links_in
 
 MONEY = ["payments-0", "payments-1"]
 TICKETS, MARKET, POINTS, NARROW = "ticketing-0", "marketplace-0", "loyalty-0", "loyalty-1"
-WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(330)))}
+WALLETS = {wallet.address: wallet for wallet in map(Wallet, map(str, range(335)))}
 ISSUER, SELLER, BANNED, *USERS, FLOODER, CROWD, HOARDER = list(WALLETS)[:306]
-ORGANISERS, STRANGERS = list(WALLETS)[306:310], list(WALLETS)[310:]
+ORGANISERS, STRANGERS = list(WALLETS)[306:310], list(WALLETS)[310:330]
+BANK, *BUSY = list(WALLETS)[330:]
 POOR = USERS[:30]
 PRICE, SEATS, SALE_S = 10, 40, 3
 DRAIN_LIMIT_S = 90
@@ -24,16 +25,18 @@ def sign(bundle, digest):
     return [WALLETS[actor].sign(digest) for actor in dict.fromkeys(step["from"] for step in bundle["steps"])]
 
 
-def links_of(blocks):
-    return [{key: block["seal"]["header"][key] for key in ("ledger", "slot")} | {"group": section["group"]}
-            for block in blocks for section in block["linked"]]
+def certificate_queries(blocks):
+    """For each link, how to ask its ledger for the certificate, and how to ask its builder group."""
+    return [(("sb_getSettledCertificate", ask | {"height": link["height"]}), ("sb_getCertificate", ask | {"link": link["number"]}))
+            for header in (block["seal"]["header"] for block in blocks) for link in links_in(header).values()
+            for ask in [{"group": link["group"], "ledger": header["ledger"]}]]
 
 
 class Clients:
     def __init__(self, connections, seed, record):
         self.connections, self.dice, self.record = connections, random.Random(seed), record
         self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
-        self.invalid_share = 0.02
+        self.invalid_share, self.connect = 0.02, None
 
     def call(self, method, **params):
         return self.dice.choice(self.connections).call(method, **params)
@@ -76,17 +79,18 @@ class Clients:
         """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
         connection = connection or self.dice.choice(self.connections)
         while code := await self.send(id, connection):
-            if 1000 < code < 1013 or not patient or self.dice.random() < 0.1:
+            elsewhere = code in (1004, 2007) and not self.record["bundles"][id]["refusal"]
+            if 1000 < code < 1013 and not elsewhere or not patient or self.dice.random() < 0.1:
                 self.record["bundles"][id]["abandoned"] = True
                 return
             await asyncio.sleep(0.5 if code == 1013 else 0.1)
-            connection = connection if connection.socket else self.dice.choice(self.connections)
+            connection = connection if connection.socket and not elsewhere else self.dice.choice(self.connections)
         while True:
             answer = await connection.call("sb_waitForOutcome", id=id, timeoutMs=5000)
             if answer.get("result", {"status": 100})["status"] != 100:
                 break
             await asyncio.sleep(0.1)
-            connection = connection if connection.socket else self.dice.choice(self.connections)
+            connection = connection if connection.socket and answer.get("error", {}).get("code") != 2007 else self.dice.choice(self.connections)
         if self.dice.random() < 0.2:
             await self.look_at(id)
 
@@ -197,8 +201,8 @@ class Clients:
         if head := (await self.call("sb_getHead", ledger=ledger)).get("result"):
             for method in ("sb_getHeader", "sb_getBlock"):
                 answer = await self.call(method, ledger=ledger, height=head["height"])
-            for link in links_of([answer["result"]] if "result" in answer else []):
-                await self.call("sb_getSettledCertificate", **link)
+            for (method, params), _ in certificate_queries([answer["result"]] if "result" in answer else []):
+                await self.call(method, **params)
 
     def act(self):
         dice = self.dice
@@ -277,9 +281,10 @@ class Clients:
                 answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []
                 last |= {answer["result"]["id"]: answer["result"] for answer in answers if "result" in answer}
             await asyncio.sleep(1)
-        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in [*MONEY, POINTS, NARROW] for user in WALLETS]
+        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in self.ledgers if ledger not in (TICKETS, MARKET) for user in WALLETS]
         applied = [id for id in last if last[id]["status"] == 200]
         queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
+        self.record["closed"] = time.time()
         await self.insist_on_all(queries)
         unrecorded = []  # What is seen from here on could lie beyond the chains that are fetched.
         for connection in self.connections:
@@ -288,8 +293,8 @@ class Clients:
         for ledger in self.ledgers:
             heights = range(1, (await self.insist("sb_getHead", ledger=ledger))["height"] + 1)
             self.record["chains"][ledger] = [await self.insist("sb_getBlock", ledger=ledger, height=height) for height in heights]
-        links = links_of(block for chain in self.record["chains"].values() for block in chain if block)
-        await self.insist_on_all([("sb_getSettledCertificate", link) for link in links] + [("sb_getCertificate", link) for link in links[::10]])
+        links = certificate_queries(block for chain in self.record["chains"].values() for block in chain if block)
+        await self.insist_on_all([settled for settled, _ in links] + [decided for _, decided in links[::10]])
         self.record["calls"] += [call for call in unrecorded if "Certificate" in call["method"] or "error" in call]
 
     async def health(self):

@@ -132,10 +132,19 @@ def refused_after_the_30_s(history):
     history.calls.append({"method": "sb_sendBundle", "bundle": id, "gateway": "", "start": end + 1, "end": end + 1, "error": {"code": 1011}})
 
 
+def blocks_come_too_fast(history):
+    """While its time is far off, a ledger makes all its blocks in one slot."""
+    headers = [block["seal"]["header"] for block in history.chains["payments-0"]]
+    off = [header for header in headers if history.began(header) != header["slot"]]
+    for header in off[:-1]:
+        header["slot"] = off[0]["slot"]
+
+
 def stays_ahead(history): history.answered["sb_block"][-1]["result"]["seal"]["header"]["sealedAtMs"] += max(f["offset_s"] for f in history.far_off) * 1000
 
 
 SAFETY, TIMING = [], [normal_within_30_s, expired_within_30_s]
 LIES = [(normal_within_30_s, slow_to_recover), (expired_within_30_s, pending_for_long), (promises.once, lands_again_in_the_past),
         (promises.honest_failure, a_probe_expires_early), (promises.only_what_was_signed, refused_after_the_30_s),
-        (promises.nothing_pruned, mutations.nothing_pruned), (promises.steady_time, stays_ahead), (promises.linearizable_reads, mutations.linearizable_reads)]
+        (promises.nothing_pruned, mutations.nothing_pruned), (promises.steady_time, stays_ahead), (promises.one_block_a_slot, blocks_come_too_fast),
+        (promises.linearizable_reads, mutations.linearizable_reads)]

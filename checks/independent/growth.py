@@ -1,13 +1,12 @@
 """Adds a builder group to the running network, with a command that is killed on the way, as docs/operations.md allows."""
 import asyncio
 import time
-import tomllib
 
 NOTICE_S, LIMIT_S = 8, 60
 
 
 def builders(network):
-    return {group["name"]: group for group in tomllib.loads((network.operator / "network.toml").read_text())["network"]["builders"]}
+    return {group["name"]: group for group in network.file()["network"]["builders"]}
 
 
 async def operate(network, name, dice):
@@ -27,16 +26,15 @@ async def operate(network, name, dice):
 async def start_new_nodes(network):
     while "to start: copy" not in network.admin_log.read_text():
         await asyncio.sleep(0.05)
-    for node in network.find_new_nodes():
-        node.start()
+    await network.start_new_nodes()
 
 
 async def add_builder_group(network, dice):
-    """Returns once the new group can be sent bundles. The new network file bypasses the proxies, so no cut works after this."""
+    """Returns once the new group can be sent bundles."""
     name, start = f"builder-{len(builders(network))}", time.time()
     try:
         await asyncio.wait_for(asyncio.gather(operate(network, name, dice), start_new_nodes(network)), LIMIT_S)
         await asyncio.sleep(NOTICE_S)
     except TimeoutError:
         network.troubles.append(f"{name} was not added within {LIMIT_S} s")
-    return {"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "start": start, "end": time.time()}
+    return {"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "new_home": True, "start": start, "end": time.time()}

@@ -5,16 +5,14 @@ from collections import defaultdict, namedtuple
 from itertools import accumulate
 
 from model import first_state, run_part
-from wire import ledgers_of
+from wire import ledgers_of, links_in
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
 SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
 EARLY_EXPIRY_S = 10  # How much of its life a pending bundle may lose to clocks that are far ahead.
 Seen = namedtuple("Seen", "start end value")
+Place = namedtuple("Place", "height link")  # The link is its group, number and slot, or None in the own section.
 Send = namedtuple("Send", "start end code gateway answer error")
-
-
-def slot_time(header): return header["slot"] - header["slotOffset"]
 
 
 def parts_of(block):
@@ -26,17 +24,19 @@ class Replay:
 
     def __init__(self, history, ledger):
         self.history, self.ledger, self.writes, self.reverts = history, ledger, defaultdict(list), []
-        self.slots, self.positions = defaultdict(list), {(0, False): 0, (0, True): 0}
+        self.places, self.positions = defaultdict(list), {(0, False): 0, (0, True): 0}
         self.writes.update((key, [(0, value)]) for key, value in first_state(history.issuer).items())
         earliest, known = [0], []
         for block in history.chains[ledger]:
             header = block["seal"]["header"]
             began = history.began(header)
             self.positions[header["height"], False] = len(known) + len(block["own"])
-            for part in parts_of(block):
+            links = {group: (group, link["number"], link["slot"]) for group, link in links_in(header).items()}
+            for part, link in [(part, None) for part in block["own"]] + [
+                    (part, links.get(section["group"], ())) for section in block["linked"] for part in section["committed"]]:
                 writes, failure = self.run(part["bundle"], len(known))
                 self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
-                self.slots[part["id"]].append(header["slot"])
+                self.places[part["id"]].append(Place(header["height"], link))
                 earliest.append(max(history.first_sent(part["id"]), began - CLOCK_SLACK_S - history.ahead_s(ledger, began)))
                 known.append(history.known_applied.get(part["id"], math.inf))
                 for key, value in writes.items():
@@ -122,7 +122,7 @@ class History:
         """Takes out of a group's time the offset of the clocks that it booted on. Offsets are too large to be confused."""
         return next((time - fault["offset_s"] for fault in self.far_off if self.booted_wrong(group, time - fault["offset_s"]) is fault), time)
 
-    def began(self, header): return self.true_time(header["ledger"], slot_time(header))
+    def began(self, header): return self.true_time(header["ledger"], header["slot"])
 
     def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
     def behind_s(self, group, time): return self.clock_error_s(group, time, -1)
@@ -131,6 +131,11 @@ class History:
         ledger, *others = ledgers_of(self.bundles[id]["bundle"])
         builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16)]
         return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
+
+    def may_have_missed(self, gateway, groups, start, end):
+        """Whether a gateway may not have known one of these groups, because it was down when that was added."""
+        return any(fault["group"] in groups and fault["start"] < end and (
+            fault.get("new_home") or gateway in fault.get("unaware", []) and start < fault["told"]) for fault in self.faults)
 
     def may_have_expired(self, id, time, lead_s=0):
         return time + lead_s + CLOCK_SLACK_S + self.ahead_s(self.home(id), time) >= self.bundles[id]["bundle"]["expiresAt"]
@@ -157,4 +162,4 @@ class History:
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)
     def finals(self, id): return sorted((seen for seen in self.statuses[id] if seen.value["status"] >= 200), key=lambda seen: seen.end)
-    def landed(self, id): return {ledger: replay.slots[id] for ledger, replay in self.replays.items() if id in replay.slots}
+    def landed(self, id): return {ledger: replay.places[id] for ledger, replay in self.replays.items() if id in replay.places}

@@ -2,6 +2,7 @@
 import argparse
 import asyncio
 import gc
+import itertools
 import json
 import os
 import subprocess
@@ -12,10 +13,13 @@ from pathlib import Path
 
 import aiohttp
 
+import changes
 import clocks
 import disks
+import hosts
 import limits
 import storm
+import wallets
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
 from nemesis import Nemesis
@@ -23,8 +27,8 @@ from network import Network
 from report import report
 from splits import successor
 
-TRIALS = {"storm": storm, "limits": limits, "disks": disks, "clocks": clocks}
-PORTS = {name: range(10_000 + 5000 * place, 15_000 + 5000 * place) for place, name in enumerate(TRIALS)}
+TRIALS = {"storm": storm, "limits": limits, "disks": disks, "clocks": clocks, "wallets": wallets, "hosts": hosts, "changes": changes}
+PORTS = {name: range(10_000 + 3000 * place, 13_000 + 3000 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -37,10 +41,12 @@ async def watch_machine(samples):
 
 async def experiment(options, record):
     trial, connections = TRIALS[options.only], []
-    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only])
+    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
+                      **getattr(trial, "LAYOUT", {}))
     record["troubles"] = network.troubles
 
-    def connect(calls, gateway=network.groups["gateway"][-1], followed=None):
+    def connect(calls, gateway=None, followed=None):
+        gateway = gateway or network.groups["gateway"][-1]
         connections.append(Connection(session, gateway.id, gateway.url("rpc"), calls, followed))
         return connections[-1]
 
@@ -48,8 +54,9 @@ async def experiment(options, record):
         try:
             await network.start()
             clients = Clients([connect(record["calls"], gateway, followed)
-                               for gateway, ledger in zip(network.groups["gateway"], [*MONEY, TICKETS])
+                               for gateway, ledger in zip(network.groups["gateway"], itertools.cycle([*MONEY, TICKETS]))
                                for followed in (ledger, None, None, None)], options.seed, record)
+            clients.connect = connect
             await clients.open()
             watcher = asyncio.create_task(watch_machine(record["machine"]))
             faults = asyncio.create_task(trial.harm(Nemesis(network, clients.health, record["faults"]), clients, options))
@@ -59,6 +66,8 @@ async def experiment(options, record):
             watcher.cancel()
             await clients.close()
             record["sizes"] = {ledger: await (await successor(network.groups[ledger])).metric("state_bytes") for ledger in clients.ledgers}
+            if hasattr(trial, "afterwards"):
+                await trial.afterwards(network, clients)
         finally:
             for connection in connections:
                 connection.task.cancel()
@@ -84,7 +93,7 @@ def run_one(options):
 def run_all(options):
     """Side by side, each trial in a process and on a network of its own."""
     children, statuses = {}, {}
-    for name in TRIALS:
+    for name in options.trials:
         with open(options.out / f"{name}.txt", "w") as output:
             children[name] = subprocess.Popen([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / name],
                                               stdout=output, stderr=output)
@@ -101,6 +110,7 @@ def main():
     source.add_argument("binary", type=Path, nargs="?", help="the superbuilder command")
     source.add_argument("--record", type=Path, help="only check this saved record")
     parser.add_argument("--only", choices=TRIALS, help="run one trial instead of all")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these side by side instead of all")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")

@@ -28,6 +28,23 @@ def receipts(history): history.answered["sb_getReceipt"][-1]["result"]["parts"][
 def blocks_without_gaps(history): history.calls.append(history.answered["sb_block"][0])
 
 
+def links_are_numbered_once(history): a_block(history)["seal"]["header"]["links"][0]["number"] += 1000
+def money_adds_up(history): next(call for call in history.answered["sb_getBalance"][::-1] if "payments" in call["params"]["ledger"])["result"]["value"] += 1
+def status_names_another_link(history): history.last[a_block(history)["linked"][0]["committed"][0]["id"]]["link"] += 1
+def status_names_another_height(history): history.last[a_block(history)["own"][0]["id"]]["height"] += 1
+def receipt_of_another_link(history): next(call for call in history.answered["sb_getReceipt"] if call["result"].get("commit"))["result"]["commit"]["link"]["number"] += 1
+
+
+def one_block_a_slot(history):
+    one, other = (block["seal"]["header"] for block in history.chains["payments-0"][-2:])
+    other["slot"] = one["slot"]
+
+
+def unknown_only_if_missed(history):
+    end = the_end(history)
+    history.calls.append({"method": "sb_sendBundle", "bundle": a_block(history)["own"][0]["id"], "gateway": "", "start": end, "end": end, "error": {"code": 1004}})
+
+
 def forward_only(history):
     hear(history, the_end(history), "sb_getStatus", {}, {"id": a_report(history, status=200)["id"], "status": 100})
 
@@ -68,7 +85,7 @@ def overload_saves_nothing(history):
 def certificates(history):
     """A ledger serves a well-signed certificate, and its chain lacks what that commits."""
     ask = next(call["params"] for call in history.answered["sb_getSettledCertificate"] if "committed" in dict(call["result"]["parts"]).values())
-    block = next(block for block in history.chains[ask["ledger"]] if block["seal"]["header"]["slot"] == ask["slot"])
+    block = next(block for block in history.chains[ask["ledger"]] if block["seal"]["header"]["height"] == ask["height"])
     next(section for section in block["linked"] if section["group"] == ask["group"])["committed"].pop()
 
 

@@ -18,9 +18,11 @@ import aiohttp
 from cables import Cables
 from wire import NETWORK
 
-ADDRESSES = [f"127.0.0.{number}" for number in range(1, 6)]
+ADDRESSES = [f"127.0.0.{number}" for number in range(1, 8)]
 RECOVERY_LIMIT_S = 60
 RETENTION_S = 3600  # Longer than any run, and shorter than the clocks' errors.
+POLICIES = {"ticketing-0": 'deny = ["{banned}"]\norder = "reversed"', "marketplace-0": "not_now_percent = 10",
+            "loyalty-1": "block_size = {{ singles = 20, parts = 10 }}"}
 
 
 def free_ports(count, among):
@@ -35,13 +37,15 @@ def free_ports(count, among):
 
 
 class Node:
-    def __init__(self, binary, clock_library, config, ports, troubles):
+    def __init__(self, binary, library, config, ports, number, troubles):
         self.binary, self.config, self.data, self.troubles = binary, config, config.parent / "data", troubles
         self.id = tomllib.loads(config.read_text())["id"]
-        self.group, self.ports, self.process = self.id.split("/")[0], ports[self.id], None
+        self.group, self.ports, self.number, self.process = self.id.split("/")[0], ports, number, None
         self.clock = config.with_name("clock-offset")
         self.clock.write_bytes(bytes(8))
-        self.environment = os.environ | {"LD_PRELOAD": str(clock_library), "CLOCK_OFFSET_FILE": str(self.clock)}
+        self.environment = os.environ | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_FILE": str(self.clock), "CALLER_NUMBER": str(number)}
+
+    def own_revision(self): return tomllib.loads(self.config.with_name("network.toml").read_text())["network"]["revision"]
 
     def start(self):
         with open(self.config.parent / "node.log", "ab") as log:
@@ -79,45 +83,80 @@ class Node:
 
 
 class Network:
-    def __init__(self, binary, folder, issuer, banned, builder_groups, replicas, ports):
-        self.binary, self.replicas, self.troubles, self.groups, self.nodes = binary, replicas, [], {}, []
-        self.operator, self.admin_log, self.clock_library = (folder.resolve() / name for name in ("network/operator", "admin.log", "clock.so"))
+    def __init__(self, binary, folder, issuer, banned, builder_groups, replicas, ports,
+                 hosts=None, gateways=3, retention_s=RETENTION_S, policies=POLICIES):
+        self.binary, self.replicas, self.troubles, self.groups, self.nodes, self.revoked = binary, replicas, [], {}, [], []
+        self.operator, self.machines, self.admin_log, self.library = (
+            folder.resolve() / name for name in ("network/operator", "machines", "admin.log", "preload.so"))
+        self.policies, self.cables = {group: policy.format(banned=banned) for group, policy in policies.items()}, Cables()
         self.admin_log.touch()
-        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.clock_library, Path(__file__).with_name("clock.c"), "-ldl"], check=True)
-        hosts = "".join(f'[[host]]\nname = "h{number}"\naddress = "{address}"\n' for number, address in enumerate(ADDRESSES[:replicas]))
+        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.library, *Path(__file__).parent.glob("*.c"), "-ldl"], check=True)
+        addresses = ADDRESSES[:hosts or replicas]
         (folder / "description.toml").write_text(
-            f'issuer = "{issuer}"\n[network]\nname = "{NETWORK}"\nbuilder_groups = {builder_groups}\ngateways = 3\n'
-            f"replicas = {replicas}\nretention_s = {RETENTION_S}\nledgers = {{ payments = 2, ticketing = 1, marketplace = 1, loyalty = 2 }}\n"
-            f'[hosts]\nbase_port = {free_ports(48, ports)}\nexpose = ["rpc", "monitor"]\n{hosts}')
+            f'issuer = "{issuer}"\n[network]\nname = "{NETWORK}"\nbuilder_groups = {builder_groups}\ngateways = {gateways}\n'
+            f"replicas = {replicas}\nretention_s = {retention_s}\nledgers = {{ payments = 2, ticketing = 1, marketplace = 1, loyalty = 2 }}\n"
+            f'[hosts]\nbase_port = {free_ports(64, ports)}\nexpose = ["rpc", "monitor"]\n'
+            + "".join(f'[[host]]\nname = "h{number}"\naddress = "{address}"\n' for number, address in enumerate(addresses)))
         for arguments in [["init", "description.toml", "--out", "network"],
-                          *(["host", f"network/hosts/h{number}", "--found", "--no-start"] for number in range(replicas))]:
+                          *(["host", f"network/hosts/h{number}", "--found", "--no-start"] for number in range(len(addresses)))]:
             subprocess.run([binary, *arguments], cwd=folder, check=True, stdout=subprocess.DEVNULL)
-        self.find_new_nodes()
-        policies = {"ticketing-0": f'deny = ["{banned}"]\norder = "reversed"', "marketplace-0": "not_now_percent = 10",
-                    "loyalty-1": "block_size = { singles = 20, parts = 10 }"}
-        for group, policy in policies.items():
-            for node in self.groups[group]:
-                node.config.write_text(f"{node.config.read_text()}\n[policy]\n{policy}\n")
-        self.cables = Cables(self.nodes, self.operator / "network.toml")
 
-    def find_new_nodes(self):
-        ports, known = tomllib.loads((self.operator / "network.toml").read_text())["nodes"], {node.config for node in self.nodes}
-        configs = sorted(set(self.operator.parent.glob("hosts/*/nodes/*/node.toml")) - known, key=lambda path: path.parent.name)
-        for node in (new := [Node(self.binary, self.clock_library, config, ports, self.troubles) for config in configs]):
-            self.groups.setdefault(node.group, []).append(node)
-        self.nodes += new
+    def file(self): return tomllib.loads((self.operator / "network.toml").read_text())
+
+    def install(self, id, ports):
+        """Copies a node from its host's folder to its machine. It gets a network file of its own, so that it can miss a change."""
+        name, machine = id.replace("/", "."), self.machines / ports["address"]
+        if not (source := next(self.operator.parent.glob(f"hosts/*/nodes/{name}/node.toml"), None)):
+            return None
+        host, folder = source.parents[2], machine / "nodes" / name
+        shutil.copytree(source.parent, folder, ignore=shutil.ignore_patterns("data"))
+        if source.with_name("data").exists():
+            source.with_name("data").rename(folder / "data")
+        for shared in ("authority.pem", "genesis.bin"):
+            if not (machine / shared).exists():
+                shutil.copy(host / shared, machine)
+        shutil.copy(host / "network.toml", folder)
+        config, policy = re.sub(r"(?m)^network = .*", 'network = "network.toml"', source.read_text()), self.policies.get(id.split("/")[0])
+        (folder / "node.toml").write_text(f"{config}\n[policy]\n{policy}\n" if policy else config)
+        return Node(self.binary, self.library, folder / "node.toml", ports, len(self.nodes + self.revoked) + 1, self.troubles)
+
+    async def start_new_nodes(self):
+        """Also sets aside those that the operator has revoked. Their machines keep them, and they may still run."""
+        listed, new = self.file()["nodes"], []
+        for node in [node for node in self.nodes if node.id not in listed]:
+            self.nodes.remove(node)
+            self.groups[node.group].remove(node)
+            self.revoked.append(node)
+            node.troubles = []  # It may stop when it learns of that.
+        for id in sorted(set(listed) - {node.id for node in self.nodes}):
+            if node := self.install(id, listed[id]):
+                for nodes in (new, self.nodes, self.groups.setdefault(node.group, [])):
+                    nodes.append(node)
+        if new:
+            await self.cables.plug(new)
+        for node in new:
+            node.start()
         return new
 
     async def start(self):
-        await self.cables.start()
-        for node in self.nodes:
-            node.start()
+        await self.start_new_nodes()
         assert await self.recovered(self.nodes), "the network did not start"
 
-    async def admin(self, *arguments):
+    async def admin(self, *arguments, patience_s=10):
         with open(self.admin_log, "ab") as log:
+            log.write(f"{time.time():.2f} {' '.join(arguments)}\n".encode())
+            log.flush()
             return await asyncio.create_subprocess_exec(
-                self.binary, "admin", "--operator", self.operator, "--patience-s", "10", *arguments, stdout=log, stderr=log)
+                self.binary, "admin", "--operator", self.operator, "--patience-s", str(patience_s), *arguments, stdout=log, stderr=log)
+
+    async def change(self, *arguments):
+        """Runs a command that must succeed, and meanwhile starts the nodes that it adds."""
+        command = await self.admin(*arguments, patience_s=RECOVERY_LIMIT_S)
+        while command.returncode is None:
+            await asyncio.sleep(0.2)
+            await self.start_new_nodes()
+        if command.returncode:
+            self.troubles.append(f"`admin {' '.join(arguments)}` failed: {self.admin_log.read_text().splitlines()[-4:]}")
 
     async def status(self):
         """The exit status and the text of `superbuilder status`."""
@@ -140,7 +179,7 @@ class Network:
         return True
 
     async def stop(self):
-        for node in self.nodes:
+        for node in self.nodes + self.revoked:
             if node.process:
                 await node.kill()
                 shutil.rmtree(node.data, ignore_errors=True)

@@ -2,9 +2,9 @@
 import math
 from collections import defaultdict
 
-from history import CLOCK_SLACK_S, parts_of, slot_time
+from history import CLOCK_SLACK_S, Place, parts_of
 from model import ANYONE, CAP, CREATING, SIZE, growth, may_create, run_part, run_steps
-from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, root,
+from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_signed, ledgers_of, links_in, root,
                   root_by_proof)
 
 STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
@@ -24,10 +24,29 @@ def saved(history):
 
 
 def never_half(history):
+    """A single is in the own section of the block that its status names. All parts of another are in the link that it names."""
     for id, signed in history.bundles.items():
-        slot = history.last.get(id, {}).get("slot")
-        if history.landed(id) and history.landed(id) != {ledger: [slot] for ledger in ledgers_of(signed["bundle"])}:
-            yield f"{id} of slot {slot} is in {history.landed(id)}"
+        if landed := history.landed(id):
+            last, ledgers, first = history.last.get(id, {}), ledgers_of(signed["bundle"]), next(iter(landed.values()))[0]
+            if len(ledgers) == 1:
+                good = landed == {ledgers[0]: [Place(last.get("height"), None)]} and "link" not in last
+            else:
+                good = ({ledger: [place.link for place in places] for ledger, places in landed.items()} == dict.fromkeys(ledgers, [first.link])
+                        and (first.link or ())[:2] == (history.home(id), last.get("link")) and "height" not in last)
+            if not good:
+                yield f"{id} has the status {last}, and is in {landed}"
+
+
+def links_are_numbered_once(history):
+    """A group's number names one link, of one slot, and each chain has a group's links in the order of their numbers."""
+    slots = {}
+    for ledger, chain in history.chains.items():
+        last = {}
+        for link in (link for block in chain for link in links_in(block["seal"]["header"]).values()):
+            group, number = link["group"], link["number"]
+            if slots.setdefault((group, number), link["slot"]) != link["slot"] or number <= last.get(group, -1):
+                yield f"{ledger} has {link} after number {last.get(group)}, and that number is also of slot {slots[group, number]}"
+            last[group] = number
 
 
 def no_reverts(history):
@@ -58,17 +77,39 @@ def accepted_ids(section):
     return ids
 
 
+def too_many_blocks(history, ledger):
+    """Slots rise strictly, unless the ledger booted on wrong clocks. Even then blocks come no faster than the true seconds,
+    but for what its time can have leant meanwhile."""
+    previous, least_lead = None, math.inf
+    for header in (block["seal"]["header"] for block in history.chains[ledger]):
+        began = history.began(header)
+        lead, is_off = header["height"] - began, history.booted_wrong(ledger, began)
+        was_off = previous and history.booted_wrong(ledger, history.began(previous))
+        if previous and header["slot"] <= previous["slot"] and not (is_off or was_off):
+            yield f"{ledger} block {header['height']} has slot {header['slot']}, after {previous['slot']}"
+        elif lead > least_lead + math.ceil(history.behind_s(ledger, began)) + bool(was_off):
+            yield f"{ledger} block {header['height']} is {lead - least_lead} more than there have been slots"
+        previous, least_lead = header, least_lead if is_off else min(lead, least_lead) if not was_off else lead
+
+
+def one_block_a_slot(history):
+    for ledger in history.chains:
+        yield from too_many_blocks(history, ledger)
+
+
 def sovereignty(history):
     for ledger, chain in history.chains.items():
-        parent, slot = "0x" + "00" * 32, 0
+        parent = "0x" + "00" * 32
         for height, block in enumerate(chain, 1):
             header = block["seal"]["header"]
-            links = [{"group": section["group"], "accepted": root(accepted_ids(section))} for section in block["linked"]]
+            numbers = {link["group"]: link["number"] for link in header["links"]}
+            links = [{"group": section["group"], "number": numbers.get(section["group"]), "accepted": root(accepted_ids(section))}
+                     for section in block["linked"]]
             expected = {"ledger": ledger, "height": height, "parent": parent, "links": links,
                         "own": root([part["id"] for part in block["own"]])}
-            if header | expected != header or header["slot"] <= slot or not is_sealed(history, block["seal"]):
-                yield f"{ledger} block {height} does not follow slot {slot}, or does not match its seal"
-            parent, slot = block["seal"]["hash"], header["slot"]
+            if header | expected != header or len(numbers) != len(links) or not is_sealed(history, block["seal"]):
+                yield f"{ledger} block {height} does not follow its parent, or does not match its seal"
+            parent = block["seal"]["hash"]
     for call in history.answered["sb_getBlock"] + history.answered["sb_block"] + history.answered["sb_getHeader"]:
         seal = call["result"].get("seal", call["result"])
         header = seal["header"]
@@ -77,7 +118,7 @@ def sovereignty(history):
             yield f"{header['ledger']} block {header['height']}, seen at {call['end']}, is not the chain's"
         if history.began(header) > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
             yield f"{header['ledger']} block {header['height']} was seen before its slot"
-    for id in history.replays["ticketing-0"].slots:
+    for id in history.replays["ticketing-0"].places:
         if is_banned(history, history.bundles[id]["bundle"]):
             yield f"{id} landed against its ledger's policy"
     for block in history.chains["loyalty-1"]:
@@ -91,7 +132,7 @@ def is_banned(history, bundle):
 
 def once(history):
     for ledger, replay in history.replays.items():
-        yield from (f"{id} is on {ledger} in slots {slots}" for id, slots in replay.slots.items() if len(slots) > 1)
+        yield from (f"{id} is on {ledger} at {places}" for id, places in replay.places.items() if len(places) > 1)
 
 
 def one_home(history):
@@ -157,7 +198,7 @@ def no_reader_sees_half(history):
             if seen.value == "absent":
                 if seen.start > history.known_applied.get(id, math.inf):
                     yield f"{id} was seen applied, then absent from {ledger} at {seen.start}"
-            elif seen.value not in [{"included": {"slot": slot}} for slot in history.landed(id).get(ledger, [])]:
+            elif seen.value not in [{"included": {"height": place.height}} for place in history.landed(id).get(ledger, [])]:
                 yield f"{id} was {seen} on {ledger}, and the chains have {history.landed(id)}"
 
 
@@ -184,7 +225,7 @@ def linearizable_reads(history):
 
 def only_what_was_signed(history):
     for id, signed in history.bundles.items():
-        codes = {send.code for send in history.sends[id]}
+        codes = {send.code for send in history.sends[id] if signed["refusal"] or send.code not in (1004, 2007)}  # The next check has those.
         if codes - {1013, 2001, 2002, 2006} - ({signed["refusal"]} if signed["refusal"] else {0, 1010, 1011, 1012}):
             yield f"{id} should get {signed['refusal'] or 'saved'}, and got {codes}"
         if not codes & {0, 2001} and history.last.get(id, {}).get("status"):
@@ -200,8 +241,22 @@ def only_what_was_signed(history):
                 sent = history.bundles.get(part["id"])
                 if not sent or sent["refusal"] or (sent["bundle"], sent["signatures"]) != (part["bundle"], part["signatures"]):
                     yield f"{part['id']} is in a block, and was not sent so"
-                if slot_time(block["seal"]["header"]) > part["bundle"]["expiresAt"]:
+                if block["seal"]["header"]["slot"] > part["bundle"]["expiresAt"]:
                     yield f"{part['id']} landed after its expiry"
+
+
+def unknown_only_if_missed(history):
+    """Only a gateway that has missed a new group calls a real ledger or home unknown. No group does, whoever leads it."""
+    for id, sends in history.sends.items():
+        for send in sends if not history.bundles[id]["refusal"] else []:
+            groups = ledgers_of(history.bundles[id]["bundle"]) if send.code == 1004 else [history.home(id)]
+            if send.code in (1004, 2007) and not history.may_have_missed(send.gateway, groups, send.start, send.end):
+                yield f"{id} got {send}"
+    for call in history.calls:
+        if isinstance(call.get("error"), dict) and call["error"].get("code") == 2007 and "bundle" not in call:
+            id = call["params"].get("id") or call["params"].get("cancellation", {}).get("id")
+            if not id or not history.may_have_missed(call["gateway"], [history.home(id)], call["start"], call["end"]):
+                yield f"{call}"
 
 
 def receipts(history):
@@ -214,21 +269,25 @@ def receipts(history):
         for part, header in zip(receipt["parts"], headers):
             top = root_by_proof(id, part["proof"])
             good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit else (
-                {"group": commit["link"]["group"], "accepted": top} in header["links"] and header["slot"] == commit["link"]["slot"]))
+                {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
+                and header["slot"] == commit["link"]["slot"]))
+            good &= history.chains[header["ledger"]][header["height"] - 1]["seal"] == part["block"]
         if commit:
             digest = certificate_digest(commit["link"], ledgers[0], root_by_proof(id, commit["proof"]), commit["void"])
-            good &= is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
+            good &= commit["link"]["height"] == headers[0]["height"] and is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
         if not good:
             yield f"the receipt of {id} proves nothing"
 
 
 def certificates(history):
     """Whether a ledger serves it or its builder group, a certificate is signed, and decides each part as the chain has it."""
-    sections = {(section["group"], block["seal"]["header"]["slot"], ledger): section
-                for ledger, chain in history.chains.items() for block in chain for section in block["linked"]}
+    sections = {(ledger, link["group"], *name): (link, section) for ledger, chain in history.chains.items() for block in chain
+                for link, section in zip(links_in(block["seal"]["header"]).values(), block["linked"])
+                for name in (("height", link["height"]), ("link", link["number"]))}
     for call in history.answered["sb_getSettledCertificate"] + history.answered["sb_getCertificate"]:
         ask, certificate = call["params"], call["result"]
-        link, section = {"group": ask["group"], "slot": ask["slot"]}, sections.get((ask["group"], ask["slot"], ask["ledger"]))
+        by = "height" if "height" in ask else "link"
+        link, section = sections.get((ask["ledger"], ask["group"], by, ask[by]), (certificate["link"], None))
         committed, void = ([id for id, decision in certificate["parts"] if decision == wanted] for wanted in ("committed", "void"))
         digest = certificate_digest(link, ask["ledger"], root(committed), root(void))
         if (certificate["link"], certificate["ledger"]) != (link, ask["ledger"]) or not is_signed(history.keys[ask["group"]], digest, certificate["signature"]):
@@ -297,18 +356,30 @@ def steady_time(history):
         times = [history.true_time(ledger, header["sealedAtMs"] / 1000) for header in headers]
         yield from (f"{ledger}'s time went from {one} to {other}" for one, other in zip(times, times[1:])
                     if other < one and not history.booted_wrong(ledger, one))
-        yield from (f"{ledger} block {header['height']} has a slot offset before any group's time was wrong" for header, time in zip(headers, times)
-                    if header["slotOffset"] and not any(fault["start"] - 1 < time for fault in history.far_off))
     for call in history.answered["sb_block"]:
         header = call["result"]["seal"]["header"]
         if history.true_time(header["ledger"], header["sealedAtMs"] / 1000) > call["end"] + CLOCK_SLACK_S + history.ahead_s(header["ledger"], call["end"]):
             yield f"{header['ledger']} block {header['height']} was sealed at {header['sealedAtMs']}, and seen at {call['end']}"
 
 
+def money_adds_up(history):
+    """By the clients' own record, with no chain and no model: each last balance of money is what the applied bundles moved."""
+    owed = defaultdict(int)
+    for step in (step for id, last in history.last.items() if last["status"] == 200 for step in history.bundles[id]["bundle"]["steps"]):
+        if step["action"] in ("issue", "transfer"):
+            owed[step["ledger"], step["to"]] += step["amount"]
+            owed[step["ledger"], step["from"]] -= step["amount"] * (step["action"] == "transfer")
+    read = {(call["params"]["ledger"], call["params"]["account"]): call["result"]["value"]
+            for call in history.answered["sb_getBalance"] if call["start"] >= history.closed}
+    for key in (key for key in set(owed) | set(read) if key[0].startswith("payments")):
+        if owed[key] < 0 or read.get(key, owed[key]) != owed[key]:
+            yield f"{key} ends with {read.get(key)}, and the applied bundles left it {owed[key]}"
+
+
 def recovers(history):
     yield from history.troubles
 
 
-SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, once, one_home, honest_failure, no_reader_sees_half,
-          linearizable_reads, only_what_was_signed, receipts, certificates, nothing_pruned, blocks_without_gaps,
-          minority_is_silent, overload_saves_nothing, steady_time, recovers]
+SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
+          unknown_only_if_missed, honest_failure, no_reader_sees_half, linearizable_reads, only_what_was_signed, receipts,
+          certificates, nothing_pruned, blocks_without_gaps, minority_is_silent, overload_saves_nothing, steady_time, recovers]

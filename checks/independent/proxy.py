@@ -1,6 +1,6 @@
 """A process that carries the TCP connections to one group's nodes, and holds back the bytes of whichever way is cut.
 
-Its first line of input lists the routes. Each later one says which ways are cut, and is answered once they are."""
+Each line of input gives new routes and says which ways are cut, and is answered once that is so."""
 import asyncio
 import json
 import sys
@@ -57,13 +57,12 @@ class End(asyncio.Protocol):
 async def main():
     loop, commands = asyncio.get_running_loop(), asyncio.StreamReader(limit=2**20)
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(commands), sys.stdin)
-    for route in json.loads(await commands.readline()):
-        await loop.create_server(partial(End, tuple(route["way"]), destination=route["to"]), *route["at"])
-    print(flush=True)
     async for line in commands:
         command = json.loads(line)
         cut_ways.clear()
         cut_ways.update(map(tuple, command["cut"]))
+        for route in command["routes"]:
+            await loop.create_server(partial(End, tuple(route["way"]), destination=route["to"]), *route["at"])
         for end in list(ends):
             if list(end.way) in command["reset"]:
                 end.transport.abort()

@@ -2,15 +2,17 @@
 import mutations
 import promises
 import timing
+import wallets
 
 SHARE_OF_RATE = 1
 SAFETY, TIMING = [], []
 LIES = [(check, getattr(mutations, check.__name__)) for check in promises.SAFETY + timing.TIMING if check is not promises.recovers]
-LIES += [(promises.certificates, mutations.forged_certificate)]
+LIES += [(promises.certificates, mutations.forged_certificate), (promises.never_half, mutations.status_names_another_link),
+         (promises.never_half, mutations.status_names_another_height), (promises.receipts, mutations.receipt_of_another_link)]
 
 
 def extra_traffic(clients, _network, outsider, faults):
-    return [clients.flood(outsider([]), faults), clients.crowd(faults)]
+    return [clients.flood(outsider([]), faults), clients.crowd(faults), wallets.relays(clients, faults)]
 
 
 async def harm(nemesis, clients, options):
@@ -20,4 +22,4 @@ async def harm(nemesis, clients, options):
     await nemesis.growth(options.seed)
 
 
-def notes(_history): return []
+notes = wallets.notes

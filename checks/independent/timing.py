@@ -6,6 +6,7 @@ from clients import POOR, USERS
 from wire import ledgers_of
 
 LIMIT_S = 2
+TURNED_AWAY = (1013, 1004)  # Other checks say when these are allowed.
 RICH = set(USERS) - set(POOR)
 
 
@@ -28,7 +29,7 @@ def single_waits(history):
     for id, signed in history.bundles.items():
         ledger, *others = ledgers_of(signed["bundle"])
         if not others and history.acknowledged(id) < math.inf and history.finals(id):
-            send = min(send for send in history.sends[id] if send.code != 1013)
+            send = min(send for send in history.sends[id] if send.code not in TURNED_AWAY)
             if not signed.get("abandoned") and (state := condition(history, ledger, send.start, send.start + LIMIT_S, send.gateway)):
                 waits[state].append((history.finals(id)[0].end - send.start, id, ledger, send.start))
     return waits
@@ -56,7 +57,7 @@ def swap_waits(history):
         steps, ledgers = signed["bundle"]["steps"], ledgers_of(signed["bundle"])
         sure = signed.get("sure") or all(step["action"] == "transfer" and {step["from"], step["to"]} <= RICH for step in steps)
         if (len(ledgers) > 1 and sure and history.acknowledged(id) < math.inf and history.finals(id) and not signed.get("abandoned")):
-            send, groups = min(send for send in history.sends[id] if send.code != 1013), [history.home(id), *ledgers]
+            send, groups = min(send for send in history.sends[id] if send.code not in TURNED_AWAY), [history.home(id), *ledgers]
             limit_s, failovers = 0, 0
             while limit_s < LIMIT_S + failovers:  # A fault that comes after the limit excuses nothing.
                 limit_s = LIMIT_S + failovers

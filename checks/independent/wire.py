@@ -82,14 +82,20 @@ def root_by_proof(id, proof):
 def header_hash(header):
     return hexed(hashed(
         text("block"), text(header["network"]), text(header["ledger"]),
-        *(u64(header[field]) for field in ("height", "slot", "slotOffset", "sealedAtMs")), raw(header["parent"]), raw(header["own"]),
-        u64(len(header["links"])), *(text(link["group"]) + raw(link["accepted"]) for link in header["links"]),
+        *(u64(header[field]) for field in ("height", "slot", "sealedAtMs")), raw(header["parent"]), raw(header["own"]),
+        u64(len(header["links"])), *(text(link["group"]) + u64(link["number"]) + raw(link["accepted"]) for link in header["links"]),
         raw(header["settled"]), raw(header["effects"])))
 
 
+def links_in(header):
+    """By builder group: the full name of each link that a block has sealed."""
+    return {link["group"]: {"height": header["height"], "slot": header["slot"], "group": link["group"], "number": link["number"]}
+            for link in header["links"]}
+
+
 def certificate_digest(link, ledger, committed, void):
-    return hexed(hashed(text("certificate"), text(NETWORK), text(link["group"]), u64(link["slot"]), text(ledger),
-                        raw(committed), raw(void)))
+    return hexed(hashed(text("certificate"), text(NETWORK), text(link["group"]), u64(link["number"]), u64(link["slot"]),
+                        text(ledger), u64(link["height"]), raw(committed), raw(void)))
 
 
 @cache
