@@ -172,7 +172,7 @@ class Clients:
         genuine = self.dice.random() < 0.8
         signer = self.record["bundles"][id]["bundle"]["steps"][-1]["from"] if genuine else ISSUER
         call = await self.call("sb_cancel", cancellation={"id": id, "signature": WALLETS[signer].sign(cancel_digest(id))})
-        call["genuine"] = genuine
+        call["genuine"] = any(step["from"] == signer for step in self.record["bundles"][id]["bundle"]["steps"])
 
     def recent(self): return self.dice.choice(self.ids[-self.dice.choice([300, 1000, 10**6]):])
 

@@ -29,11 +29,13 @@ def note(nemesis, what, nodes, start, **more):
             nemesis.faults.append({"what": what, "group": group, "nodes": ids(harmed), "start": start, "end": time.time()} | more)
 
 
-def choose_hosts(network, dice):
-    """Two hosts that share as many kinds of group as can be: the first one's replicas there cannot be replaced."""
+def choose_hosts(network, dice, shared):
+    """Two hosts that share some group, whose replica on the first cannot be replaced. As many builder groups and payment ledgers
+    as can be are `shared`, or else only on the first."""
     def worth(pair):
         first, second = ({node.group for node in on(network.nodes, address)} - {"gateway"} for address in pair)
-        return bool(first - second), len({group.split("-")[0] for group in first & second} & {"payments", "builder"}), bool(first & second)
+        wanted = first & second if shared else first - second
+        return bool(first - second), bool(first & second), len({group.split("-")[0] for group in wanted} & {"payments", "builder"}), len(wanted)
     pairs = list(itertools.permutations(sorted(set(places(network).values())), 2))
     return max(dice.sample(pairs, len(pairs)), key=worth)
 
@@ -47,7 +49,7 @@ async def split(network, dice, side, meanwhile=lambda: None):
 
 async def replace(nemesis, clients, dice, new_address, how):
     network, story = nemesis.network, {"places": [places(nemesis.network)]}
-    first, second = choose_hosts(network, dice)
+    first, second = choose_hosts(network, dice, shared=not clients.record["replacements"])
     name = next(path.parents[1].name for path in network.operator.parent.glob(f"hosts/*/nodes/{on(network.nodes, first)[0].id.replace('/', '.')}"))
     old, down, known = on(network.nodes, first), on(network.nodes, first, second), list(network.nodes)
     stuck = [node for node in old if node.group != "gateway" and 2 * len(on(network.groups[node.group], first, second)) > network.replicas]
