@@ -140,3 +140,31 @@ In seed 701 the limits trial gave no record: the shell that had started it ended
    a wallet as wrong, with 20 s to live. The ten whose expiry it had not reached when it stepped back were still pending 195 s later.
 2. **What a group saves while it is behind stays pending long after its expiry.** Every group booted 400 s behind, and acknowledged transactions that had really expired.
    Three singles and a bundle were still pending 155 s after the clocks were right. Rule 8 allows this, for as long as the life that they seemed to have.
+
+## On `c6ba6a0`: heights and links, missed changes and busy wallets
+
+The check had given each node a network file with addresses of its own. Those now travel in the log, so a preloaded `connect` leads each node to its proxies
+instead, and cuts work after a change too. Three trials are new: `wallets`, `hosts` and `changes`.
+
+Measured at a load average of 10 to 250 on 32 cores: all seven trials twice with seed 1, and the new three with seed 2 and five replicas.
+
+### Found
+
+1. **A replica that missed `replace-host` does not return while the new replica leads.** `builder-1/2` turned away its leader, `builder-1/5`, as not in its network file,
+   so it never got the log that would have told it. It was not ready for 140 s, until `finish`. The operations guide says that it learns from the log, and may lead.
+2. **A group on old disks can elect a leader before its witnesses are heard, although they are ready.** Two builder replicas came back on old disks 0.45 s after all
+   other nodes had restarted. One led after 59 ms, and the group stopped 0.6 s later with two histories. It gave no wrong answer, but a true disk did not bring it back.
+3. Singles took 2.06 s once, and 2.02 to 2.07 s three times, in `hosts`. Each time the client itself woke 0.84 s late.
+4. What a group saves while it is behind still stays pending, as rule 8 allows.
+5. After a step forward a ledger cut 917 ms into a slot, and again 0.1 s later. Their slots differ, so no promise is broken.
+
+### The check's own errors
+
+- The first run's shell ended, which killed the paused nodes again. Its `limits` trial was given up.
+- It took the issuer's cancellation for a forgery where the issuer had signed, and timed a single that no client waited for.
+- The new `one_block_a_slot` allowed for a leaning clock during a fault, and forgot at the fault's end that those blocks stay. The saved record passes the mended check.
+
+### Planted in the product
+
+`spend-open-credit` broke `no_reverts` 61 times and `money_adds_up` 8 times in a storm of 10 s. `unknown-without-home` broke `saved` 268 times.
+With `decide-by-own-file` the `changes` trial did not end within 280 s, and gave no verdict.

@@ -45,6 +45,8 @@ class Clients:
         for _ in range(20):
             if "result" in (answer := await self.call(method, **params)):
                 return answer["result"]
+            if answer.get("error", {}).get("code") == 2004:
+                break
             await asyncio.sleep(0.5)
         self.record["troubles"].append(f"{method} {params} has no answer on a healed network: {answer.get('error')}")
 

@@ -132,7 +132,7 @@ def only_a_majority_replaces(history):
     for story in history.replacements:
         if set(story["revoked"]) != set(story["old"]) - set(story["stuck"]):
             yield f"of {story['old']}, {story['stuck']} had no majority, and {story['revoked']} were revoked"
-        if story["stuck"] and (not story["at_the_old_address"] or story["places"][0] != story["places"][1]):
+        if story["stuck"] and (not story.get("at_the_old_address") or story["places"][0] != story["places"][1]):
             yield f"{story['stuck']} had no majority, and their host was replaced at its old address"
 
 

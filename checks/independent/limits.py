@@ -28,7 +28,8 @@ async def cut_off(network, clients, _group, dice):
     while not any(gateway.id in way for way in network.cables.cuts):
         await asyncio.sleep(0.01)
     await asyncio.sleep(0.05)
-    watch = await connection.call("sb_subscribeOutcomes", ids=[clients.make([clients.transfer(MONEY[0], *dice.sample(sorted(RICH), 2))])])
+    watch = await connection.call("sb_subscribeOutcomes", ids=[clients.make([clients.transfer(MONEY[0], *dice.sample(sorted(RICH), 2))],
+                                                                             abandoned=True)])  # Nobody waits for it, if it is ever sent.
     await asyncio.sleep(LETS_GO_S)
     ping, ready = await connection.call("sb_ping"), await gateway.is_ready()
     return await cut | {"what": "gateway cut off", "start": start, "watch": watch.get("result"), "ping": ping, "ready": ready}

@@ -87,7 +87,7 @@ def too_many_blocks(history, ledger):
         was_off = previous and history.booted_wrong(ledger, history.began(previous))
         if previous and header["slot"] <= previous["slot"] and not (is_off or was_off):
             yield f"{ledger} block {header['height']} has slot {header['slot']}, after {previous['slot']}"
-        elif lead > least_lead + math.ceil(history.behind_s(ledger, began)) + bool(was_off):
+        elif lead > least_lead + math.ceil(history.behind_s(ledger, began if is_off or not was_off else history.began(previous))) + bool(was_off):
             yield f"{ledger} block {header['height']} is {lead - least_lead} more than there have been slots"
         previous, least_lead = header, least_lead if is_off else min(lead, least_lead) if not was_off else lead
 
