@@ -23,7 +23,7 @@ mod queue;
 use std::sync::Arc;
 
 pub use leader::BuilderLeader;
-pub use link::{CheckedVote, Link};
+pub use link::{CheckedVote, Link, Offer};
 pub use queue::{Archive, Queue, QueueCommand, QueueEvent, QueueSetup};
 use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};

@@ -1,6 +1,7 @@
-//! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it.
+//! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it,
+//! and every bundle that they say it comes after is committed.
 
-use std::{collections::BTreeMap, sync::OnceLock};
+use std::{collections::BTreeMap, mem, sync::OnceLock};
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, Hash,
@@ -14,7 +15,7 @@ use smallvec::SmallVec;
 pub(crate) enum Fate {
     Committed,
     Vetoed(Name, Veto),
-    /// One of its ledgers sealed without it, or did not vote in time.
+    /// One of its ledgers sealed without it, or did not vote in time, or a bundle that it comes after is void.
     Missed,
 }
 
@@ -41,6 +42,11 @@ struct Linked {
 }
 
 impl Linked {
+    fn has_all_votes(&self) -> bool {
+        let needed = if Bug::CommitOnAnyVote.is_planted() { 1 } else { self.ledgers.len() };
+        self.accepted.count_ones() as usize >= needed
+    }
+
     fn bit_of(&self, candidate: usize) -> u16 {
         1 << self.ledgers.iter().position(|&own| usize::from(own) == candidate).expect("one of its ledgers")
     }
@@ -78,6 +84,18 @@ struct Commits {
     signature: GroupSignature,
 }
 
+/// One ledger's candidate, as it is to be sent.
+pub struct Offer {
+    /// The ledger.
+    pub ledger: Name,
+    /// What the parts were simulated on.
+    pub base: Base,
+    /// In the link's order.
+    pub parts: Vec<BundleId>,
+    /// How many of them, at the end, are chained.
+    pub chained: u32,
+}
+
 /// One slot's bundles, the votes on them, and the decisions so far.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Link {
@@ -87,16 +105,21 @@ pub struct Link {
     /// The slot of all its bases.
     pub slot: u64,
     bundles: Vec<Linked>,
+    /// The place of the first bundle that may spend what those before it credit.
+    first_chained: u32,
+    /// For each undecided bundle that does so, the bundles that its votes so far say it comes after.
+    after: BTreeMap<u32, Vec<u32>>,
     /// By name.
     candidates: Vec<Candidate>,
 }
 
 impl Link {
-    /// Links `bundles`, which were simulated on `bases`.
+    /// Links `bundles`, which were simulated on `bases`, and are chained from `first_chained` on.
     pub(crate) fn new<'a>(
         (group, number, slot): (Name, u64, u64),
         bases: BTreeMap<Name, Base>,
         bundles: impl Iterator<Item = &'a CheckedBundle>,
+        first_chained: u32,
     ) -> Self {
         let candidate = |(ledger, base)| Candidate {
             ledger,
@@ -112,6 +135,8 @@ impl Link {
             number,
             slot,
             bundles: Vec::new(),
+            first_chained,
+            after: BTreeMap::new(),
             candidates: bases.into_iter().map(candidate).collect(),
         };
         for (index, bundle) in (0..).zip(bundles) {
@@ -155,17 +180,27 @@ impl Link {
         self.candidates.iter().filter(|candidate| candidate.undecided > 0).map(|candidate| candidate.ledger)
     }
 
-    /// The candidates whose votes could still decide something: each one's ledger, base and parts.
-    pub fn offers(&self) -> impl Iterator<Item = (Name, Base, Vec<BundleId>)> {
+    /// The candidates whose votes could still decide something.
+    pub fn offers(&self) -> impl Iterator<Item = Offer> {
         let awaited =
             self.candidates.iter().filter(|it| matches!(it.ballot, Ballot::Awaited) && it.undecided > 0);
-        awaited
-            .map(|it| (it.ledger, it.base, it.parts.iter().map(|&at| self.bundles[at as usize].id).collect()))
+        awaited.map(|Candidate { ledger, base, parts, .. }| Offer {
+            ledger: *ledger,
+            base: *base,
+            parts: parts.iter().map(|&at| self.bundles[at as usize].id).collect(),
+            chained: (parts.len() - parts.partition_point(|&at| at < self.first_chained)) as u32,
+        })
     }
 
-    /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, and its shares list all the rest.
+    /// The vote, if `ledger` signed it, its vetoes are of parts of its candidate, its shares list all the rest,
+    /// and it has only chained parts come after others, each after earlier ones.
     pub fn check_vote(&self, network: &Network, ledger: Name, vote: Vote) -> Option<CheckedVote> {
-        let is_genuine = self.shares_after(self.place_of(ledger)?, &vote.vetoes)? == vote.shares
+        let place = self.place_of(ledger)?;
+        let parts = &self.candidates[place].parts;
+        let is_chained = |part: u32| parts.get(part as usize).is_some_and(|&at| at >= self.first_chained);
+        let is_genuine = self.shares_after(place, &vote.vetoes)? == vote.shares
+            && vote.after.len() <= Vote::MAX_AFTER_PER_PART * parts.len()
+            && vote.after.iter().all(|&(part, earlier)| is_chained(part) && earlier < part)
             && (vote.is_signed_by(network, ledger, self.at(ledger)?) || Bug::LogForgedVote.is_planted());
         is_genuine.then_some(CheckedVote(vote))
     }
@@ -188,10 +223,15 @@ impl Link {
 
     /// Takes the first word from `ledger`: its vote, or `None` if it sealed without this link.
     /// Returns the bundles that this decides.
-    pub(crate) fn record(&mut self, ledger: Name, vote: Option<CheckedVote>) -> Vec<(BundleId, Fate)> {
+    pub(crate) fn record(&mut self, ledger: Name, mut vote: Option<CheckedVote>) -> Vec<(BundleId, Fate)> {
         let mut fates = Vec::new();
         let awaited = |&place: &usize| matches!(self.candidates[place].ballot, Ballot::Awaited);
         let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
+        let after = vote.iter_mut().flat_map(|vote| mem::take(&mut vote.0.after));
+        for (part, earlier) in after.filter(|_| !Bug::CommitWithoutCredit.is_planted()) {
+            let parts = &self.candidates[place].parts;
+            self.after.entry(parts[part as usize]).or_default().push(parts[earlier as usize]);
+        }
         let mut vetoes = vote.iter().flat_map(CheckedVote::vetoes).peekable();
         for part in 0..self.candidates[place].parts.len() {
             let index = self.candidates[place].parts[part] as usize;
@@ -202,18 +242,36 @@ impl Link {
                 None if vote.is_none() => Some(Fate::Missed),
                 None => {
                     bundle.accepted |= bundle.bit_of(place);
-                    let needed = if Bug::CommitOnAnyVote.is_planted() { 1 } else { bundle.ledgers.len() };
-                    (bundle.accepted.count_ones() as usize >= needed).then_some(Fate::Committed)
+                    (bundle.has_all_votes() && !self.after.contains_key(&(index as u32)))
+                        .then_some(Fate::Committed)
                 }
             };
             fates.extend(fate.and_then(|fate| self.decide(index, fate)));
         }
         self.candidates[place].ballot = vote.map_or(Ballot::Missed, |vote| Ballot::Voted(vote.0));
+        self.decide_chained(&mut fates);
         fates
+    }
+
+    /// Each comes only after earlier ones, so one pass in the link's order decides all that can be.
+    fn decide_chained(&mut self, fates: &mut Vec<(BundleId, Fate)>) {
+        let mut after = mem::take(&mut self.after);
+        after.retain(|&index, earlier| {
+            let any_is = |decision| earlier.iter().any(|&at| self.bundles[at as usize].decision == decision);
+            let index = index as usize;
+            if any_is(Decision::Void) {
+                fates.extend(self.decide(index, Fate::Missed));
+            } else if !any_is(Decision::Open) && self.bundles[index].has_all_votes() {
+                fates.extend(self.decide(index, Fate::Committed));
+            }
+            self.bundles[index].decision == Decision::Open
+        });
+        self.after = after;
     }
 
     /// Voids all that is undecided.
     pub(crate) fn close(&mut self) -> Vec<(BundleId, Fate)> {
+        self.after.clear();
         (0..self.bundles.len()).filter_map(|index| self.decide(index, Fate::Missed)).collect()
     }
 

@@ -32,7 +32,8 @@ pub struct QueueSetup {
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum QueueCommand {
     /// Opens the next link of this `epoch`, of the bundles with these `turns`, simulated on the `bases` of `slot`.
-    Open { epoch: u64, slot: u64, turns: Vec<u64>, bases: BTreeMap<Name, Base> },
+    /// Those that are `chained` follow them, and may spend what those before them credit.
+    Open { epoch: u64, slot: u64, turns: Vec<u64>, chained: Vec<u64>, bases: BTreeMap<Name, Base> },
     /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
     Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
@@ -157,8 +158,8 @@ impl Core for Queue {
 
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
         match command {
-            QueueCommand::Open { epoch, slot, turns, bases } => {
-                self.open_link(epoch, slot, &turns, bases);
+            QueueCommand::Open { epoch, slot, turns, chained, bases } => {
+                self.open_link(epoch, slot, [&turns, &chained], bases);
                 return QueueEvent::Opened;
             }
             QueueCommand::Vote { number, ledger, vote } => {
@@ -200,11 +201,9 @@ impl Queue {
         Some(pending)
     }
 
-    /// A bundle that was cancelled since the simulation is left out, which rule 2 makes harmless.
-    fn open_link(&mut self, epoch: u64, slot: u64, turns: &[u64], bases: BTreeMap<Name, Base>) {
-        if !self.may_open() {
-            return;
-        }
+    /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
+    /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
+    fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
         for turn in turns {
             if let Some(pending) = self.head.line.get_mut(turn).filter(|pending| pending.is_free()) {
@@ -213,9 +212,18 @@ impl Queue {
                 bundles.push(pending.bundle.clone());
             }
         }
-        if !bundles.is_empty() {
+        bundles
+    }
+
+    fn open_link(&mut self, epoch: u64, slot: u64, turns: [&[u64]; 2], bases: BTreeMap<Name, Base>) {
+        if !self.may_open() {
+            return;
+        }
+        let [plain, chained] = turns.map(|turns| self.link(turns));
+        if plain.len() + chained.len() > 0 {
             let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
-            let link = Link::new((self.setup.group, number, slot), bases, bundles.iter().map(Arc::as_ref));
+            let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
+            let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             for (ledger, last) in link.ledgers() {
                 self.head.unreleased.entry(ledger).or_insert(Unreleased { first: number, last }).last = last;
             }

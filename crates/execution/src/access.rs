@@ -1,12 +1,14 @@
 //! The four things that a step can do to the state. Rule 2 is kept here, whatever the rules do.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use hashbrown::HashMap;
 use sb_protocol::{MAX_AMOUNT, Reason, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use crate::{Key, Keys, State};
+use crate::{Chained, Key, Keys, Shortfalls, State};
 
 /// The longest record that a cell holds, which bounds what reading a key costs.
 pub const MAX_CELL_BYTES: usize = 256;
@@ -45,7 +47,10 @@ impl From<Reason> for Halt {
 /// A part's window on the state. Each step sees the effects of the steps before it.
 pub struct Access<'a> {
     state: &'a dyn State,
+    /// How much of each counter may be borrowed from open credits.
+    unspent: &'a dyn Fn(&Key) -> u64,
     pub(crate) effects: Effects,
+    shortfalls: Shortfalls,
     /// The place in `effects` of each change beyond the first [`FEW_KEYS`].
     later_changes: HashMap<Key, usize>,
     /// The keys that this step may touch, if its rules are not trusted to keep to them.
@@ -54,7 +59,19 @@ pub struct Access<'a> {
 
 impl<'a> Access<'a> {
     pub(crate) fn new(state: &'a dyn State) -> Self {
-        Self { state, effects: Effects::new(), later_changes: HashMap::new(), declared: None }
+        Self::on_credit(state, &|_| 0)
+    }
+
+    pub(crate) fn on_credit(state: &'a dyn State, unspent: &'a dyn Fn(&Key) -> u64) -> Self {
+        let (effects, shortfalls, later_changes) = Default::default();
+        Self { state, unspent, effects, shortfalls, later_changes, declared: None }
+    }
+
+    pub(crate) fn into_chained(mut self) -> Chained {
+        // Only the lowest point of each counter matters.
+        self.shortfalls.sort_unstable_by_key(|&(key, amount)| (key, Reverse(amount)));
+        self.shortfalls.dedup_by_key(|&mut (key, _)| key);
+        Chained { effects: self.effects, shortfalls: self.shortfalls }
     }
 
     /// Takes `amount` from a counter, or fails with `if_short`.
@@ -86,8 +103,11 @@ impl<'a> Access<'a> {
         if high < 0 || low > MAX_AMOUNT.into() {
             return Err(Halt::No(otherwise));
         }
-        if low < 0 || high > MAX_AMOUNT.into() {
+        if (low < 0 && -low > (self.unspent)(&key).into()) || high > MAX_AMOUNT.into() {
             return Err(Halt::Depends);
+        }
+        if low < 0 {
+            self.shortfalls.push((key, -low as u64));
         }
         self.record(earlier, key, Effect::Add(delta as i64));
         Ok(())

@@ -5,12 +5,14 @@
 //! are [`Holds`]. [`run`] answers [`Verdict::Yes`] only if the part succeeds whichever way the
 //! open parts go, [`Verdict::No`] only if it fails whichever way, and otherwise
 //! [`Verdict::Depends`]. So any subset of the admitted parts replays in order without a failure.
+//! A part that depends only on [`Credits`] of its own link may be [`Chained`] after them instead.
 //!
 //! What a step means is up to its ledger's [`Rules`]. The built-in ones are in [`kinds`]. On every
 //! kind the [`Authority`] says who may create things, and caps the state's [`size`].
 
 mod access;
 mod authority;
+mod chained;
 mod contained;
 mod holds;
 mod key;
@@ -21,6 +23,7 @@ pub mod size;
 
 pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
 pub use authority::{Authority, Governed};
+pub use chained::{Chained, Credits, Shortfalls};
 pub use contained::is_panic_contained;
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};

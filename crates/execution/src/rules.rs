@@ -170,16 +170,26 @@ pub(crate) fn run_with(
     bundle: &Bundle,
     ledger: Name,
     state: &dyn State,
-    mut keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+    keys: impl FnMut(&Step, Option<Payment>) -> Keys,
 ) -> Verdict {
     let mut access = Access::new(state);
-    for (number, step) in bundle.part(ledger) {
-        let payment = bundle.payment_of(step);
-        match rules.execute(step, payment, &keys(step, payment), &mut access) {
-            Ok(()) => {}
-            Err(Halt::No(reason)) => return Verdict::No(Failure::at(number, ledger, reason)),
-            Err(Halt::Depends) => return Verdict::Depends(number),
-        }
+    match run_steps(rules, bundle, ledger, &mut access, keys) {
+        Ok(()) => Verdict::Yes(access.effects),
+        Err((number, Halt::No(reason))) => Verdict::No(Failure::at(number, ledger, reason)),
+        Err((number, Halt::Depends)) => Verdict::Depends(number),
     }
-    Verdict::Yes(access.effects)
+}
+
+/// Runs the part's steps up to the first that halts, whose number it then gives.
+pub(crate) fn run_steps(
+    rules: &dyn Rules,
+    bundle: &Bundle,
+    ledger: Name,
+    access: &mut Access,
+    mut keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+) -> Result<(), (u8, Halt)> {
+    bundle.part(ledger).try_for_each(|(number, step)| {
+        let payment = bundle.payment_of(step);
+        rules.execute(step, payment, &keys(step, payment), access).map_err(|halt| (number, halt))
+    })
 }

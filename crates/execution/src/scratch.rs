@@ -7,10 +7,12 @@
 use std::iter;
 
 use hashbrown::HashMap;
-use sb_protocol::{Bundle, Name, sabotage::Bug};
+use sb_protocol::{Bundle, Name, Payment, Step, sabotage::Bug};
 
 use crate::{
-    CellView, Effect, Effects, Key, Range, Rules, State, Verdict, View, access::FEW_KEYS, rules::run_with,
+    Access, CellView, Chained, Effect, Effects, Key, Keys, Range, Rules, State, Verdict, View,
+    access::FEW_KEYS,
+    rules::{run_steps, run_with},
 };
 
 /// Names one part that was added to a [`Footprint`].
@@ -60,7 +62,7 @@ impl Footprint {
     pub fn fill(self, views: Vec<View>) -> Option<Scratch> {
         let fits =
             self.keys.len() == views.len() && iter::zip(&self.keys, &views).all(|(key, view)| view.fits(key));
-        fits.then_some(Scratch { footprint: self, views })
+        fits.then(|| Scratch { footprint: self, unspent: vec![0; views.len()], views })
     }
 
     /// The places of the keys of the steps from `first` up to `end`.
@@ -68,6 +70,15 @@ impl Footprint {
         let end_before =
             |step: u32| step.checked_sub(1).map_or(0, |last| self.step_ends[last as usize] as usize);
         &self.places[end_before(first)..end_before(end)]
+    }
+
+    /// Gives the keys of the part's next step each time that it is called.
+    fn keys_in_turn(&self, part: PartKeys) -> impl FnMut(&Step, Option<Payment>) -> Keys {
+        let mut step = part.steps.0;
+        move |_, _| {
+            step += 1;
+            self.places((step - 1, step)).iter().map(|&at| self.keys[at as usize]).collect()
+        }
     }
 
     fn place(&self, part: PartKeys, key: &Key) -> usize {
@@ -83,20 +94,34 @@ impl Footprint {
 pub struct Scratch {
     footprint: Footprint,
     views: Vec<View>,
+    /// For each key, what [`crate::Credits`] would have left to lend. Who lends it is for the ledger to say.
+    unspent: Vec<u64>,
 }
 
 impl Scratch {
     /// Runs a part, changing nothing. `part` is what [`Footprint::add`] gave for these arguments.
     pub fn run(&self, rules: &dyn Rules, bundle: &Bundle, ledger: Name, part: PartKeys) -> Verdict {
-        let mut step = part.steps.0;
-        run_with(rules, bundle, ledger, &PartState { scratch: self, part }, |_, _| {
-            step += 1;
-            self.footprint
-                .places((step - 1, step))
-                .iter()
-                .map(|&at| self.footprint.keys[at as usize])
-                .collect()
-        })
+        run_with(rules, bundle, ledger, &PartState { scratch: self, part }, self.footprint.keys_in_turn(part))
+    }
+
+    /// Whether anything could be borrowed on any of the part's keys.
+    pub fn has_credit(&self, part: PartKeys) -> bool {
+        self.footprint.places(part.steps).iter().any(|&place| self.unspent[place as usize] > 0)
+    }
+
+    /// As [`crate::Credits::run`], on the credits of the parts that are held here.
+    pub fn run_chained(
+        &self,
+        rules: &dyn Rules,
+        bundle: &Bundle,
+        ledger: Name,
+        part: PartKeys,
+    ) -> Option<Chained> {
+        let state = PartState { scratch: self, part };
+        let unspent = |key: &Key| self.unspent[self.footprint.place(part, key)];
+        let mut access = Access::on_credit(&state, &unspent);
+        run_steps(rules, bundle, ledger, &mut access, self.footprint.keys_in_turn(part)).ok()?;
+        Some(access.into_chained())
     }
 
     /// Each key, with the holds that have been counted on it.
@@ -107,9 +132,13 @@ impl Scratch {
     /// Counts an admitted part as open, for the parts that are run after it.
     pub fn hold(&mut self, part: PartKeys, effects: &Effects) {
         for (key, effect) in effects {
-            match (&mut self.views[self.footprint.place(part, key)], effect) {
-                (View::Counter(range), &Effect::Add(delta)) if delta < 0 => range.low -= delta.unsigned_abs(),
+            let place = self.footprint.place(part, key);
+            match (&mut self.views[place], effect) {
+                (View::Counter(range), &Effect::Add(delta @ ..0)) => {
+                    range.low = range.low.saturating_add_signed(delta)
+                }
                 (View::Counter(range), Effect::Add(delta)) => {
+                    self.unspent[place] += delta.unsigned_abs();
                     range.high += delta.unsigned_abs();
                     range.low += if Bug::SpendOpenCredit.is_planted() { delta.unsigned_abs() } else { 0 };
                 }
@@ -118,6 +147,14 @@ impl Scratch {
                 _ => unreachable!("counters are added to, and cells read and written"),
             }
         }
+    }
+
+    /// The same for a chained part.
+    pub fn hold_chained(&mut self, part: PartKeys, Chained { effects, shortfalls }: &Chained) {
+        for (key, borrowed) in shortfalls {
+            self.unspent[self.footprint.place(part, key)] -= borrowed;
+        }
+        self.hold(part, effects);
     }
 }
 

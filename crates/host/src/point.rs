@@ -62,6 +62,8 @@ points! {
     BadCertificate = "bad_certificate",
     /// A bundle that waited on a link has failed in the same slot.
     JudgedAfterLink = "judged_after_link",
+    /// A bundle has been linked after others whose credits it spends.
+    Chained = "chained",
     /// Bundles were refused for overload.
     Overloaded = "overloaded",
     /// A call has reached a leader through a follower, since its caller could not reach it directly.

@@ -30,7 +30,8 @@ pub trait Policy: Send {
     /// Whether to keep the part of this bundle out of the block of `ledger`.
     fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto>;
 
-    /// Sorts `order`, which holds indices into `parts`, into the order in which to run them.
+    /// Sorts `order`, which holds indices into `parts`, into the order in which to run them. Chained parts are
+    /// not among them: they come last, as offered.
     fn order(&mut self, _parts: &[BundleId], _order: &mut [u32]) {}
 
     /// How much the next block may hold.

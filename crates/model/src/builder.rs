@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use sb_builder::{Link, Queue, QueueCommand, QueueSetup};
+use sb_builder::{Link, Offer, Queue, QueueCommand, QueueSetup};
 use sb_protocol::{Base, Decision, Failure, LinkAt, Name, Reason, wire};
 use sb_service::{Command, Core};
 
@@ -35,13 +35,14 @@ impl Builder {
 
     fn open(&self, slot: u64, places: &[usize]) -> QueueCommand {
         let free = self.log.core().free_from(0);
-        let (turns, bundles): (_, Vec<_>) =
+        let (mut turns, bundles): (Vec<_>, Vec<_>) =
             free.filter(|(_, it)| places.contains(&self.scenario.place_of(&it.id))).unzip();
+        let chained = turns.split_off(if self.scenario.chains { turns.len().min(1) } else { turns.len() });
         // These ledgers are never restored, so the height is enough to tell a stale base.
         let (height, slot) = (slot, self.scenario.slot_at(slot));
         let ledgers = bundles.into_iter().flat_map(|it| it.bundle.ledgers());
         let bases = ledgers.map(|ledger| (ledger, Base { height, slot, ..Base::default() })).collect();
-        QueueCommand::Open { epoch: 0, slot, turns, bases }
+        QueueCommand::Open { epoch: 0, slot, turns, chained, bases }
     }
 
     /// Whether it may yet open a link in `slot`.
@@ -61,8 +62,8 @@ impl Builder {
     /// All that a leader might send of `link` as it now stands.
     fn messages(&self, link: &Link) -> Sent {
         let (network, key) = (&self.scenario.network, key_of(self.name));
-        let offers = link.offers().map(|(ledger, base, parts)| {
-            (ledger, Message::Offer { link: LinkAt::on(&base, self.name, link.number), parts })
+        let offers = link.offers().map(|Offer { ledger, base, parts, chained }| {
+            (ledger, Message::Offer { link: LinkAt::on(&base, self.name, link.number), parts, chained })
         });
         let certificates =
             network.ledgers.iter().filter_map(|it| link.certificate(network.name, &key, it.name));

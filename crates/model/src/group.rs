@@ -13,6 +13,7 @@ pub(crate) enum Message {
     Offer {
         link: LinkAt,
         parts: Vec<BundleId>,
+        chained: u32,
     },
     /// With the number of the link that it is on, or with no vote if the ledger sealed none of that group.
     Vote {

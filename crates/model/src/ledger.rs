@@ -8,7 +8,7 @@ use std::{
 
 use sb_execution::{Footprint, Verdict, View, run};
 use sb_ledger::{BadCertificate, Candidate, Chain, ChainCommand, ChainSetup, Delivery};
-use sb_protocol::{CheckedBundle, LinkAt, Name, wire};
+use sb_protocol::{CheckedBundle, LinkAt, Name, Vote, wire};
 use sb_service::{Command, Core};
 use serde::Serialize;
 
@@ -36,6 +36,8 @@ struct Entry {
     slot: u64,
     /// While it is open: its link, and its place in the candidate.
     open: Option<(LinkAt, u32)>,
+    /// While it is open: one bit for each bundle that the vote says it comes after.
+    after: u32,
 }
 
 pub(crate) struct Ledger {
@@ -105,16 +107,18 @@ impl Ledger {
 
         let base = self.after_cut(None, None).core().base().expect("it has been cut");
         let (mut accepted, mut votes) = (Vec::new(), BTreeMap::new());
-        for Candidate { group, number, parts, order, .. } in candidates {
+        for Candidate { group, number, parts, order, chained, .. } in candidates {
             let link = LinkAt::on(&base, group, number);
             let vote = log.core().vote(group, number, base).expect("a vote on each candidate");
+            let Vote { vetoes, after, .. } = vote;
             votes.insert(group, (number, vote.clone()));
-            for index in order.into_iter().filter(|&index| vote.vetoes.iter().all(|veto| veto.0 != index)) {
-                accepted.push(Entry {
-                    bundle: scenario.place_of(&parts[index as usize]),
-                    slot,
-                    open: Some((link, index)),
-                });
+            let bundle_at = |index: u32| scenario.place_of(&parts[index as usize]);
+            for index in
+                order.into_iter().chain(chained).filter(|&index| vetoes.iter().all(|veto| veto.0 != index))
+            {
+                let after =
+                    after.iter().filter(|pair| pair.0 == index).map(|pair| 1 << bundle_at(pair.1)).sum();
+                accepted.push(Entry { bundle: bundle_at(index), slot, open: Some((link, index)), after });
             }
         }
         let vote = |group| Message::Vote { slot, ledger: *name, vote: votes.get(&group).cloned() };
@@ -135,14 +139,14 @@ impl Ledger {
     fn follow(&self, log: &Log<Chain>, entry: Entry) -> Option<Entry> {
         let id = self.fixed.scenario.sent[entry.bundle].id;
         if Fate::of(log.status(&id), false) == Fate::Landed(entry.slot) {
-            return Some(Entry { open: None, ..entry });
+            return Some(Entry { open: None, after: 0, ..entry });
         }
         let (link, _) = entry.open?;
         (log.core().is_open(&id) && log.core().open_links().any(|open| open == link)).then_some(entry)
     }
 
-    /// Replays the chain for every way that the open parts can go. Nothing may fail, and a reader
-    /// may be told a value only if every way gives it.
+    /// Replays the chain for every way that the open parts can go, in which a chained part lands only with
+    /// those that it comes after. Nothing may fail, and a reader may be told a value only if every way gives it.
     fn check_replay(&self) -> Result<(), Promise> {
         let Fixed { scenario, name, opening } = &*self.fixed;
         let rules = scenario.rules(*name);
@@ -150,7 +154,12 @@ impl Ledger {
             (0..self.entries.len()).filter(|&place| self.entries[place].open.is_some()).collect();
         for void in subsets(&open) {
             let mut values = opening.clone();
+            let mut landed = 0;
             for (_, entry) in self.entries.iter().enumerate().filter(|(place, _)| !void.contains(place)) {
+                if entry.after & !landed != 0 {
+                    continue;
+                }
+                landed |= 1 << entry.bundle;
                 let Verdict::Yes(effects) = run(&*rules, &scenario.sent[entry.bundle].bundle, *name, &values)
                 else {
                     return Err(Promise::NoReverts);
@@ -221,7 +230,11 @@ impl Role for Ledger {
             &Move::Cut { single } => {
                 let log =
                     self.after_cut(Some(Command::Save(vec![self.fixed.scenario.sent[single].clone()])), None);
-                (log, vec![Entry { bundle: single, slot: self.next_slot(), open: None }], Sent::new())
+                (
+                    log,
+                    vec![Entry { bundle: single, slot: self.next_slot(), open: None, after: 0 }],
+                    Sent::new(),
+                )
             }
             _ => unreachable!("those are a builder's moves"),
         };
@@ -239,12 +252,16 @@ impl Role for Ledger {
 }
 
 fn candidate(offer: &Message, stance: Stance) -> Candidate {
-    let Message::Offer { link, parts } = offer.clone() else { unreachable!("only offers are sealed") };
+    let Message::Offer { link, parts, chained } = offer.clone() else {
+        unreachable!("only offers are sealed")
+    };
     let (mut vetoes, mut order) = (Vec::new(), Vec::from_iter(0..parts.len() as u32));
+    let mut chained = order.split_off(parts.len() - chained as usize);
     match stance {
         Stance::AsOffered => {}
         Stance::Reversed => order.reverse(),
+        Stance::VetoFirst(veto) if order.is_empty() => vetoes.push((chained.remove(0), veto)),
         Stance::VetoFirst(veto) => vetoes.push((order.remove(0), veto)),
     }
-    Candidate { group: link.group, number: link.number, parts, vetoes, order }
+    Candidate { group: link.group, number: link.number, parts, vetoes, order, chained }
 }

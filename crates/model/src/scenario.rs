@@ -41,6 +41,8 @@ pub struct Scenario {
     pub(crate) stances: Vec<(Name, Stance)>,
     /// Whether every block is in the first slot, and a builder may offer its links on any of them in any order.
     pub(crate) time_goes_back: bool,
+    /// Whether all but the first bundle of a link are offered as chained.
+    pub(crate) chains: bool,
 }
 
 impl Scenario {
@@ -80,6 +82,23 @@ impl Scenario {
             .with(CASH, &shop(), vec![refund(CASH)])
     }
 
+    /// As [`Self::refund`], but the refund may follow the sale in one link, and the sale may be vetoed.
+    pub fn chained_refund() -> Self {
+        Self { chains: true, stances: vec![(TICKETS, Stance::VetoFirst(Veto::NotNow))], ..Self::refund() }
+    }
+
+    /// Money goes from Alice to the shop, on to Bob, and on again. The second link of the chain is made on
+    /// another ledger than the first.
+    pub fn chain_of_three() -> Self {
+        let pay = |ledger, from: Wallet, to: Wallet, amount| {
+            Step::transfer(ledger, from.address(), to.address(), amount)
+        };
+        Self { chains: true, ..Self::new(Vec::new()) }
+            .with(BUILDERS[0], &alice(), checkout(&alice()))
+            .with(BUILDERS[0], &shop(), vec![pay(CASH, shop(), bob(), 60), pay(POINTS, shop(), bob(), 60)])
+            .with(BUILDERS[0], &bob(), vec![tip(CASH, &bob()), pay(POINTS, bob(), alice(), 160)])
+    }
+
     /// The same, while every group's time keeps going back.
     pub fn as_time_goes_back(self) -> Self {
         Self { time_goes_back: true, ..self }
@@ -106,7 +125,7 @@ impl Scenario {
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
         };
-        Self { network, sent: Vec::new(), stances, time_goes_back: false }
+        Self { network, sent: Vec::new(), stances, time_goes_back: false, chains: false }
     }
 
     /// Adds a bundle, with a salt that makes `home` the group that saves it.

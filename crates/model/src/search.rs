@@ -143,7 +143,7 @@ impl Search {
 
 fn in_words(scenario: &Scenario, made: &Move) -> String {
     let message = |message: &Rc<Message>| match &**message {
-        Message::Offer { link, parts } => {
+        Message::Offer { link, parts, .. } => {
             let places: Vec<_> = parts.iter().map(|id| scenario.place_of(id)).collect();
             format!("{}'s offer of {places:?} for slot {}", link.group, link.height)
         }

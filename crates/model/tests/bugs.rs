@@ -57,3 +57,8 @@ fn expire_open_bundle() {
 fn inclusion_only() {
     breaks(Scenario::rivals(), Promise::NeverHalf);
 }
+
+#[test]
+fn commit_without_credit() {
+    breaks(Scenario::chained_refund(), Promise::NoReverts);
+}

@@ -38,3 +38,14 @@ fn a_slot_may_come_again_and_links_may_be_offered_twice_on_one_block_or_out_of_o
     holds(Scenario::instalments().as_time_goes_back(), &["00", "01", "10", "11"]);
     holds(Scenario::refund().as_time_goes_back(), &["000", "100", "101", "110"]);
 }
+
+#[test]
+fn a_refund_that_is_chained_to_its_sale_never_lands_without_it() {
+    holds(Scenario::chained_refund(), &["000", "100", "101", "110"]);
+}
+
+/// There are only two slots, so all three land only as a chain.
+#[test]
+fn a_chain_lands_from_its_start_up_to_any_point() {
+    holds(Scenario::chain_of_three(), &["000", "100", "110", "111"]);
+}

@@ -89,6 +89,9 @@ impl Share {
 pub struct Vote {
     /// The parts that it left out, by their place in the candidate, in order.
     pub vetoes: Vec<(u32, Veto)>,
+    /// Pairs of a chained part and an earlier part whose credit it spends, by their places in the candidate.
+    /// Like the vetoes, they are for the builder alone, and so need no signature.
+    pub after: Vec<(u32, u32)>,
     /// One for each ledger with which it shares an accepted bundle, by name.
     pub shares: Vec<Share>,
     /// Its signature over the shares.
@@ -96,7 +99,10 @@ pub struct Vote {
 }
 
 impl Vote {
-    /// The vote of `voter`, whose key is `key`.
+    /// The most pairs in [`Vote::after`] for each part of the candidate.
+    pub const MAX_AFTER_PER_PART: usize = 4;
+
+    /// The vote of `voter`, whose key is `key`, with no part chained.
     pub fn sign(
         key: &GroupKey,
         (network, voter, link): (Name, Name, LinkAt),
@@ -104,7 +110,7 @@ impl Vote {
         shares: Vec<Share>,
     ) -> Self {
         let signature = key.sign(&link.vote_digest(network, voter, &root(shares.iter().map(Share::leaf))));
-        Self { vetoes, shares, signature }
+        Self { vetoes, after: Vec::new(), shares, signature }
     }
 
     /// Whether `voter` signed these shares for `link`.

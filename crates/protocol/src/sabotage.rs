@@ -15,6 +15,8 @@ pub enum Bug {
     SpendOpenCredit,
     /// One vote commits a bundle.
     CommitOnAnyVote,
+    /// A chained bundle is committed whatever becomes of those whose credits it spends.
+    CommitWithoutCredit,
     /// A ledger that has waited long for a certificate voids its parts by itself.
     LedgerTimesOutLink,
     /// The builder links a bundle whose last link is still undecided.
@@ -53,10 +55,11 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
+        Self::CommitWithoutCredit,
         Self::LedgerTimesOutLink,
         Self::LinkOpenBundle,
         Self::ExpireOpenBundle,

@@ -105,7 +105,8 @@ pub enum Request {
     /// `extra_ms` more grace, which the ledger grants within its own bound.
     Read { slot: u64, keys: Vec<Key>, extra_ms: u64 },
     /// Builder to a ledger: its candidate in the link with this `number`, which was simulated on `base`.
-    Offer { number: u64, base: Base, parts: Vec<BundleId> },
+    /// The last so many `parts` are `chained`: they may spend what those before them credit.
+    Offer { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
     /// Builder to a ledger: it has no parts in this `slot`.
     Pass { slot: u64 },
     /// Builder to a ledger.

@@ -92,6 +92,8 @@ pub(crate) struct Plan {
     pub(crate) storm_ms: u64,
     pub(crate) transactions_per_s: u64,
     pub(crate) singles_percent: u64,
+    /// How many of the other transactions are among three traders, who spend what they have just received.
+    pub(crate) traders_percent: u64,
     pub(crate) faults: Vec<FaultKind>,
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
@@ -150,6 +152,7 @@ impl Plan {
             storm_ms: dice.within(10_000..=22_000),
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
+            traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
             faults: dice.some_of(kinds.copied().filter(|&kind| kind != FaultKind::Stall), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
@@ -181,6 +184,7 @@ impl Plan {
             storm_ms: 0,
             transactions_per_s: 0,
             singles_percent: 0,
+            traders_percent: 0,
             faults: Vec::new(),
             fault_gap_ms: 0,
             changes: Vec::new(),

@@ -217,7 +217,7 @@ impl BuilderLeader {
             }
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.round.was_read(cx, (ledger, place), response),
-            (Asked::Offer, &Request::Offer { number, base, ref parts }) => {
+            (Asked::Offer, &Request::Offer { number, base, ref parts, .. }) => {
                 self.round.voted(cx, &mut self.ledgers, (ledger, number, base, parts), response);
             }
             (Asked::Judge(doubtful), _) => doubtful.judge(cx, ledger, response),

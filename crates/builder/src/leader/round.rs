@@ -17,7 +17,7 @@ use super::{
     simulation::{Doubtful, LedgerCopy, Moment, Simulated, simulate},
     staging::Staging,
 };
-use crate::{CheckedVote, QueueCommand};
+use crate::{CheckedVote, Offer, QueueCommand};
 
 /// How much weight is drafted between two looks at what has arrived.
 const DRAFT_STEP: usize = 8192;
@@ -275,7 +275,8 @@ impl Round {
         self.allowance.note_reads(read_ms);
         let start_ms = cx.start_ms(slot);
         let may_link = |id: &BundleId| !id.is_expired_at(start_ms) && staging.is_staged(id, now_ms);
-        let Simulated { linked, bases, failed, blocked } = simulate(&self.bundles, &mut copies, may_link);
+        let Simulated { linked, chained, bases, failed, blocked } =
+            simulate(&self.bundles, &mut copies, may_link);
         if !self.bundles.is_empty() {
             let simulated_ms = cx.since_ms(slot);
             cx.host.observe("read_ms", read_ms);
@@ -289,7 +290,8 @@ impl Round {
         let unused: Vec<_> = asked.into_iter().filter(|ledger| !bases.contains_key(ledger)).collect();
         if !linked.is_empty() {
             self.opening = true;
-            cx.propose(QueueCommand::Open { epoch: cx.epoch(), slot, turns: linked, bases });
+            chained.iter().for_each(|_| cx.host.reach(Point::Chained));
+            cx.propose(QueueCommand::Open { epoch: cx.epoch(), slot, turns: linked, chained, bases });
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             self.caps.decided(self.weight, cx.since_ms(slot) * 100 / cx.network.slot_ms);
@@ -405,14 +407,19 @@ fn offer(cx: &mut Context, ledgers: &mut Ledgers, timing: Timing) -> Voting {
     let link = cx.core().undecided().expect("a link is open");
     let (number, slot, mut offers) = (link.number, link.slot, link.offers().collect::<Vec<_>>());
     // The largest takes longest to seal.
-    offers.sort_by_key(|(_, _, parts)| std::cmp::Reverse(parts.len()));
+    offers.sort_by_key(|offer| std::cmp::Reverse(offer.parts.len()));
     let (half, mut awaited, mut calls) = (offers.len().div_ceil(2), BTreeMap::new(), Vec::new());
-    for (ledger, base, parts) in offers {
+    for Offer { ledger, base, parts, chained } in offers {
         parts
             .iter()
             .for_each(|id| tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, "offered"));
         awaited.insert(ledger, parts.len());
-        calls.push(ledgers.call(cx.host, ledger, Request::Offer { number, base, parts }, Asked::Offer));
+        calls.push(ledgers.call(
+            cx.host,
+            ledger,
+            Request::Offer { number, base, parts, chained },
+            Asked::Offer,
+        ));
         if awaited.len() == half {
             cx.host.reach(Point::MidOffer);
         }

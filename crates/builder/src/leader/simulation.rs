@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_execution::{Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
+use sb_execution::{Chained, Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
 use sb_host::Point;
 use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
 use sb_service::{Core, Request, Response};
+use smallvec::SmallVec;
 
 use super::{Context, draft::Drafted, held::Blocked};
 use crate::QueueCommand;
@@ -23,53 +24,129 @@ pub(super) struct LedgerCopy {
 pub(super) struct Simulated {
     /// The turns of those that surely succeed.
     pub(super) linked: Vec<u64>,
+    /// The turns of those that succeed if earlier ones land, in the order in which they do.
+    pub(super) chained: Vec<u64>,
     /// The bases of the ledgers that those touch.
     pub(super) bases: BTreeMap<Name, Base>,
     /// Those that surely fail.
     pub(super) failed: Vec<(BundleId, Failure)>,
-    /// Those that depend on another.
+    /// Those that depend on another, and could not be chained.
     pub(super) blocked: Vec<Blocked>,
 }
 
+/// Trying bundles again may take this many times the runs of the first pass.
+const RETRY_FACTOR: usize = 2;
+
 /// Runs `bundles` in order, on a copy for each sheet of their draft whose ledger answered. Each that
 /// is linked counts as open for those after it. One that `may_link` denies stays as it is.
+///
+/// Those that did not fit are then tried again at the link's end, as if its credits land, for as long as
+/// that lets more of them in. What is left fails, or is blocked, by its first try.
 pub(super) fn simulate(
     bundles: &[Drafted],
     copies: &mut [Option<LedgerCopy>],
     may_link: impl Fn(&BundleId) -> bool,
 ) -> Simulated {
-    let mut result = Simulated::default();
-    let mut used = vec![false; copies.len()];
-    let mut admitted = Vec::new();
-    'bundles: for Drafted { turn, id, bundle, parts } in bundles {
-        admitted.clear();
-        let mut held_on = None;
+    let mut simulation =
+        Simulation { is_used: vec![false; copies.len()], copies, result: Simulated::default() };
+    let mut waiting: Vec<_> = bundles.iter().filter_map(|it| simulation.run(it, &may_link)).collect();
+    let mut runs_left = RETRY_FACTOR * bundles.len();
+    while let Some(left) = runs_left.checked_sub(waiting.len()) {
+        let before = waiting.len();
+        waiting.retain_mut(|it| !simulation.chain(it, &may_link));
+        runs_left = left;
+        if waiting.len() == before {
+            break;
+        }
+    }
+    let Simulation { copies, is_used, mut result } = simulation;
+    for Waiting { drafted: Drafted { id, bundle, .. }, stopped_at: (place, _), first_try } in waiting {
+        match first_try {
+            Err(failure) => result.failed.push((*id, failure)),
+            Ok(step) => result.blocked.push(Blocked {
+                id: *id,
+                weight: bundle.bundle.weight(),
+                ledger: copies[usize::from(place)].as_ref().expect("it answered").ledger,
+                signer: bundle.bundle.steps[usize::from(step) - 1].from,
+            }),
+        }
+    }
+    let used = copies.iter().zip(is_used).filter_map(|(copy, is_used)| copy.as_ref().filter(|_| is_used));
+    Simulated { bases: used.map(|copy| (copy.ledger, copy.base)).collect(), ..result }
+}
+
+struct Simulation<'a> {
+    copies: &'a mut [Option<LedgerCopy>],
+    /// Whether the link has a part on each of those.
+    is_used: Vec<bool>,
+    result: Simulated,
+}
+
+/// A bundle that rule 2 does not admit.
+struct Waiting<'a> {
+    drafted: &'a Drafted,
+    /// The part that stopped it at its last try.
+    stopped_at: (u16, PartKeys),
+    /// The step that depends on an open part, or how it fails on the base.
+    first_try: Result<u8, Failure>,
+}
+
+impl Simulation<'_> {
+    /// Links the bundle, if rule 2 allows.
+    fn run<'a>(&mut self, drafted: &'a Drafted, may_link: impl Fn(&BundleId) -> bool) -> Option<Waiting<'a>> {
+        let Drafted { turn, id, bundle, parts } = drafted;
+        let (mut admitted, mut waiting) = (SmallVec::<[Effects; 4]>::new(), None);
         for &(place, keys) in parts {
-            let Some(copy) = &copies[usize::from(place)] else { continue };
+            let Some(copy) = &self.copies[usize::from(place)] else { continue };
+            let stop = |first_try| Waiting { drafted, stopped_at: (place, keys), first_try };
             match copy.state.run(&*copy.rules, &bundle.bundle, copy.ledger, keys) {
                 _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
                 Verdict::Yes(effects) => admitted.push(effects),
-                Verdict::Depends(step) => held_on = held_on.or(Some((step, copy.ledger))),
-                Verdict::No(failure) => {
-                    result.failed.push((*id, failure));
-                    continue 'bundles;
-                }
+                Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
+                Verdict::No(failure) => return Some(stop(Err(failure))),
             }
         }
-        if let Some((step, ledger)) = held_on {
-            let (weight, signer) = (bundle.bundle.weight(), bundle.bundle.steps[usize::from(step) - 1].from);
-            result.blocked.push(Blocked { id: *id, weight, signer, ledger });
-        } else if admitted.len() == parts.len() && may_link(id) {
+        if admitted.len() == parts.len() && may_link(id) {
             for (&(place, keys), effects) in parts.iter().zip(&admitted) {
-                copies[usize::from(place)].as_mut().expect("it answered").state.hold(keys, effects);
-                used[usize::from(place)] = true;
+                self.use_copy(place).hold(keys, effects);
             }
-            result.linked.push(*turn);
+            self.result.linked.push(*turn);
         }
+        waiting
     }
-    let used = copies.iter().zip(used).filter_map(|(copy, used)| copy.as_ref().filter(|_| used));
-    result.bases = used.map(|copy| (copy.ledger, copy.base)).collect();
-    result
+
+    /// Links the bundle after the others, if it succeeds once they have landed.
+    fn chain(&mut self, waiting: &mut Waiting, may_link: impl Fn(&BundleId) -> bool) -> bool {
+        let Drafted { turn, id, bundle, parts } = waiting.drafted;
+        // The losers of a sale may be most of the slot, and this is much quicker than running them.
+        let (place, keys) = waiting.stopped_at;
+        if !self.copies[usize::from(place)].as_ref().is_some_and(|copy| copy.state.has_credit(keys)) {
+            return false;
+        }
+        let mut admitted = SmallVec::<[Chained; 4]>::new();
+        for &(place, keys) in parts {
+            let Some(copy) = &self.copies[usize::from(place)] else { return false };
+            let Some(chained) = copy.state.run_chained(&*copy.rules, &bundle.bundle, copy.ledger, keys)
+            else {
+                waiting.stopped_at = (place, keys);
+                return false;
+            };
+            admitted.push(chained);
+        }
+        if !may_link(id) {
+            return false;
+        }
+        for (&(place, keys), chained) in parts.iter().zip(&admitted) {
+            self.use_copy(place).hold_chained(keys, chained);
+        }
+        self.result.chained.push(*turn);
+        true
+    }
+
+    fn use_copy(&mut self, place: u16) -> &mut Scratch {
+        self.is_used[usize::from(place)] = true;
+        &mut self.copies[usize::from(place)].as_mut().expect("it answered").state
+    }
 }
 
 /// When to look at a ledger, and so what to fail a bundle for.

@@ -65,3 +65,9 @@ fn a_vote_whose_vetoes_do_not_fit_is_a_miss() {
         sign_again(vote, link);
     });
 }
+
+#[test]
+fn a_vote_that_chains_what_was_not_offered_as_chained_is_a_miss() {
+    is_a_miss(|vote, _| vote.after = vec![(0, 0)]);
+    is_a_miss(|vote, _| vote.after = vec![(1, 0)]);
+}

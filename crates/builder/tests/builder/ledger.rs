@@ -154,12 +154,12 @@ impl Ledger {
                     views: self.views(keys, false),
                 }
             }
-            Request::Offer { number, base, ref parts } if self.is_full => {
+            Request::Offer { number, base, ref parts, .. } if self.is_full => {
                 let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
                 let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
                 Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
             }
-            Request::Offer { number, base, ref parts } => {
+            Request::Offer { number, base, ref parts, .. } => {
                 let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
                 let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
                 let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));

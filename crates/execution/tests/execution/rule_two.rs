@@ -1,7 +1,8 @@
 //! Rule 2: only what succeeds whichever way the open parts go is admitted.
 //!
 //! Singles, parts and settlements come in any order, over very few keys. After each, the chain is
-//! replayed from its start, with no holds, once for every way that the open parts can go.
+//! replayed from its start, with no holds, once for every way that the open parts can go. With chains, the
+//! parts that come with nothing between them are one link, and each lands only with those that it comes after.
 
 use std::{cell::RefCell, collections::BTreeSet};
 
@@ -12,7 +13,7 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    Effects, Footprint, Key, PartKeys, Scratch, State, Verdict, View,
+    Chained, Credits, Effects, Footprint, Key, PartKeys, Scratch, State, Verdict, View,
     kinds::{Marketplace, Money, Ticketing},
 };
 use sb_protocol::{Address, MAX_AMOUNT, Name, Step};
@@ -34,6 +35,10 @@ struct Admitted {
     steps: Vec<Step>,
     effects: Effects,
     open: bool,
+    /// Counts all that was ever admitted.
+    number: usize,
+    /// The numbers of the parts whose credits it spends.
+    after: Vec<usize>,
 }
 
 /// How often each case came up while a part was open.
@@ -43,6 +48,7 @@ struct Tally {
     no: usize,
     depends: usize,
     settled_out_of_order: usize,
+    chained: usize,
 }
 
 struct History {
@@ -56,6 +62,10 @@ struct History {
     copy: Scratch,
     /// Every part that the history will offer, and where the copy has its keys.
     parts: Vec<(Vec<Step>, PartKeys)>,
+    may_chain: bool,
+    /// Of the parts that were admitted since that copy was read.
+    credits: Credits,
+    admitted: usize,
 }
 
 fn copy_of<'a>(
@@ -71,7 +81,7 @@ fn copy_of<'a>(
 }
 
 impl History {
-    fn new(opening: &Books, moves: &[Move]) -> Self {
+    fn new(opening: &Books, moves: &[Move], may_chain: bool) -> Self {
         let offered = moves.iter().filter_map(|it| match it {
             Move::Single(steps) | Move::Part(steps) => Some(steps),
             Move::Settle { .. } => None,
@@ -80,10 +90,23 @@ impl History {
         let keys: Vec<_> = touched.collect::<BTreeSet<_>>().into_iter().collect();
         let ((copy, parts), now, futures) =
             (copy_of(opening, offered), opening.clone(), vec![opening.clone()]);
-        Self { opening: opening.clone(), now, chain: Vec::new(), futures, keys, copy, parts }
+        let (chain, credits, admitted) = Default::default();
+        Self {
+            opening: opening.clone(),
+            now,
+            chain,
+            futures,
+            keys,
+            copy,
+            parts,
+            may_chain,
+            credits,
+            admitted,
+        }
     }
 
     fn read_again(&mut self) {
+        self.credits = Credits::default();
         (self.copy, self.parts) = copy_of(&self.now, self.parts.iter().map(|(steps, _)| steps));
     }
 
@@ -117,27 +140,54 @@ impl History {
                 let keys = self.now.keys(&steps);
                 let mut held = self.chain.iter().filter(|it| it.open).flat_map(|it| &it.effects);
                 assert!(held.any(|(key, _)| keys.contains(key)), "it depends on nothing that is open");
+                if let Some(chained) = self.run_chained(&steps).filter(|_| open && self.may_chain) {
+                    tally.chained += 1;
+                    self.hold(steps, chained);
+                }
             }
             Verdict::Yes(effects) => {
                 tally.yes += under_holds;
                 if open {
-                    self.now.holds.hold(&effects);
-                    let (_, keys) =
-                        self.parts.iter().find(|(part, _)| *part == steps).expect("it was foreseen");
-                    self.copy.hold(*keys, &effects);
-                } else {
-                    self.now.apply(&effects);
-                    self.read_again();
+                    return self.hold(steps, Chained { effects, shortfalls: Default::default() });
                 }
-                self.chain.push(Admitted { steps, effects, open });
-                self.replay();
+                self.now.apply(&effects);
+                self.read_again();
+                self.admit(Admitted { steps, effects, open, number: self.admitted, after: Vec::new() });
             }
         }
     }
 
+    fn run_chained(&self, steps: &[Step]) -> Option<Chained> {
+        self.credits.run(&*self.now.rules, &bundle(steps), self.now.ledger, &self.now)
+    }
+
+    fn hold(&mut self, steps: Vec<Step>, part: Chained) {
+        let (_, keys) = self.parts.iter().find(|(part, _)| *part == steps).expect("it was foreseen");
+        self.copy.hold_chained(*keys, &part);
+        self.now.holds.hold(&part.effects);
+        let first_of_link = self.admitted - self.credits.parts();
+        let after =
+            self.credits.lend(&part.shortfalls).iter().map(|&at| first_of_link + at as usize).collect();
+        self.credits.add(&part.effects);
+        self.admit(Admitted { steps, effects: part.effects, open: true, number: self.admitted, after });
+    }
+
+    fn admit(&mut self, admitted: Admitted) {
+        self.admitted += 1;
+        self.chain.push(admitted);
+        self.replay();
+    }
+
+    /// Whether the part at `place` has its credits, if the open parts at `committed` land.
+    fn is_covered(&self, place: usize, committed: &[usize]) -> bool {
+        let lands = |at: usize| !self.chain[at].open || committed.contains(&at);
+        let place_of = |number: &usize| self.chain.iter().position(|it| it.number == *number);
+        self.chain[place].after.iter().all(|number| place_of(number).is_some_and(lands))
+    }
+
     fn settle(&mut self, place: usize, committed: bool) {
         self.now.holds.release(&self.chain[place].effects);
-        if committed {
+        if committed && self.is_covered(place, &[]) {
             self.now.apply(&self.chain[place].effects);
             self.chain[place].open = false;
         } else {
@@ -152,7 +202,9 @@ impl History {
         let subset = |bits: usize| -> Vec<usize> {
             (0..open.len()).filter(|bit| bits & (1 << bit) != 0).map(|bit| open[bit]).collect()
         };
-        self.futures = (0..1 << open.len()).map(|bits| self.replay_with(&subset(bits))).collect();
+        let is_possible = |landing: &Vec<usize>| landing.iter().all(|&place| self.is_covered(place, landing));
+        let ways = (0..1 << open.len()).map(subset).filter(is_possible);
+        self.futures = ways.map(|committed| self.replay_with(&committed)).collect();
         self.keys.iter().for_each(|key| self.check_view(key));
         self.check_copy();
         assert!(!open.is_empty() || self.now.holds.keys_held() == 0, "a hold outlived its part");
@@ -164,6 +216,8 @@ impl History {
         for (steps, keys) in &self.parts {
             let on_copy = self.copy.run(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
             assert_eq!(on_copy, self.now.run(steps), "the builder and the ledger agree on every part");
+            let on_copy = self.copy.run_chained(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
+            assert_eq!(on_copy, self.run_chained(steps));
         }
     }
 
@@ -173,13 +227,21 @@ impl History {
             self.chain.iter().enumerate().filter(|(place, it)| !it.open || committed.contains(place));
         let replayed = landing.fold(self.opening.clone(), |books, (_, it)| books.after(&it.steps));
         let mut settled = self.now.clone();
-        committed.iter().rev().for_each(|&place| settled.apply(&self.chain[place].effects));
+        // In reverse, as far as each part then still follows those that it comes after.
+        let (chained, plain): (Vec<_>, Vec<_>) =
+            committed.iter().partition(|&&at| !self.chain[at].after.is_empty());
+        plain
+            .iter()
+            .rev()
+            .chain(&chained)
+            .for_each(|&place: &usize| settled.apply(&self.chain[place].effects));
         assert_eq!((&replayed.counters, &replayed.cells), (&settled.counters, &settled.cells));
         replayed
     }
 
-    /// A view spans exactly the values that the key may come to have.
+    /// A view spans exactly the values that the key may come to have. While a part is chained, it may span more.
     fn check_view(&self, key: &Key) {
+        let is_exact = self.chain.iter().all(|it| !it.open || it.after.is_empty());
         let view = self.now.view(key);
         let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
         match Marketplace::counter_of(key).filter(|counter| self.now.counter(counter).low == 0) {
@@ -193,11 +255,13 @@ impl History {
                     "{view:?}"
                 );
             }
-            None => assert_eq!(view.is_certain(), agreed, "{view:?}"),
+            None if is_exact => assert_eq!(view.is_certain(), agreed, "{view:?}"),
+            None => assert!(agreed || !view.is_certain(), "{view:?}"),
         }
         if let View::Counter(range) = view {
             let values = || self.futures.iter().map(|future| future.counter(key).low);
-            assert_eq!((values().min(), values().max()), (Some(range.low), Some(range.high)));
+            assert!(values().all(|value| (range.low..=range.high).contains(&value)));
+            assert!(!is_exact || (values().min(), values().max()) == (Some(range.low), Some(range.high)));
         }
     }
 }
@@ -212,15 +276,18 @@ fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
     ];
     let tally = RefCell::new(Tally::default());
     let outcome = TestRunner::default().run(&vec(next, 1..60), |moves| {
-        let mut history = History::new(opening, &moves);
-        history.check_copy();
-        moves.into_iter().for_each(|next| history.play(next, &mut tally.borrow_mut()));
+        for may_chain in [false, true] {
+            let mut history = History::new(opening, &moves, may_chain);
+            history.check_copy();
+            moves.iter().for_each(|next| history.play(next.clone(), &mut tally.borrow_mut()));
+        }
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{failure}"));
     let tally = tally.into_inner();
     let rarest = tally.yes.min(tally.no).min(tally.depends).min(tally.settled_out_of_order);
-    assert!(rarest >= 20, "the histories are too tame: {tally:?}");
+    // Each history is played twice, and only once with chains.
+    assert!(rarest >= 40 && tally.chained >= 10, "the histories are too tame: {tally:?}");
 }
 
 /// One bundle's steps, with each payment's number moved to where the payment now is.

@@ -76,6 +76,8 @@ pub struct Candidate {
     pub vetoes: Vec<(u32, Veto)>,
     /// The others, in the order in which to run them.
     pub order: Vec<u32>,
+    /// The rest, which are run last and as offered, and may spend what those before them credit.
+    pub chained: Vec<u32>,
 }
 
 /// What one builder group has sent ahead.
@@ -145,6 +147,8 @@ pub(crate) struct SealedPart {
 struct Section {
     link: LinkAt,
     parts: Vec<SealedPart>,
+    /// Pairs of a chained part and an earlier one whose credit it spends, as places in `parts`.
+    after: Vec<(u32, u32)>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
     /// Of the last certificate.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_execution::{Halt, Verdict, run, size};
+use sb_execution::{Chained, Credits, Effects, Halt, Verdict, run, size};
 use sb_protocol::{
     BundleId, CheckedBundle, Decision, Header, LinkAt, LinkSummary, Name, SealedLink, Share, SignedHeader,
     Veto, Vote, root, sabotage::Bug,
@@ -16,6 +16,17 @@ struct Room {
     parts: usize,
     weight: usize,
     state: size::Room,
+}
+
+/// What has come of one candidate so far.
+#[derive(Default)]
+struct Admitted {
+    parts: Vec<SealedPart>,
+    /// As [`Section::after`].
+    after: Vec<(u32, u32)>,
+    vetoes: Vec<(u32, Veto)>,
+    /// Of the first `parts`. The others are added only if a part needs to borrow.
+    credits: Credits,
 }
 
 impl Chain {
@@ -34,30 +45,27 @@ impl Chain {
             Room { parts: max_parts as usize, weight: 0, state: size::Room::for_links(&self.state) };
         // Each candidate has an equal share of the weight, and what those before it have left.
         let (mut sections, share) = (Vec::new(), MAX_LINKED_WEIGHT / candidates.len().max(1));
-        for Candidate { group, number, parts: offered, mut vetoes, order } in candidates {
+        for candidate in candidates {
             room.weight += share;
-            let link = LinkAt::on(&base, group, number);
-            let mut parts = Vec::with_capacity(order.len());
-            for batch in order.chunks(WARM_BATCH) {
-                let fresh: Vec<_> = batch
-                    .iter()
-                    .map(|&at| self.fresh(change, group, &offered[at as usize], start_ms))
-                    .collect();
-                self.warm(fresh.iter().flatten());
-                for (&index, bundle) in batch.iter().zip(fresh) {
-                    match bundle.ok_or(Veto::NotNow).and_then(|bundle| self.admit(index, bundle, &mut room)) {
-                        Ok(part) => parts.push(part),
-                        Err(veto) => vetoes.push((index, veto)),
-                    }
-                }
-            }
+            let link = LinkAt::on(&base, candidate.group, candidate.number);
+            let Admitted { parts, after, mut vetoes, .. } =
+                self.admit_all(change, candidate, start_ms, &mut room);
             vetoes.sort_unstable_by_key(|&(index, _)| index);
-            let signer = (self.network, self.ledger, link);
-            self.head
-                .votes
-                .insert(group, (number, base, Vote::sign(&self.key, signer, vetoes, self.shares(&parts))));
+            let as_offered = |place: u32| parts[place as usize].index;
+            let vote = Vote {
+                after: after.iter().map(|&(part, earlier)| (as_offered(part), as_offered(earlier))).collect(),
+                ..Vote::sign(&self.key, (self.network, self.ledger, link), vetoes, self.shares(&parts))
+            };
+            self.head.votes.insert(link.group, (link.number, base, vote));
             if !parts.is_empty() {
-                sections.push(Section { link, parts, settled_at_ms: None, evidence: None, disowned: None });
+                sections.push(Section {
+                    link,
+                    parts,
+                    after,
+                    settled_at_ms: None,
+                    evidence: None,
+                    disowned: None,
+                });
             }
         }
 
@@ -88,6 +96,37 @@ impl Chain {
         self.head.tip = Some(seal);
     }
 
+    fn admit_all(
+        &mut self,
+        change: &Change,
+        candidate: Candidate,
+        start_ms: u64,
+        room: &mut Room,
+    ) -> Admitted {
+        let Candidate { group, parts: offered, vetoes, order, chained, .. } = candidate;
+        let mut admitted =
+            Admitted { parts: Vec::with_capacity(offered.len()), vetoes, ..Admitted::default() };
+        // One more part adds fewer pairs than there are parts.
+        let most_after = (Vote::MAX_AFTER_PER_PART - 1) * offered.len();
+        for (indices, is_chained) in [(order, false), (chained, true)] {
+            for batch in indices.chunks(WARM_BATCH) {
+                let fresh: Vec<_> = batch
+                    .iter()
+                    .map(|&at| self.fresh(change, group, &offered[at as usize], start_ms))
+                    .collect();
+                self.warm(fresh.iter().flatten());
+                for (&index, bundle) in batch.iter().zip(fresh) {
+                    let may_borrow = is_chained && admitted.after.len() <= most_after;
+                    let admit = |bundle| self.admit(&mut admitted, (index, bundle), may_borrow, room);
+                    if let Err(veto) = bundle.ok_or(Veto::NotNow).and_then(admit) {
+                        admitted.vetoes.push((index, veto));
+                    }
+                }
+            }
+        }
+        admitted
+    }
+
     /// The bundle `id`, if it is staged, has not expired and has never landed.
     fn fresh(
         &self,
@@ -100,27 +139,49 @@ impl Chain {
         self.staged(group, id).filter(|_| is_new && !id.is_expired_at(start_ms)).cloned()
     }
 
-    /// Opens a part, if it is not open already and succeeds whichever way the open ones go.
-    fn admit(&mut self, index: u32, bundle: Arc<CheckedBundle>, room: &mut Room) -> Result<SealedPart, Veto> {
+    /// Opens a part, if it is not open already and succeeds whichever way the open ones go, or by borrowing.
+    fn admit(
+        &mut self,
+        admitted: &mut Admitted,
+        (index, bundle): (u32, Arc<CheckedBundle>),
+        may_borrow: bool,
+        room: &mut Room,
+    ) -> Result<(), Veto> {
         if self.is_open(&bundle.id) && !Bug::LinkOpenBundle.is_planted() {
             return Err(Veto::NotNow);
         }
         let parts_left = room.parts.checked_sub(1).ok_or(Veto::NotNow)?;
         // Running it is work, whether or not it succeeds.
         room.weight = room.weight.checked_sub(bundle.bundle.weight()).ok_or(Veto::NotNow)?;
-        // The builder finds out for itself why a step fails. It cannot know the size of the state.
-        let Verdict::Yes(effects) = run(&*self.rules, &bundle.bundle, self.ledger, &self.state) else {
-            return Err(Veto::NotNow);
+        let effects = match run(&*self.rules, &bundle.bundle, self.ledger, &self.state) {
+            Verdict::Yes(effects) => {
+                // The builder cannot know the size of the state, so it must be told.
+                room.state.take(&self.state, &effects).map_err(|halt| match halt {
+                    Halt::No(_) => Veto::StateFull,
+                    Halt::Depends => Veto::NotNow,
+                })?;
+                effects
+            }
+            Verdict::Depends(_) if may_borrow => self.borrow(admitted, &bundle, room).ok_or(Veto::NotNow)?,
+            // It finds out for itself why a step fails.
+            _ => return Err(Veto::NotNow),
         };
-        room.state.take(&self.state, &effects).map_err(|halt| match halt {
-            Halt::No(_) => Veto::StateFull,
-            Halt::Depends => Veto::NotNow,
-        })?;
-        let part = SealedPart { bundle, index, decision: Decision::Open, effects };
         room.parts = parts_left;
-        self.state.holds.hold(&part.effects);
-        self.open_parts.insert(part.bundle.id);
-        Ok(part)
+        self.state.holds.hold(&effects);
+        self.open_parts.insert(bundle.id);
+        admitted.parts.push(SealedPart { bundle, index, decision: Decision::Open, effects });
+        Ok(())
+    }
+
+    /// The effects of the next part, if the credits of the admitted ones make up for what it lacks.
+    fn borrow(&self, admitted: &mut Admitted, bundle: &CheckedBundle, room: &mut Room) -> Option<Effects> {
+        let Admitted { parts, after, credits, .. } = admitted;
+        parts[credits.parts()..].iter().for_each(|part| credits.add(&part.effects));
+        let Chained { effects, shortfalls } =
+            credits.run(&*self.rules, &bundle.bundle, self.ledger, &self.state)?;
+        room.state.take(&self.state, &effects).ok()?;
+        after.extend(credits.lend(&shortfalls).into_iter().map(|lender| (parts.len() as u32, lender)));
+        Some(effects)
     }
 
     /// For each other ledger, the accepted bundles that touch it.

@@ -10,8 +10,8 @@ use sb_service::{BUNDLE_LOG, Change};
 
 use super::{Chain, ChainEvent, Evidence, SealedPart, Section, WARM_BATCH};
 
-/// The certificate is forged, is about another candidate, commits a part without all its votes, or takes
-/// back a decision while it leaves a part open.
+/// The certificate is forged, is about another candidate, commits a part without all its votes or without
+/// those that it comes after, or takes back a decision while it leaves a part open.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BadCertificate;
 
@@ -147,11 +147,20 @@ impl Section {
         self.parts.iter().filter(|part| part.decision == Decision::Open)
     }
 
-    /// Whether `evidence` settles all the open parts, or settles some and repeats the decisions so far.
+    /// Whether `evidence` settles all the open parts, or settles some and repeats the decisions so far; and
+    /// whether each chained part that then has landed has its credits.
     fn is_advanced_by(&self, evidence: &Evidence) -> bool {
         let is_decided = |part: &SealedPart| evidence.decision(part.index) != Decision::Open;
+        let lands = |place: u32| match &self.parts[place as usize] {
+            SealedPart { decision: Decision::Open, index, .. } => {
+                evidence.decision(*index) == Decision::Committed
+            }
+            settled => settled.decision == Decision::Committed,
+        };
+        let is_covered = |&(part, earlier): &_| !lands(part) || lands(earlier);
         self.open_parts().any(is_decided)
             && (self.open_parts().all(is_decided) || evidence.repeats(&self.parts))
+            && (self.after.iter().all(is_covered) || Bug::CommitWithoutCredit.is_planted())
     }
 
     fn into_linked(self) -> LinkedSection {

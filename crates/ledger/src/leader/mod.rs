@@ -15,7 +15,12 @@ use sb_protocol::{
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
 
-use self::{readers::Readers, room::Room, slot::Slot, staging::Staging};
+use self::{
+    readers::Readers,
+    room::Room,
+    slot::{Offer, Slot},
+    staging::Staging,
+};
 use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
@@ -88,7 +93,9 @@ impl Leader for LedgerLeader {
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
-            Request::Offer { number, base, parts } => self.slot.offer(cx, call, (number, base), parts),
+            Request::Offer { number, base, parts, chained } => {
+                self.slot.offer(cx, call, base, Offer { number, parts, chained })
+            }
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             request => self.readers.serve(cx, call, request),

@@ -30,14 +30,20 @@ const NEW_LEADER_GRACE_MS: u64 = 60;
 /// the first answer to any of them ends it.
 const MAX_EARLY_READS: usize = 4;
 
+/// A builder group's candidate, as in [`sb_service::Request::Offer`].
+pub(super) struct Offer {
+    pub(super) number: u64,
+    pub(super) parts: Vec<BundleId>,
+    pub(super) chained: u32,
+}
+
 /// What one builder group has said of one slot.
 #[derive(Default)]
 struct Intent {
     /// Which of its replicas last asked to read the base, and how much more grace it wanted.
     read: Option<(u16, u64)>,
     has_passed: bool,
-    /// The number of its link, and its candidate.
-    offer: Option<(u64, Vec<BundleId>)>,
+    offer: Option<Offer>,
 }
 
 impl Intent {
@@ -157,27 +163,17 @@ impl Slot {
         cx.answer(call, Response::Done);
     }
 
-    pub(super) fn offer(
-        &mut self,
-        cx: &mut Context,
-        call: Call,
-        (number, base): (u64, Base),
-        parts: Vec<BundleId>,
-    ) {
-        if let Some(vote) = cx.core().vote(call.from.group, number, base) {
+    pub(super) fn offer(&mut self, cx: &mut Context, call: Call, base: Base, offer: Offer) {
+        if let Some(vote) = cx.core().vote(call.from.group, offer.number, base) {
             return cx.answer(call, Response::Vote(vote.clone()));
         }
         if cx.core().base() != Some(base) {
             cx.host.reach(Point::StaleBase);
             return cx.answer(call, Response::Missed);
         }
-        self.voting.push((call, number, base));
+        self.voting.push((call, offer.number, base));
         if self.open_base(cx).is_some() {
-            self.intents
-                .entry((base.slot, call.from.group))
-                .or_default()
-                .offer
-                .get_or_insert((number, parts));
+            self.intents.entry((base.slot, call.from.group)).or_default().offer.get_or_insert(offer);
         }
     }
 
@@ -280,8 +276,8 @@ impl Slot {
         let first = base.slot.checked_rem(groups.len() as u64).unwrap_or(0);
         groups.rotate_left(first as usize);
         let candidates = groups.into_iter().filter_map(|group| {
-            let (number, parts) = self.intents.remove(&(base.slot, group))?.offer?;
-            Some(review(cx, LinkAt::on(&base, group, number), parts))
+            let offer = self.intents.remove(&(base.slot, group))?.offer?;
+            Some(review(cx, LinkAt::on(&base, group, offer.number), offer))
         });
         let (candidates, max_parts) = (candidates.collect(), cx.settings.policy.block_size().parts);
         cx.propose(ChainCommand::Seal { height: base.height, max_parts, candidates });
@@ -294,7 +290,7 @@ fn start_ms(cx: &Context, slot: u64) -> i64 {
 }
 
 /// Puts an offer to the policy.
-fn review(cx: &mut Context, link: LinkAt, parts: Vec<BundleId>) -> Candidate {
+fn review(cx: &mut Context, link: LinkAt, Offer { number, parts, chained }: Offer) -> Candidate {
     let ledger = cx.group;
     let (chain, settings) = cx.core_and_settings();
     let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
@@ -305,6 +301,8 @@ fn review(cx: &mut Context, link: LinkAt, parts: Vec<BundleId>) -> Candidate {
             None => order.push(index),
         }
     }
+    let first_chained = (parts.len() as u32).saturating_sub(chained);
+    let chained = order.split_off(order.partition_point(|&index| index < first_chained));
     let allowed = order.clone();
     settings.policy.order(&parts, &mut order);
     if order != allowed {
@@ -312,5 +310,5 @@ fn review(cx: &mut Context, link: LinkAt, parts: Vec<BundleId>) -> Candidate {
         sorted.sort_unstable();
         assert_eq!(sorted, allowed, "a policy's order must keep each part once");
     }
-    Candidate { group: link.group, number: link.number, parts, vetoes, order }
+    Candidate { group: link.group, number, parts, vetoes, order, chained }
 }

@@ -97,11 +97,9 @@ impl Net {
 
     /// The vote, or `None` if `ledger` says that it has missed the candidate.
     pub(crate) fn offer(&mut self, ledger: Name, base: Base, parts: &[BundleId]) -> Option<Vote> {
-        match self.ask(
-            BUILDER,
-            ledger,
-            Request::Offer { number: number_on(base), base, parts: parts.to_vec() },
-        ) {
+        let chained = self.chained;
+        let offer = Request::Offer { number: number_on(base), base, parts: parts.to_vec(), chained };
+        match self.ask(BUILDER, ledger, offer) {
             Response::Vote(vote) => Some(vote),
             Response::Missed => None,
             other => panic!("{other:?}"),

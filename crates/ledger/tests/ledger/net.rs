@@ -37,6 +37,8 @@ pub(crate) struct Net {
     pub(crate) network: Arc<Network>,
     /// Whether [`BUILDER`] pings the ledgers, as a running builder does.
     pub(crate) builder_pings: bool,
+    /// How many parts at the end of each candidate it offers as chained.
+    pub(crate) chained: u32,
     nodes: BTreeMap<Name, Node>,
     uptime_ms: u64,
     serial: u64,
@@ -47,7 +49,7 @@ impl Net {
     pub(crate) fn start() -> Self {
         let network = Arc::new(network());
         let nodes = LEDGERS.map(|name| (name, Node::found(&network, name))).into();
-        let mut net = Self { network, builder_pings: true, nodes, uptime_ms: 0, serial: 0 };
+        let mut net = Self { network, builder_pings: true, chained: 0, nodes, uptime_ms: 0, serial: 0 };
         let late = net.nodes.remove(&TICKETS).unwrap();
         net.wait_ms(1000);
         net.nodes.insert(TICKETS, late);

@@ -53,9 +53,14 @@ impl Workload {
         let mut steps = Vec::new();
         let only = self.dice.percent(self.plan.singles_percent).then(|| self.dice.pick(&network.ledgers));
         let mut actor = self.user();
+        let is_trader =
+            only.is_none() && self.plan.traders_percent > 0 && self.dice.percent(self.plan.traders_percent);
         for _ in 0..self.dice.pick(&[1, 1, 1, 1, 1, 2, 2, 4]) {
             let ledger = only.clone().unwrap_or_else(|| self.dice.pick(&network.ledgers));
-            if (self.plan.is_closed() || self.plan.has_small_cap()) && self.dice.percent(20) {
+            if is_trader {
+                self.pass_on(&network.ledgers[0], &mut steps);
+                self.pass_on(&ledger, &mut steps);
+            } else if (self.plan.is_closed() || self.plan.has_small_cap()) && self.dice.percent(20) {
                 self.try_limits(&ledger, actor, &mut steps);
             } else if only.is_some() || self.dice.percent(30) {
                 self.act_alone(&ledger, actor, &mut steps);
@@ -191,6 +196,22 @@ impl Workload {
             },
             (_, kind::MARKETPLACE) => Step { asset, amount: 1, ..step(action::DELIST, first) },
             _ => Step::transfer(ledger.name, first, second, self.dice.pick(&[1, 1, 1, balance])),
+        });
+    }
+
+    /// Adds a step by which one of three users gives another, or puts on sale, much of what they began with.
+    fn pass_on(&mut self, ledger: &LedgerInfo, steps: &mut Vec<Step>) {
+        let (giver, ahead) = (self.dice.below(3) as usize, self.dice.within(1..=2) as usize);
+        let [from, to] = [giver, (giver + ahead) % 3].map(|number| self.plan.genesis.users[number]);
+        let amount = self.dice.within(1..=Genesis::OPENING_STOCK * 2 / 3);
+        let step = |action, asset| Step { asset, amount, ..Step::new(ledger.name, action, from) };
+        steps.push(match ledger.kind {
+            kind::TICKETING => Step { to, ..step(action::GIVE_TICKET, Genesis::SEASON_PASS) },
+            kind::MARKETPLACE if ahead == 1 => step(action::DELIST, Genesis::COLLECTIBLE),
+            kind::MARKETPLACE => {
+                Step { price: 2, accepts: vec![kind::PAYMENTS], ..step(action::LIST, Genesis::COLLECTIBLE) }
+            }
+            _ => Step::transfer(ledger.name, from, to, self.sum()),
         });
     }
 

@@ -229,6 +229,7 @@ impl Liar {
                 let bytes = message.and_then(|it| self.rewrite(network, lie, (letter.to, it), habit));
                 let Some(bytes) = bytes.filter(|bytes| *bytes != letter.bytes) else { return Some(letter) };
                 self.count(lie);
+                let bytes = scripts::with_true_lenders(&letter.bytes, &bytes).unwrap_or(bytes);
                 return Some(Letter { bytes: bytes.into(), ..letter });
             }
         }

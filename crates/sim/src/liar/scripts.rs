@@ -50,7 +50,7 @@ impl Scripts {
                         .iter()
                         .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
                 ),
-                Request::Offer { number, base, parts } => {
+                Request::Offer { number, base, parts, .. } => {
                     let link = LinkAt::on(base, from.group, *number);
                     self.offers.insert((from, *serial), (link, parts.clone()));
                 }
@@ -120,7 +120,12 @@ impl Scripts {
         }
         let shares = shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect();
         let signer = (network.name, self.group, *link);
-        *response = Response::Vote(Vote::sign(&group_key(self.group), signer, vetoes, shares));
+        // Only the last part is at all likely to be chained, and a vote that says so of another is refused.
+        let last = parts.len().saturating_sub(1) as u32;
+        let after =
+            Vec::from_iter((last > 0 && dice.percent(20)).then(|| (last, dice.below(last.into()) as u32)));
+        *response =
+            Response::Vote(Vote { after, ..Vote::sign(&group_key(self.group), signer, vetoes, shares) });
     }
 
     /// Turns some of a certificate's decisions round, for this ledger alone.
@@ -148,8 +153,8 @@ impl Scripts {
         } else if let Message::Answer { serial, response: Response::Vote(vote), .. } = message
             && let Some(&(link, _)) = self.offers.get(&(to, *serial))
         {
-            let (signer, Vote { vetoes, shares, .. }) = ((network.name, self.group, link), vote.clone());
-            *vote = Vote::sign(&group_key(self.group), signer, vetoes, shares);
+            let (signer, shares) = ((network.name, self.group, link), vote.shares.clone());
+            vote.signature = Vote::sign(&group_key(self.group), signer, Vec::new(), shares).signature;
         }
     }
 
@@ -165,6 +170,19 @@ impl Scripts {
         };
         self.unfinished.get(&link.slot).into_iter().flatten().map(void).collect()
     }
+}
+
+/// The `false_vote` with the lenders of the `true_vote` added. A ledger that hides one only gets a certificate
+/// that it must refuse itself. Since it never does, the liar's holds too must end after the storm.
+pub(super) fn with_true_lenders(true_vote: &[u8], false_vote: &[u8]) -> Option<Vec<u8>> {
+    let Message::Answer { response: Response::Vote(truth), .. } = wire::decode(true_vote).ok()? else {
+        return None;
+    };
+    let mut message = wire::decode(false_vote).ok()?;
+    let Message::Answer { response: Response::Vote(vote), .. } = &mut message else { return None };
+    let hidden: Vec<_> = truth.after.into_iter().filter(|pair| !vote.after.contains(pair)).collect();
+    vote.after.extend(&hidden);
+    (!hidden.is_empty()).then(|| wire::encode(&message))
 }
 
 fn certificate_in(message: &mut Message) -> Option<&mut Certificate> {
@@ -225,7 +243,7 @@ mod tests {
         let (first, second) = (BundleId([1; 32]), BundleId([2; 32]));
         let base = Base { height: 3, slot: 7, digest: root([first]) };
         let link = LinkAt::on(&base, group, 1);
-        let offer = Request::Offer { number: 1, base, parts: vec![first, second] };
+        let offer = Request::Offer { number: 1, base, parts: vec![first, second], chained: 0 };
         let instalment = Request::Settle(Certificate {
             link,
             ledger,

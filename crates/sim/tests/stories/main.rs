@@ -1,5 +1,6 @@
 //! Bugs that were found once, each kept as the story that brings it out.
 
+mod chains;
 mod clocks;
 mod failover;
 mod founding;
