@@ -2,6 +2,7 @@
 //!
 //! Sections of singles, sections of parts and settlements come in any order, on a ledger that is nearly
 //! full. Each verdict is compared with a plain replay, once for every way that the open parts can go.
+//! Each history is played twice: without chains, and with each section of parts as one link.
 
 use std::cell::RefCell;
 
@@ -12,11 +13,11 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    CellView, Effects, Halt, Holds, Key, Range, State, Verdict,
+    CellView, Chained, Credits, Effects, Halt, Holds, Key, Range, State, Verdict,
     kinds::{Marketplace, Money},
     size::{COUNTER_BYTES, Room, SizedState, cap_bytes, cell_bytes},
 };
-use sb_protocol::{Address, Genesis, Name, Step};
+use sb_protocol::{Address, Decision, Genesis, Name, Step};
 
 use crate::{books::Books, rule_two::joined, steps::*};
 
@@ -33,8 +34,16 @@ enum Move {
 struct Ledger {
     held: Books,
     settled: Books,
-    /// In the order of replay, each with its effects while it is open.
-    chain: Vec<(Vec<Step>, Option<Effects>)>,
+    /// In the order of replay. One that is void stays, so that places do not change.
+    chain: Vec<Admitted>,
+}
+
+struct Admitted {
+    steps: Vec<Step>,
+    effects: Effects,
+    decision: Decision,
+    /// The places of the parts whose credits it spends.
+    after: Vec<usize>,
 }
 
 impl State for Ledger {
@@ -77,18 +86,26 @@ struct Tally {
     fits: usize,
     full: usize,
     depends: usize,
+    chained: usize,
 }
 
 impl Ledger {
     fn open_places(&self) -> Vec<usize> {
-        (0..self.chain.len()).filter(|&place| self.chain[place].1.is_some()).collect()
+        (0..self.chain.len()).filter(|&place| self.chain[place].decision == Decision::Open).collect()
     }
 
     fn futures(&self, opening: &Books) -> Vec<Books> {
-        self.chain.iter().fold(vec![opening.clone()], |before, (steps, open)| {
-            let void = before.iter().filter(|_| open.is_some()).cloned();
-            before.iter().map(|books| books.clone().after(steps)).chain(void).collect()
-        })
+        let mut futures = vec![(opening.clone(), Vec::new())];
+        for (place, Admitted { steps, decision, after, .. }) in self.chain.iter().enumerate() {
+            let is_covered = |landed: &[usize]| after.iter().all(|lender| landed.contains(lender));
+            let lands =
+                futures.iter().filter(|(_, landed)| *decision != Decision::Void && is_covered(landed));
+            let lands =
+                lands.map(|(books, landed)| (books.clone().after(steps), [landed, &[place][..]].concat()));
+            let void = futures.iter().filter(|_| *decision != Decision::Committed).cloned();
+            futures = lands.chain(void).collect();
+        }
+        futures.into_iter().map(|(books, _)| books).collect()
     }
 
     fn apply(&mut self, effects: &Effects) {
@@ -96,11 +113,25 @@ impl Ledger {
         self.settled.apply(effects);
     }
 
-    fn section(&mut self, opening: &Books, is_linked: bool, parts: Vec<Vec<Step>>, tally: &mut Tally) {
+    fn section(
+        &mut self,
+        opening: &Books,
+        (is_linked, may_chain): (bool, bool),
+        parts: Vec<Vec<Step>>,
+        tally: &mut Tally,
+    ) {
         let mut room = if is_linked { Room::for_links(self) } else { Room::for_singles(self) };
         let bases = self.futures(opening);
+        let (mut credits, first) = (Credits::default(), self.chain.len());
         for steps in parts {
-            let Verdict::Yes(effects) = self.held.run(&steps) else { continue };
+            let part = match self.held.run(&steps) {
+                Verdict::Yes(effects) => Some(Chained { effects, shortfalls: Default::default() }),
+                Verdict::Depends(_) if is_linked && may_chain => {
+                    credits.run(&*self.held.rules, &bundle(&steps), self.held.ledger, self)
+                }
+                _ => None,
+            };
+            let Some(Chained { effects, shortfalls }) = part else { continue };
             if is_linked && self.open_places().len() >= MAX_OPEN {
                 return;
             }
@@ -109,14 +140,26 @@ impl Ledger {
             match room.take(self, &effects) {
                 Ok(()) => {
                     tally.fits += under_holds;
-                    assert!(futures.iter().all(|future| fits(future, &steps)), "it may pass the cap");
+                    tally.chained += usize::from(!shortfalls.is_empty());
+                    let may_land = |future: &&Books| {
+                        shortfalls.is_empty() || matches!(future.run(&steps), Verdict::Yes(_))
+                    };
+                    assert!(
+                        futures.iter().filter(may_land).all(|future| fits(future, &steps)),
+                        "it may pass the cap"
+                    );
                     if is_linked {
                         self.held.holds.hold(&effects)
                     } else {
                         self.apply(&effects)
                     }
-                    self.chain.push((steps, is_linked.then_some(effects)));
+                    let after = credits.lend(&shortfalls).iter().map(|&at| first + at as usize).collect();
+                    credits.add(&effects);
+                    let decision = if is_linked { Decision::Open } else { Decision::Committed };
+                    self.chain.push(Admitted { steps, effects, decision, after });
                 }
+                // A part that borrows is only put off.
+                Err(_) if !shortfalls.is_empty() => {}
                 Err(Halt::No(_)) => {
                     tally.full += under_holds;
                     let states = if is_linked { &bases } else { &futures };
@@ -124,16 +167,24 @@ impl Ledger {
                 }
                 Err(Halt::Depends) => {
                     tally.depends += 1;
-                    assert!(under_holds > 0, "it depends on nothing that is open");
+                    assert!(
+                        under_holds > 0 || (may_chain && !self.open_places().is_empty()),
+                        "it depends on nothing that is open"
+                    );
                 }
             }
         }
     }
 
     fn settle(&mut self, place: usize, committed: bool) {
-        let effects = self.chain[place].1.take().expect("it is open");
+        let Admitted { effects, after, .. } = &self.chain[place];
+        let lands = committed && after.iter().all(|&at| self.chain[at].decision == Decision::Committed);
+        let effects = effects.clone();
         self.held.holds.release(&effects);
-        if committed { self.apply(&effects) } else { drop(self.chain.remove(place)) }
+        self.chain[place].decision = if lands { Decision::Committed } else { Decision::Void };
+        if lands {
+            self.apply(&effects);
+        }
     }
 }
 
@@ -147,22 +198,25 @@ fn check(books: Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
         (any::<bool>(), vec(part, 1..6)).prop_map(|(is_linked, parts)| Move::Section { is_linked, parts }),
         any::<(Index, bool)>().prop_map(|(which, committed)| Move::Settle { which, committed }),
     ];
-    let tally = RefCell::new(Tally::default());
+    let tallies = RefCell::new(<[Tally; 2]>::default());
     let outcome = TestRunner::new(ProptestConfig::with_cases(4000)).run(&vec(next, 1..50), |moves| {
-        let mut ledger = Ledger { held: opening.clone(), settled: opening.clone(), chain: Vec::new() };
-        for next in moves {
-            match (next, ledger.open_places()) {
-                (Move::Section { is_linked, parts }, _) => {
-                    ledger.section(&opening, is_linked, parts, &mut tally.borrow_mut());
+        for (may_chain, tally) in [false, true].into_iter().zip(&mut *tallies.borrow_mut()) {
+            let mut ledger = Ledger { held: opening.clone(), settled: opening.clone(), chain: Vec::new() };
+            for next in moves.clone() {
+                match (next, ledger.open_places()) {
+                    (Move::Section { is_linked, parts }, _) => {
+                        ledger.section(&opening, (is_linked, may_chain), parts, tally);
+                    }
+                    (Move::Settle { .. }, open) if open.is_empty() => {}
+                    (Move::Settle { which, committed }, open) => ledger.settle(*which.get(&open), committed),
                 }
-                (Move::Settle { .. }, open) if open.is_empty() => {}
-                (Move::Settle { which, committed }, open) => ledger.settle(*which.get(&open), committed),
             }
         }
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{failure}"));
-    let tally = tally.into_inner();
+    let [tally, with_chains] = tallies.into_inner();
+    assert!(with_chains.chained >= 20, "too few parts are chained: {with_chains:?}");
     assert!(tally.fits.min(tally.full).min(tally.depends) >= 20, "the histories are too tame: {tally:?}");
 }
 

@@ -274,20 +274,22 @@ fn check(opening: &Books, action: impl Strategy<Value = Vec<Step>> + 'static) {
         4 => part.prop_map(Move::Part),
         1 => any::<(Index, bool)>().prop_map(|(which, committed)| Move::Settle { which, committed }),
     ];
-    let tally = RefCell::new(Tally::default());
+    let tallies = RefCell::new(<[Tally; 2]>::default());
     let outcome = TestRunner::default().run(&vec(next, 1..60), |moves| {
-        for may_chain in [false, true] {
+        for (may_chain, tally) in [false, true].into_iter().zip(&mut *tallies.borrow_mut()) {
             let mut history = History::new(opening, &moves, may_chain);
             history.check_copy();
-            moves.iter().for_each(|next| history.play(next.clone(), &mut tally.borrow_mut()));
+            moves.iter().for_each(|next| history.play(next.clone(), tally));
         }
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{failure}"));
-    let tally = tally.into_inner();
+    let [tally, with_chains] = tallies.into_inner();
     let rarest = tally.yes.min(tally.no).min(tally.depends).min(tally.settled_out_of_order);
-    // Each history is played twice, and only once with chains.
-    assert!(rarest >= 40 && tally.chained >= 10, "the histories are too tame: {tally:?}");
+    assert!(
+        rarest >= 20 && with_chains.chained >= 10,
+        "the histories are too tame: {tally:?}, {with_chains:?}"
+    );
 }
 
 /// One bundle's steps, with each payment's number moved to where the payment now is.
