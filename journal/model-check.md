@@ -31,7 +31,7 @@ No promise is broken. Each test also lists the endings that must be reachable, s
 
 The four take 17 s side by side, on a machine that was busy with other work. One scenario with everything at once (`rivals`, and a
 second bundle in the first link) had not ended after 100 s, which is why there are four.
-`instalments` and `refund` also run [with a time that goes back](review-of-changed-checks.md).
+`chained_refund` and `chain_of_three` came with [chains](chains.md). `instalments` and `refund` also run [with a time that goes back](review-of-changed-checks.md).
 
 | deliberate bug | breaks | moves in the shortest trace |
 | --- | --- | --- |
@@ -41,6 +41,7 @@ second bundle in the first link) had not ended after 100 s, which is why there a
 | `inclusion-only` | never half | 4 |
 | `link-open-bundle` | once | 4 |
 | `ledger-times-out-link` | never half | 6 |
+| `commit-without-credit` | no reverts | |
 | `expire-open-bundle` | the status agrees with the chains | 7 |
 
 The check found no bug in the machines. Its own first version blamed `ledger-times-out-link` on *once*: it took a part that was

@@ -13,6 +13,9 @@ Nothing here loses data or gives a wrong answer, unless an operator has overridd
 | **Healthy singles are refused on a starved machine** just after a builder outage: 7,253 in one run. | [Read from a report](starved-machines.md), and not reproduced. | Staged bundles and singles share one queue of checks. The five rules for overload replace it. |
 | **Bundles are refused after a builder outage**, and `on-sale.toml` misses its bound. | `scenarios/builder-outage.toml`, `scenarios/on-sale.toml` | The same. Our `builder-outage.toml` does not yet bound `bundles.refused`. |
 | **One far ledger stops all bundles** when the slot is too short for its distance: 644 of 644 expired with slots of 250 ms and one ledger 150 ms away, though none touched it. | [Instruments](instruments.md) | Every deadline allows for the network's one `delayMs`. They should follow each ledger's measured round trip. |
+| **A replica that missed `replace-host` stays out** for as long as the new replica leads, or until `admin finish`. Its group runs one short. | [The independent check](independent-check.md), with five replicas | It refuses a leader that its file does not name, and does not know that leader's address either. A follower could pass it the newest file. |
+| **Two replicas that come back on old disks can elect a leader before a witness is heard.** The group then stops with two histories, and needs an override even if a true disk returns. | The same, in one run of two | Nobody waits for witnesses, by rule 9. A short wait for those that are up would spare the override. |
+| `held` can be too cautious on a counter with an open [chain](chains.md). | By reasoning | The exact bound is a minimum cut. |
 | A flood of waits from 24 addresses has an honest subscription to 500 ids refused. | An earlier independent check | The five rules again. |
 | A subscriber is not told when its gateway has lost only some groups. | By reading | |
 | After an override, a bundle that the survivor voids stays half applied if a lost instalment had committed it. The ledger logs that, and keeps both certificates. | [Disowned decisions](disowned-decisions.md) | Nothing is ever rolled back, and the operator has accepted the loss. |
@@ -36,6 +39,8 @@ Nothing here loses data or gives a wrong answer, unless an operator has overridd
 - One wrong clock counts as most in a group that has lost a founder, and in a seed with an override. No bundle is timed while most clocks are wrong.
 - How far a ledger's time may step forward is not checked, and `report --wrong-clocks` accepts any step back.
 - The simulator's operator knows nothing of replicas that are starting or were left behind, nor of revisions that are held back or withdrawn. Only tests of real networks cover those.
+- No chain in the model check has a ledger that reorders, or two builder groups. No test keeps the far ledger that stops all bundles.
+- The independent check's `expired_within_30_s` fails after a step of the clocks, which rule 8 allows. Its run with the deliberate bug `decide-by-own-file` timed out.
 - The older seeds in `failed-seeds.txt` name no test, and may no longer tell their stories.
 - The attack `conflicting_programmes` probably tests nothing: all its bundles fail as `not_authorised`.
 - That blocks are half a slot to one and a half apart after a step back is tested under one leader, and not across a restart.
@@ -43,6 +48,7 @@ Nothing here loses data or gives a wrong answer, unless an operator has overridd
 ## Small things
 
 - Expired singles that a step of the time left behind take no room in a block, but stay pending for the rest of their life.
+- A gateway that missed a new ledger answers reads of it with -32602, which does not tell a client to try another gateway.
 - `Certificate::contradiction` does not count a lost link's certificate.
 - A well-signed certificate for a link that the ledger does not have is answered `Done`, not `Rejected`.
 - A lying ledger's height is not bounded, so it can pass 2^53 inside a certificate.

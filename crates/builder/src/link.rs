@@ -15,8 +15,10 @@ use smallvec::SmallVec;
 pub(crate) enum Fate {
     Committed,
     Vetoed(Name, Veto),
-    /// One of its ledgers sealed without it, or did not vote in time, or a bundle that it comes after is void.
+    /// One of its ledgers sealed without it, or did not vote in time.
     Missed,
+    /// A bundle that it comes after is void.
+    LenderVoid,
 }
 
 /// A vote that passed [`Link::check_vote`]. A ledger refuses a whole certificate for one bad vote, so no
@@ -260,7 +262,7 @@ impl Link {
             let any_is = |decision| earlier.iter().any(|&at| self.bundles[at as usize].decision == decision);
             let index = index as usize;
             if any_is(Decision::Void) {
-                fates.extend(self.decide(index, Fate::Missed));
+                fates.extend(self.decide(index, Fate::LenderVoid));
             } else if !any_is(Decision::Open) && self.bundles[index].has_all_votes() {
                 fates.extend(self.decide(index, Fate::Committed));
             }
@@ -272,7 +274,8 @@ impl Link {
     /// Voids all that is undecided.
     pub(crate) fn close(&mut self) -> Vec<(BundleId, Fate)> {
         self.after.clear();
-        (0..self.bundles.len()).filter_map(|index| self.decide(index, Fate::Missed)).collect()
+        let fate = |bundle: &Linked| if bundle.has_all_votes() { Fate::LenderVoid } else { Fate::Missed };
+        (0..self.bundles.len()).filter_map(|index| self.decide(index, fate(&self.bundles[index]))).collect()
     }
 
     /// Rule 4: the first decision stands.

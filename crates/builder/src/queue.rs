@@ -16,6 +16,10 @@ use crate::{CheckedVote, Link, link::Fate};
 /// of the shortest slots, and every JSON reader holds it exactly.
 const COUNTER_BITS: u32 = 40;
 
+/// A bundle whose lenders were void so often is not chained again. Otherwise a ledger that it does not touch
+/// could keep it from its outcome for good.
+const MAX_VOID_LENDERS: u8 = 2;
+
 /// What every replica of a builder group must agree on before the first command.
 #[derive(Clone)]
 pub struct QueueSetup {
@@ -65,6 +69,8 @@ struct Pending {
     linked: bool,
     /// Whether a ledger has missed a link with it since it took this turn.
     was_missed: bool,
+    /// In how many links it was void because a bundle that it came after was.
+    void_lenders: u8,
 }
 
 /// The links on which one ledger may still lack a certificate.
@@ -133,7 +139,8 @@ impl Core for Queue {
     }
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
-        self.push(change.deadline(&bundle.id), bundle);
+        let deadline = change.deadline(&bundle.id);
+        self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
     }
 
     fn withdraw(&mut self, id: &BundleId) -> bool {
@@ -185,12 +192,10 @@ impl Core for Queue {
 }
 
 impl Queue {
-    fn push(&mut self, deadline: Deadline, bundle: Arc<CheckedBundle>) {
-        self.weight += bundle.bundle.weight();
-        self.turns.insert(bundle.id, self.head.next_turn);
-        self.head
-            .line
-            .insert(self.head.next_turn, Pending { bundle, deadline, linked: false, was_missed: false });
+    fn push(&mut self, pending: Pending) {
+        self.weight += pending.weight();
+        self.turns.insert(pending.bundle.id, self.head.next_turn);
+        self.head.line.insert(self.head.next_turn, pending);
         self.head.next_turn += 1;
     }
 
@@ -242,7 +247,7 @@ impl Queue {
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
-            any_missed |= fate == Fate::Missed;
+            any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
             self.meet_fate(change, number, id, fate);
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
@@ -264,17 +269,20 @@ impl Queue {
         };
         // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
         let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
-        if fate == Fate::Missed && !pending.was_missed {
+        pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
+        if matches!(fate, Fate::Missed | Fate::LenderVoid) && !pending.was_missed {
             self.linked_weight -= pending.linked_weight();
             (pending.linked, pending.was_missed) = (false, true);
             return;
         }
-        let Pending { bundle, deadline, .. } = self.take(&id).expect("it is pending");
+        let pending = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Missed | Fate::Vetoed(_, Veto::NotNow) => self.push(deadline, bundle),
+            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(_, Veto::NotNow) => {
+                self.push(Pending { linked: false, was_missed: false, ..pending })
+            }
             Fate::Vetoed(ledger, veto) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
-                let (step, _) = bundle.bundle.part(ledger).next().expect("the ledger has a part");
+                let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 change.finish(id, Status::Failed(Failure::at(step, ledger, reason)));
             }
             Fate::Committed => change.finish(id, Status::Applied { at: number }),
@@ -310,6 +318,11 @@ impl Queue {
     /// Whether the bundle `id` is undecided in a link.
     pub fn is_linked(&self, id: &BundleId) -> bool {
         self.turns.get(id).is_some_and(|turn| self.head.line[turn].linked)
+    }
+
+    /// Whether the bundle `id` may be linked after others.
+    pub(crate) fn may_chain(&self, id: &BundleId) -> bool {
+        self.turns.get(id).is_some_and(|turn| self.head.line[turn].void_lenders < MAX_VOID_LENDERS)
     }
 
     /// Rule 4: a link is opened only when the last one is wholly decided.

@@ -266,13 +266,14 @@ fn regions_stay_apart_after_a_restart_and_after_a_delay_fault() {
             ["duration_s=6", "network.gateways=1", "network.regions=2", "network.region_delay_ms=150"];
         always.iter().chain(settings).flat_map(|&setting| ["--set", setting]).collect()
     };
-    passing_run_with(tables, &set(&[]));
+    assert_eq!(faults(&passing_run_with(tables, &set(&[]))), [("delay", 1), ("kill", 3)]);
 
     // In short slots, waiting for a block cannot pass for the delay. No link fits in them, so this has only singles.
     let (output, report) =
         superbuilder("run", tables, &set(&["network.slot_ms=100", "traffic.checkout.steps=['pay']"]));
     assert!(output.status.success() && faults(&report) == [("delay", 1), ("kill", 3)]);
     assert_eq!((&report["warnings"], &report["singles"]["lost"]), (&Value::Array(Vec::new()), &0.into()));
+    assert!(count(&report["traffic"]["far"]["applied"]) > count(&report["traffic"]["far"]["sent"]) / 2);
     assert!(report["traffic"]["far"]["p50_ms"].as_f64().unwrap() >= 300.0);
 }
 

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 use sb_protocol::{Bundle, Name};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{Access, Effect, Effects, Key, Rules, State, rules::run_steps};
@@ -20,6 +21,43 @@ pub struct Chained {
     pub effects: Effects,
     /// What it must borrow.
     pub shortfalls: Shortfalls,
+}
+
+impl Chained {
+    /// What to hold for it while all its lenders are open.
+    pub fn held(&self) -> Effects {
+        without_borrowed(&self.effects, self.shortfalls.iter().copied())
+    }
+}
+
+/// So much of one part's credit, which a later part spends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loan {
+    /// The number of the part that credits.
+    pub lender: u32,
+    key: Key,
+    amount: u64,
+}
+
+impl Loan {
+    /// What to hold for a part with these `effects` and `loans`. Only a credit that has landed is in the
+    /// counter for others to take, so only then is the debit that spends it held.
+    pub fn held(effects: &Effects, loans: &[Self], has_landed: impl Fn(u32) -> bool) -> Effects {
+        let borrowed = loans.chunk_by(|one, next| one.key == next.key).map(|loans| {
+            (loans[0].key, loans.iter().filter(|loan| !has_landed(loan.lender)).map(|loan| loan.amount).sum())
+        });
+        without_borrowed(effects, borrowed)
+    }
+}
+
+fn without_borrowed(effects: &Effects, borrowed: impl Iterator<Item = (Key, u64)>) -> Effects {
+    let mut effects = effects.clone();
+    for (key, amount) in borrowed {
+        if let Some((_, Effect::Add(debit @ ..0))) = effects.iter_mut().find(|(own, _)| *own == key) {
+            *debit = debit.saturating_add_unsigned(amount).min(0);
+        }
+    }
+    effects
 }
 
 /// What one link's parts on one ledger credit, and no later part of it has borrowed yet.
@@ -70,22 +108,20 @@ impl Credits {
         Some(access.into_chained())
     }
 
-    /// Lends the earliest credits to the part that was just run, and returns the parts that it thus comes after.
-    pub fn lend(&mut self, shortfalls: &Shortfalls) -> Vec<u32> {
-        let mut lenders = Vec::new();
+    /// Lends the earliest credits to the part that was just run. It comes after their parts.
+    pub fn lend(&mut self, shortfalls: &Shortfalls) -> Vec<Loan> {
+        let mut loans = Vec::new();
         for &(key, mut wanted) in shortfalls {
             let Unspent { total, credits } = self.by_key.get_mut(&key).expect("a shortfall is covered");
             *total -= wanted;
             while wanted > 0 {
                 let (lender, left) = credits.front_mut().expect("the credits add up to their total");
-                let lent = wanted.min(*left);
-                lenders.push(*lender);
-                (wanted, *left) = (wanted - lent, *left - lent);
+                let amount = wanted.min(*left);
+                loans.push(Loan { lender: *lender, key, amount });
+                (wanted, *left) = (wanted - amount, *left - amount);
                 credits.pop_front_if(|(_, left)| *left == 0);
             }
         }
-        lenders.sort_unstable();
-        lenders.dedup();
-        lenders
+        loans
     }
 }

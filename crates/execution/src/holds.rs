@@ -10,7 +10,7 @@ use crate::{Effect, Effects, Key, MAX_CELL_BYTES};
 /// The values that a counter may turn out to have.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
-    /// If every open debit lands, and no open credit; or zero, if that is more.
+    /// If every open debit lands, and no open credit but what those debits have borrowed.
     pub low: u64,
     /// If every open credit lands, and no open debit.
     pub high: u64,
@@ -146,8 +146,8 @@ impl Holds {
     pub fn over_counter(&self, key: &Key, settled: Range) -> Range {
         let Some(hold) = self.counters.get(key) else { return settled };
         let high = settled.high + hold.credits;
+        // Only a deliberate bug can hold more than there is.
         let low = if Bug::SpendOpenCredit.is_planted() { high } else { settled.low };
-        // Chained debits may exceed what is settled, but never land without their credits.
         Range { low: low.saturating_sub(hold.debits), high }
     }
 

@@ -134,9 +134,8 @@ impl Scratch {
         for (key, effect) in effects {
             let place = self.footprint.place(part, key);
             match (&mut self.views[place], effect) {
-                (View::Counter(range), &Effect::Add(delta @ ..0)) => {
-                    range.low = range.low.saturating_add_signed(delta)
-                }
+                (View::Counter(range), &Effect::Add(delta)) if delta < 0 => range.low -= delta.unsigned_abs(),
+
                 (View::Counter(range), Effect::Add(delta)) => {
                     self.unspent[place] += delta.unsigned_abs();
                     range.high += delta.unsigned_abs();
@@ -150,11 +149,11 @@ impl Scratch {
     }
 
     /// The same for a chained part.
-    pub fn hold_chained(&mut self, part: PartKeys, Chained { effects, shortfalls }: &Chained) {
-        for (key, borrowed) in shortfalls {
+    pub fn hold_chained(&mut self, part: PartKeys, chained: &Chained) {
+        for (key, borrowed) in &chained.shortfalls {
             self.unspent[self.footprint.place(part, key)] -= borrowed;
         }
-        self.hold(part, effects);
+        self.hold(part, &chained.held());
     }
 }
 

@@ -276,7 +276,7 @@ impl Round {
         let start_ms = cx.start_ms(slot);
         let may_link = |id: &BundleId| !id.is_expired_at(start_ms) && staging.is_staged(id, now_ms);
         let Simulated { linked, chained, bases, failed, blocked } =
-            simulate(&self.bundles, &mut copies, may_link);
+            simulate(&self.bundles, &mut copies, may_link, |id| cx.core().may_chain(id));
         if !self.bundles.is_empty() {
             let simulated_ms = cx.since_ms(slot);
             cx.host.observe("read_ms", read_ms);

@@ -41,11 +41,12 @@ const RETRY_FACTOR: usize = 2;
 /// is linked counts as open for those after it. One that `may_link` denies stays as it is.
 ///
 /// Those that did not fit are then tried again at the link's end, as if its credits land, for as long as
-/// that lets more of them in. What is left fails, or is blocked, by its first try.
+/// that lets more of them in. What is left fails if its first try did, and is otherwise blocked where it last stopped.
 pub(super) fn simulate(
     bundles: &[Drafted],
     copies: &mut [Option<LedgerCopy>],
     may_link: impl Fn(&BundleId) -> bool,
+    may_chain: impl Fn(&BundleId) -> bool,
 ) -> Simulated {
     let mut simulation =
         Simulation { is_used: vec![false; copies.len()], copies, result: Simulated::default() };
@@ -53,7 +54,7 @@ pub(super) fn simulate(
     let mut runs_left = RETRY_FACTOR * bundles.len();
     while let Some(left) = runs_left.checked_sub(waiting.len()) {
         let before = waiting.len();
-        waiting.retain_mut(|it| !simulation.chain(it, &may_link));
+        waiting.retain_mut(|it| !simulation.chain(it, |id| may_link(id) && may_chain(id)));
         runs_left = left;
         if waiting.len() == before {
             break;

@@ -13,7 +13,7 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    CellView, Chained, Credits, Effects, Halt, Holds, Key, Range, State, Verdict,
+    CellView, Chained, Credits, Effects, Halt, Holds, Key, Loan, Range, State, Verdict,
     kinds::{Marketplace, Money},
     size::{COUNTER_BYTES, Room, SizedState, cap_bytes, cell_bytes},
 };
@@ -42,8 +42,15 @@ struct Admitted {
     steps: Vec<Step>,
     effects: Effects,
     decision: Decision,
-    /// The places of the parts whose credits it spends.
-    after: Vec<usize>,
+    /// The place of its link's first part, from which its lenders are counted.
+    first: usize,
+    loans: Vec<Loan>,
+}
+
+impl Admitted {
+    fn lenders(&self) -> impl Iterator<Item = usize> {
+        self.loans.iter().map(|loan| self.first + loan.lender as usize)
+    }
 }
 
 impl State for Ledger {
@@ -96,8 +103,8 @@ impl Ledger {
 
     fn futures(&self, opening: &Books) -> Vec<Books> {
         let mut futures = vec![(opening.clone(), Vec::new())];
-        for (place, Admitted { steps, decision, after, .. }) in self.chain.iter().enumerate() {
-            let is_covered = |landed: &[usize]| after.iter().all(|lender| landed.contains(lender));
+        for (place, part @ Admitted { steps, decision, .. }) in self.chain.iter().enumerate() {
+            let is_covered = |landed: &[usize]| part.lenders().all(|lender| landed.contains(&lender));
             let lands =
                 futures.iter().filter(|(_, landed)| *decision != Decision::Void && is_covered(landed));
             let lands =
@@ -148,15 +155,15 @@ impl Ledger {
                         futures.iter().filter(may_land).all(|future| fits(future, &steps)),
                         "it may pass the cap"
                     );
+                    let loans = credits.lend(&shortfalls);
                     if is_linked {
-                        self.held.holds.hold(&effects)
+                        self.held.holds.hold(&Loan::held(&effects, &loans, |_| false))
                     } else {
                         self.apply(&effects)
                     }
-                    let after = credits.lend(&shortfalls).iter().map(|&at| first + at as usize).collect();
                     credits.add(&effects);
                     let decision = if is_linked { Decision::Open } else { Decision::Committed };
-                    self.chain.push(Admitted { steps, effects, decision, after });
+                    self.chain.push(Admitted { steps, effects, decision, first, loans });
                 }
                 // A part that borrows is only put off.
                 Err(_) if !shortfalls.is_empty() => {}
@@ -176,15 +183,24 @@ impl Ledger {
         }
     }
 
+    fn has_landed(&self, place: usize) -> bool {
+        self.chain[place].decision == Decision::Committed
+    }
+
+    fn all_held(&self) -> Vec<Effects> {
+        let held =
+            |it: &Admitted| Loan::held(&it.effects, &it.loans, |at| self.has_landed(it.first + at as usize));
+        self.open_places().into_iter().map(|place| held(&self.chain[place])).collect()
+    }
+
     fn settle(&mut self, place: usize, committed: bool) {
-        let Admitted { effects, after, .. } = &self.chain[place];
-        let lands = committed && after.iter().all(|&at| self.chain[at].decision == Decision::Committed);
-        let effects = effects.clone();
-        self.held.holds.release(&effects);
+        let lands = committed && self.chain[place].lenders().all(|at| self.has_landed(at));
+        self.all_held().iter().for_each(|held| self.held.holds.release(held));
         self.chain[place].decision = if lands { Decision::Committed } else { Decision::Void };
         if lands {
-            self.apply(&effects);
+            self.apply(&self.chain[place].effects.clone());
         }
+        self.all_held().iter().for_each(|held| self.held.holds.hold(held));
     }
 }
 

@@ -13,7 +13,7 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    Chained, Credits, Effects, Footprint, Key, PartKeys, Scratch, State, Verdict, View,
+    Chained, Credits, Effects, Footprint, Key, Loan, PartKeys, Scratch, State, Verdict, View,
     kinds::{Marketplace, Money, Ticketing},
 };
 use sb_protocol::{Address, MAX_AMOUNT, Name, Step};
@@ -37,8 +37,9 @@ struct Admitted {
     open: bool,
     /// Counts all that was ever admitted.
     number: usize,
-    /// The numbers of the parts whose credits it spends.
-    after: Vec<usize>,
+    /// The number of its link's first part, from which its lenders are counted.
+    first_of_link: usize,
+    loans: Vec<Loan>,
 }
 
 /// How often each case came up while a part was open.
@@ -152,7 +153,14 @@ impl History {
                 }
                 self.now.apply(&effects);
                 self.read_again();
-                self.admit(Admitted { steps, effects, open, number: self.admitted, after: Vec::new() });
+                self.admit(Admitted {
+                    steps,
+                    effects,
+                    open,
+                    number: self.admitted,
+                    first_of_link: 0,
+                    loans: Vec::new(),
+                });
             }
         }
     }
@@ -164,12 +172,18 @@ impl History {
     fn hold(&mut self, steps: Vec<Step>, part: Chained) {
         let (_, keys) = self.parts.iter().find(|(part, _)| *part == steps).expect("it was foreseen");
         self.copy.hold_chained(*keys, &part);
-        self.now.holds.hold(&part.effects);
+        self.now.holds.hold(&part.held());
         let first_of_link = self.admitted - self.credits.parts();
-        let after =
-            self.credits.lend(&part.shortfalls).iter().map(|&at| first_of_link + at as usize).collect();
+        let loans = self.credits.lend(&part.shortfalls);
         self.credits.add(&part.effects);
-        self.admit(Admitted { steps, effects: part.effects, open: true, number: self.admitted, after });
+        self.admit(Admitted {
+            steps,
+            effects: part.effects,
+            open: true,
+            number: self.admitted,
+            first_of_link,
+            loans,
+        });
     }
 
     fn admit(&mut self, admitted: Admitted) {
@@ -178,21 +192,30 @@ impl History {
         self.replay();
     }
 
-    /// Whether the part at `place` has its credits, if the open parts at `committed` land.
+    /// Whether the `lender` of `part` lands, if the open parts at `committed` do.
+    fn lands(&self, part: &Admitted, lender: u32, committed: &[usize]) -> bool {
+        let place = self.chain.iter().position(|it| it.number == part.first_of_link + lender as usize);
+        place.is_some_and(|at| !self.chain[at].open || committed.contains(&at))
+    }
+
     fn is_covered(&self, place: usize, committed: &[usize]) -> bool {
-        let lands = |at: usize| !self.chain[at].open || committed.contains(&at);
-        let place_of = |number: &usize| self.chain.iter().position(|it| it.number == *number);
-        self.chain[place].after.iter().all(|number| place_of(number).is_some_and(lands))
+        self.chain[place].loans.iter().all(|loan| self.lands(&self.chain[place], loan.lender, committed))
+    }
+
+    fn all_held(&self) -> Vec<Effects> {
+        let held = |it: &Admitted| Loan::held(&it.effects, &it.loans, |lender| self.lands(it, lender, &[]));
+        self.chain.iter().filter(|it| it.open).map(held).collect()
     }
 
     fn settle(&mut self, place: usize, committed: bool) {
-        self.now.holds.release(&self.chain[place].effects);
+        self.all_held().iter().for_each(|held| self.now.holds.release(held));
         if committed && self.is_covered(place, &[]) {
             self.now.apply(&self.chain[place].effects);
             self.chain[place].open = false;
         } else {
             self.chain.remove(place);
         }
+        self.all_held().iter().for_each(|held| self.now.holds.hold(held));
         self.read_again();
         self.replay();
     }
@@ -229,7 +252,7 @@ impl History {
         let mut settled = self.now.clone();
         // In reverse, as far as each part then still follows those that it comes after.
         let (chained, plain): (Vec<_>, Vec<_>) =
-            committed.iter().partition(|&&at| !self.chain[at].after.is_empty());
+            committed.iter().partition(|&&at| !self.chain[at].loans.is_empty());
         plain
             .iter()
             .rev()
@@ -241,7 +264,7 @@ impl History {
 
     /// A view spans exactly the values that the key may come to have. While a part is chained, it may span more.
     fn check_view(&self, key: &Key) {
-        let is_exact = self.chain.iter().all(|it| !it.open || it.after.is_empty());
+        let is_exact = self.chain.iter().all(|it| !it.open || it.loans.is_empty());
         let view = self.now.view(key);
         let agreed = self.futures.iter().all(|future| future.view(key) == self.futures[0].view(key));
         match Marketplace::counter_of(key).filter(|counter| self.now.counter(counter).low == 0) {

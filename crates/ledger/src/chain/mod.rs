@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub use evidence::Evidence;
 use hashbrown::HashSet;
 pub(crate) use history::{HistoryReader, Miss};
-use sb_execution::{Effects, Holds, Key, Rules, State, View};
+use sb_execution::{Effects, Holds, Key, Loan, Rules, State, View};
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
     AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, GroupKey, Hash, LinkAt, Name,
@@ -140,6 +140,8 @@ pub(crate) struct SealedPart {
     pub(crate) index: u32,
     pub(crate) decision: Decision,
     effects: Effects,
+    /// The credits that it spends, if it is chained. Their lenders go by their places in its section.
+    loans: Vec<Loan>,
 }
 
 /// One link's parts in a block that is not wholly settled, in the block's order.
@@ -147,8 +149,6 @@ pub(crate) struct SealedPart {
 struct Section {
     link: LinkAt,
     parts: Vec<SealedPart>,
-    /// Pairs of a chained part and an earlier one whose credit it spends, as places in `parts`.
-    after: Vec<(u32, u32)>,
     /// Set when its last part is settled.
     settled_at_ms: Option<u64>,
     /// Of the last certificate.
@@ -205,10 +205,11 @@ impl Core for Chain {
         }
         let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
         let (mut holds, mut open_parts) = (Holds::default(), HashSet::new());
-        let parts = head.unsettled.values().flatten().flat_map(|section| &section.parts);
-        for part in parts.filter(|part| part.decision == Decision::Open) {
-            holds.hold(&part.effects);
-            open_parts.insert(part.bundle.id);
+        for section in head.unsettled.values().flatten() {
+            for part in section.open_parts() {
+                holds.hold(&section.held_for(part));
+                open_parts.insert(part.bundle.id);
+            }
         }
         let &ChainSetup { network, ledger, slot_ms, ref key, ref rules, .. } = setup;
         let (key, rules, history) = (key.clone(), rules.clone(), History::open(store)?);

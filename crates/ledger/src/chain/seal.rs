@@ -1,8 +1,11 @@
 //! The seal: admits the offered parts that surely succeed, holds their effects, and votes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use sb_execution::{Chained, Credits, Effects, Halt, Verdict, run, size};
+use sb_execution::{Credits, Effects, Halt, Loan, Verdict, run, size};
 use sb_protocol::{
     BundleId, CheckedBundle, Decision, Header, LinkAt, LinkSummary, Name, SealedLink, Share, SignedHeader,
     Veto, Vote, root, sabotage::Bug,
@@ -22,7 +25,7 @@ struct Room {
 #[derive(Default)]
 struct Admitted {
     parts: Vec<SealedPart>,
-    /// As [`Section::after`].
+    /// As [`Vote::after`].
     after: Vec<(u32, u32)>,
     vetoes: Vec<(u32, Veto)>,
     /// Of the first `parts`. The others are added only if a part needs to borrow.
@@ -51,21 +54,13 @@ impl Chain {
             let Admitted { parts, after, mut vetoes, .. } =
                 self.admit_all(change, candidate, start_ms, &mut room);
             vetoes.sort_unstable_by_key(|&(index, _)| index);
-            let as_offered = |place: u32| parts[place as usize].index;
             let vote = Vote {
-                after: after.iter().map(|&(part, earlier)| (as_offered(part), as_offered(earlier))).collect(),
+                after,
                 ..Vote::sign(&self.key, (self.network, self.ledger, link), vetoes, self.shares(&parts))
             };
             self.head.votes.insert(link.group, (link.number, base, vote));
             if !parts.is_empty() {
-                sections.push(Section {
-                    link,
-                    parts,
-                    after,
-                    settled_at_ms: None,
-                    evidence: None,
-                    disowned: None,
-                });
+                sections.push(Section { link, parts, settled_at_ms: None, evidence: None, disowned: None });
             }
         }
 
@@ -153,35 +148,42 @@ impl Chain {
         let parts_left = room.parts.checked_sub(1).ok_or(Veto::NotNow)?;
         // Running it is work, whether or not it succeeds.
         room.weight = room.weight.checked_sub(bundle.bundle.weight()).ok_or(Veto::NotNow)?;
-        let effects = match run(&*self.rules, &bundle.bundle, self.ledger, &self.state) {
+        let (effects, loans) = match run(&*self.rules, &bundle.bundle, self.ledger, &self.state) {
             Verdict::Yes(effects) => {
                 // The builder cannot know the size of the state, so it must be told.
                 room.state.take(&self.state, &effects).map_err(|halt| match halt {
                     Halt::No(_) => Veto::StateFull,
                     Halt::Depends => Veto::NotNow,
                 })?;
-                effects
+                self.state.holds.hold(&effects);
+                (effects, Vec::new())
             }
             Verdict::Depends(_) if may_borrow => self.borrow(admitted, &bundle, room).ok_or(Veto::NotNow)?,
             // It finds out for itself why a step fails.
             _ => return Err(Veto::NotNow),
         };
         room.parts = parts_left;
-        self.state.holds.hold(&effects);
         self.open_parts.insert(bundle.id);
-        admitted.parts.push(SealedPart { bundle, index, decision: Decision::Open, effects });
+        let lenders: BTreeSet<_> =
+            loans.iter().map(|loan| admitted.parts[loan.lender as usize].index).collect();
+        admitted.after.extend(lenders.into_iter().map(|lender| (index, lender)));
+        admitted.parts.push(SealedPart { bundle, index, decision: Decision::Open, effects, loans });
         Ok(())
     }
 
-    /// The effects of the next part, if the credits of the admitted ones make up for what it lacks.
-    fn borrow(&self, admitted: &mut Admitted, bundle: &CheckedBundle, room: &mut Room) -> Option<Effects> {
-        let Admitted { parts, after, credits, .. } = admitted;
+    /// Holds the next part, if the credits of the admitted ones make up for what it lacks.
+    fn borrow(
+        &mut self,
+        admitted: &mut Admitted,
+        bundle: &CheckedBundle,
+        room: &mut Room,
+    ) -> Option<(Effects, Vec<Loan>)> {
+        let Admitted { parts, credits, .. } = admitted;
         parts[credits.parts()..].iter().for_each(|part| credits.add(&part.effects));
-        let Chained { effects, shortfalls } =
-            credits.run(&*self.rules, &bundle.bundle, self.ledger, &self.state)?;
-        room.state.take(&self.state, &effects).ok()?;
-        after.extend(credits.lend(&shortfalls).into_iter().map(|lender| (parts.len() as u32, lender)));
-        Some(effects)
+        let chained = credits.run(&*self.rules, &bundle.bundle, self.ledger, &self.state)?;
+        room.state.take(&self.state, &chained.effects).ok()?;
+        self.state.holds.hold(&chained.held());
+        Some((chained.effects, credits.lend(&chained.shortfalls)))
     }
 
     /// For each other ledger, the accepted bundles that touch it.

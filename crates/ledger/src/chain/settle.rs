@@ -5,6 +5,7 @@
 //! are, the open ones follow the new certificate, and both certificates are kept as proof. Such a
 //! certificate must leave nothing open, so that there are never more than two to keep.
 
+use sb_execution::{Effects, Loan};
 use sb_protocol::{Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Network, sabotage::Bug};
 use sb_service::{BUNDLE_LOG, Change};
 
@@ -98,6 +99,8 @@ impl Chain {
             return ChainEvent::Settled { link, void: 0, open: 0 };
         };
         for section in sections.iter_mut().filter(|section| section.link == link) {
+            // What is held for a chained part changes as its lenders land.
+            section.open_borrowers().for_each(|part| self.state.holds.release(&section.held_for(part)));
             for at in 0..section.parts.len() {
                 if at % WARM_BATCH == 0 {
                     let effects = section.parts[at..].iter().take(WARM_BATCH).flat_map(|part| &part.effects);
@@ -124,9 +127,12 @@ impl Chain {
                     }
                 }
                 tracing::debug!(target: BUNDLE_LOG, %id, link.height, decision = ?part.decision, "settled");
-                self.state.holds.release(&part.effects);
+                if part.loans.is_empty() {
+                    self.state.holds.release(&part.effects);
+                }
                 self.open_parts.remove(&id);
             }
+            section.open_borrowers().for_each(|part| self.state.holds.hold(&section.held_for(part)));
             if settled.open == 0 {
                 section.settled_at_ms.get_or_insert(change.time_ms);
             }
@@ -143,24 +149,34 @@ impl Chain {
 }
 
 impl Section {
-    fn open_parts(&self) -> impl Iterator<Item = &SealedPart> {
+    pub(super) fn open_parts(&self) -> impl Iterator<Item = &SealedPart> {
         self.parts.iter().filter(|part| part.decision == Decision::Open)
+    }
+
+    fn open_borrowers(&self) -> impl Iterator<Item = &SealedPart> {
+        self.open_parts().filter(|part| !part.loans.is_empty())
+    }
+
+    /// What is held for one of its open parts.
+    pub(super) fn held_for(&self, part: &SealedPart) -> Effects {
+        let has_landed = |lender: u32| self.parts[lender as usize].decision == Decision::Committed;
+        Loan::held(&part.effects, &part.loans, has_landed)
     }
 
     /// Whether `evidence` settles all the open parts, or settles some and repeats the decisions so far; and
     /// whether each chained part that then has landed has its credits.
     fn is_advanced_by(&self, evidence: &Evidence) -> bool {
         let is_decided = |part: &SealedPart| evidence.decision(part.index) != Decision::Open;
-        let lands = |place: u32| match &self.parts[place as usize] {
-            SealedPart { decision: Decision::Open, index, .. } => {
-                evidence.decision(*index) == Decision::Committed
-            }
-            settled => settled.decision == Decision::Committed,
+        let lands = |part: &SealedPart| match part.decision {
+            Decision::Open => evidence.decision(part.index) == Decision::Committed,
+            settled => settled == Decision::Committed,
         };
-        let is_covered = |&(part, earlier): &_| !lands(part) || lands(earlier);
+        let is_covered = |part: &SealedPart| {
+            !lands(part) || part.loans.iter().all(|loan| lands(&self.parts[loan.lender as usize]))
+        };
         self.open_parts().any(is_decided)
             && (self.open_parts().all(is_decided) || evidence.repeats(&self.parts))
-            && (self.after.iter().all(is_covered) || Bug::CommitWithoutCredit.is_planted())
+            && (self.open_borrowers().all(is_covered) || Bug::CommitWithoutCredit.is_planted())
     }
 
     fn into_linked(self) -> LinkedSection {

@@ -68,7 +68,7 @@ fn a_policy_reorders_only_what_is_not_chained() {
     let mut net = Net::start();
     net.set_policy(CASH, StandardPolicy { order: Order::Reversed, ..StandardPolicy::default() });
     let link = there_and_back(&mut net, 2);
-    assert_eq!((link.vetoes(CASH), after(&link)), (&[][..], &[(2, 1), (3, 1), (3, 0)][..]));
+    assert_eq!((link.vetoes(CASH), after(&link)), (&[][..], &[(2, 1), (3, 0), (3, 1)][..]));
 }
 
 #[test]
@@ -98,4 +98,21 @@ fn a_credit_that_has_landed_stays_held_for_the_part_that_borrowed_it() {
     assert_eq!(net.status(&single), Status::Failed(Failure::at(1, CASH, Reason::Held)));
     net.decide(&link, &[Committed; 4]);
     assert_eq!(cash(&net), (200, 0));
+}
+
+/// Whichever way the link goes, Bob has at least the 20 that he is paid afterwards.
+#[test]
+fn money_that_comes_after_an_open_chain_is_not_held_by_it() {
+    let mut net = Net::start();
+    let (credit, debit) = (trade(&mut net, &ALICE, &BOB, 50), trade(&mut net, &BOB, &ISSUER, 150));
+    net.chained = 1;
+    net.link(&[&credit, &debit]);
+    let wages = net.sign(&ALICE, vec![Step::transfer(CASH, ALICE.address(), BOB.address(), 20)]);
+    let single = net.sign(&BOB, pay(&BOB, 20));
+    for bundle in [&wages, &single] {
+        net.save(bundle).unwrap();
+        net.next_block();
+        net.next_block();
+        assert!(matches!(net.status(bundle), Status::Applied { .. }), "{:?}", net.status(bundle));
+    }
 }

@@ -102,3 +102,15 @@ fn a_new_builder_leader_finishes_the_chain_that_it_finds_in_the_log() {
     assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 30)]));
     assert_eq!(cash_of(&mut story, TRADERS), BALANCE * (TRADERS + 1));
 }
+
+/// The lender is linked in every slot and never lands, and the other bundle has no part on the late ledger.
+#[test]
+fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_lands() {
+    let mut story = start();
+    let lender = [buy_seats(Story::user(0).address(), FEES, 1, 1), pass_on(0, 100)].concat();
+    let bundles = [story.sign(&Story::user(0), 60, lender), story.sign(&Story::user(1), 60, pass_on(1, 150))];
+    let ids = send_in_order(&mut story, &bundles);
+    lose_offers_to(&mut story, TICKETS);
+    story.wait_ms(30_000);
+    assert_eq!(story.tally(&ids[1..]), BTreeMap::from([("insufficient_funds", 1)]));
+}
