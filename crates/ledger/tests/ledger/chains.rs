@@ -1,5 +1,6 @@
 //! A chained part spends what earlier parts of its link credit, and never lands without them.
 
+use sb_execution::{Range, View, kinds::Money};
 use sb_ledger::{Order, StandardPolicy};
 use sb_protocol::{CheckedBundle, Decision::*, Failure, Reason, Status, Step, Veto::NotNow, Wallet};
 use sb_service::Trouble;
@@ -114,5 +115,35 @@ fn money_that_comes_after_an_open_chain_is_not_held_by_it() {
         net.next_block();
         net.next_block();
         assert!(matches!(net.status(bundle), Status::Applied { .. }), "{:?}", net.status(bundle));
+    }
+}
+
+/// Bob's 120 borrows 20 from Alice's first payment. His 50 borrows the other 10, and all of her second.
+#[test]
+fn what_is_held_follows_the_lenders_through_instalments_and_checkpoints() {
+    let bobs = |net: &Net| net.chain(CASH).views(&[Money::balance(BOB.address())]).remove(0);
+    for (instalment, low, high) in [
+        ([Committed, Open, Open, Open], 0, 170),
+        ([Open, Committed, Open, Open], 0, 170),
+        ([Committed, Void, Open, Open], 0, 130),
+        ([Void, Committed, Open, Open], 0, 140),
+        ([Committed, Open, Committed, Open], 0, 50),
+        ([Committed, Open, Void, Open], 120, 170),
+        ([Open, Committed, Void, Open], 100, 170),
+        ([Open, Open, Void, Open], 100, 170),
+        ([Committed, Committed, Open, Void], 50, 170),
+    ] {
+        let mut net = Net::start();
+        let link = there_and_back(&mut net, 2);
+        net.decide(&link, &instalment);
+        assert_eq!(bobs(&net), View::Counter(Range { low, high }), "{instalment:?}");
+
+        // By then the ledger has written a checkpoint.
+        net.wait_ms(8000);
+        net.restart(CASH);
+        assert_eq!(bobs(&net), View::Counter(Range { low, high }), "{instalment:?}");
+
+        net.decide(&link, &instalment.map(|decision| if decision == Open { Void } else { decision }));
+        assert_eq!((net.chain(CASH).keys_held(), cash(&net).0 + cash(&net).1), (0, 200), "{instalment:?}");
     }
 }

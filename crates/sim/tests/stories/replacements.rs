@@ -1,7 +1,7 @@
 //! Groups that have lost machines, and are being mended.
 
-use sb_client::api::SendBundle;
-use sb_protocol::{NodeId, Status, Step};
+use sb_client::api::{ApiError, SendBundle};
+use sb_protocol::{NodeId, Refusal, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
@@ -112,6 +112,9 @@ fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
     leave_two_voters(&mut story);
     REPLICAS[..2].iter().for_each(|&id| story.move_clock(id, HOUR_MS));
     story.wait_ms(25_000);
+    let alice = Story::user(1);
+    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    assert_eq!(story.send(&single), Err(ApiError::Refused(Refusal::Expired)), "it must be in the future");
 
     story.move_clock(REPLICAS[0], -HOUR_MS);
     story.wait_ms(35_000);
