@@ -114,3 +114,20 @@ fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_land
     story.wait_ms(30_000);
     assert_eq!(story.tally(&ids[1..]), BTreeMap::from([("insufficient_funds", 1)]));
 }
+
+/// Only the buyer's bundle has a part on the late ledger, and it lands in the third slot.
+#[test]
+#[ignore = "fails: what is not chained any more is judged without its lenders, in the slot in which they are linked"]
+fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
+    let mut story = start();
+    let bundles = relay(&mut story, Some(10));
+    let ids = send_in_order(&mut story, &bundles);
+    lose_offers_to(&mut story, TICKETS);
+    for _ in 0..2 {
+        story.wait_until_slot_age(0);
+        story.wait_until_slot_age(900);
+    }
+    story.heal();
+    story.wait_ms(10_000);
+    assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 30)]));
+}
