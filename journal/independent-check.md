@@ -168,3 +168,5 @@ Measured at a load average of 10 to 250 on 32 cores: all seven trials twice with
 
 `spend-open-credit` broke `no_reverts` 61 times and `money_adds_up` 8 times in a storm of 10 s. `unknown-without-home` broke `saved` 268 times.
 With `decide-by-own-file` the `changes` trial did not end within 280 s, and gave no verdict.
+
+The second replacement of the `hosts` trial was changed to prefer groups that the first did not touch. No reason was written down; a second reader took it for wider coverage.

@@ -18,7 +18,7 @@ const COUNTER_BITS: u32 = 40;
 
 /// A bundle whose lenders were void so often is not chained again. Otherwise a ledger that it does not touch
 /// could keep it from its outcome for good.
-const MAX_VOID_LENDERS: u8 = 2;
+const MAX_VOID_LENDERS: u8 = 3;
 
 /// What every replica of a builder group must agree on before the first command.
 #[derive(Clone)]

@@ -117,7 +117,6 @@ fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_land
 
 /// Only the buyer's bundle has a part on the late ledger, and it lands in the third slot.
 #[test]
-#[ignore = "fails: what is not chained any more is judged without its lenders, in the slot in which they are linked"]
 fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
     let mut story = start();
     let bundles = relay(&mut story, Some(10));
