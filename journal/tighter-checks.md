@@ -43,3 +43,14 @@ stricter than the ledger, which also bounds each key by itself. It needs the pas
 - A `held` is excused by any open part that shares a key with the single, even if both only add to it or read it. By reasoning, that is most of the planted failures that were not caught.
 - While any group has most of its clocks wrong, no bundle is timed, even between other groups.
 - A ledger's time going forward is not compared with the clocks.
+
+## Five of 10,000 seeds
+
+The first 10,000 fresh seeds under these checks (from 400,000,000) had five failures. None was a wrong answer.
+
+| seeds | what happened | whose error | the change |
+| --- | --- | --- | --- |
+| 400002677 | After all three disks were harmed, every replica waited for "a peer's checkpoint", and none said what to do. | the product's | A replica that fetches, has no leader and lacks an answer names the override. |
+| 400003640 | With a retention of 1 s, the last block that the check fetched was pruned, so it took the chain for empty. | the check's | It fetches on until it has a block. |
+| 400001390, 400004726 | A gateway that had missed a builder group gave a timed bundle to a lying one, and the client only waited. | the client's | It sends again, as after any answer that it does not believe. The bundle is still timed. |
+| 400008511 | A lying gateway passed on a single after it had been refused, which filled a block of four. The next refusal was true. | the check's | Such singles count as wanting room until they expire. This excuses more, but only with a lying gateway and a small block. |

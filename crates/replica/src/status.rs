@@ -150,6 +150,10 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
              one on a sound disk, or override one that has a state"
         ),
         Standing::Fetching if bytes_to_fetch > 0 => format!("{bytes_to_fetch} bytes of state from its peers"),
+        Standing::Fetching if !unanswered.is_empty() && consensus.leader().is_none() => format!(
+            "a peer's checkpoint, and replicas {unanswered:?} have not answered. If none has one, acknowledged \
+             data is gone: start one on a sound disk, or override one that has a state"
+        ),
         Standing::Fetching => "a peer's checkpoint".into(),
         Standing::Probing if unanswered.is_empty() => {
             "a peer that still has the committed log, or an operator's override".into()

@@ -24,8 +24,9 @@ impl Fetch {
         GetBlock { ledger, height: self.height + 1 }.into()
     }
 
+    /// A fetch that has only been told *pruned* of late has nothing to show that the chain goes on.
     pub(crate) fn reaches(&self, height: u64) -> bool {
-        self.height >= height
+        self.height >= height && !self.blocks.is_empty()
     }
 }
 

@@ -39,6 +39,11 @@ impl Clients {
     pub(super) fn disbelieve(&mut self, world: &World, call: &OpenCall) {
         match call.errand {
             Errand::Send { id, .. } | Errand::Wait(id) if world.plan.is_lying_gateway(call.gateway) => {
+                self.transaction(id).is_with_liar |= matches!(call.errand, Errand::Send { .. });
+                self.go_on(world, call, (id, call.errand.clone()), RETRY_MS);
+            }
+            // A gateway that has missed a builder group has asked the liar, and the true home has heard nothing.
+            Errand::Send { id, .. } if call.known.home(&id) != world.network.home(&id) => {
                 self.go_on(world, call, (id, call.errand.clone()), RETRY_MS);
             }
             // Its wait keeps the gateway asking the liar.
