@@ -51,6 +51,6 @@ The first 10,000 fresh seeds under these checks (from 400,000,000) had five fail
 | seeds | what happened | whose error | the change |
 | --- | --- | --- | --- |
 | 400002677 | After all three disks were harmed, every replica waited for "a peer's checkpoint", and none said what to do. | the product's | A replica that fetches, has no leader and lacks an answer names the override. |
-| 400003640 | With a retention of 1 s, the last block that the check fetched was pruned, so it took the chain for empty. | the check's | It fetches on until it has a block. |
+| 400003640 | With a retention of 1 s, the last block that the check fetched was pruned, so it took the chain for empty. | the check's | It fetches on until it has a block, and each *pruned* that it is told is held to the retention. |
 | 400001390, 400004726 | A gateway that had missed a builder group gave a timed bundle to a lying one, and the client only waited. | the client's | It sends again, as after any answer that it does not believe. The bundle is still timed. |
-| 400008511 | A lying gateway passed on a single after it had been refused, which filled a block of four. The next refusal was true. | the check's | Such singles count as wanting room until they expire. This excuses more, but only with a lying gateway and a small block. |
+| 400008511 | A lying gateway passed on a single after it had been refused, which filled a block of four. The next refusal was true. | the check's | Such a single counts as wanting room if the liar did send it within the last two slots. This excuses more, but only with a lying gateway and a small block. |

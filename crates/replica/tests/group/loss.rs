@@ -3,7 +3,7 @@
 use std::mem;
 
 use sb_host::{MemoryDisk, Point};
-use sb_replica::{Mark, Operation, Stoppage, probe::Loss};
+use sb_replica::{Mark, Operation, Standing, Stoppage, probe::Loss};
 
 use crate::{
     members::grow,
@@ -115,6 +115,24 @@ fn a_group_whose_disks_are_all_empty_says_that_it_needs_a_backup() {
     swap_disks(&mut world, &disks);
     let loss = Loss::Forgotten { replicas: vec![0, 1, 2], needed: 2 };
     assert_eq!(stoppage(&mut world), Stoppage { loss, survivor: None });
+}
+
+#[test]
+fn replicas_that_have_nothing_to_fetch_and_await_a_dead_peer_name_the_way_on() {
+    let mut world = World::running(1, 3);
+    world.numbers().for_each(|number| world.kill(number));
+    ["store-manifest-a", "store-manifest-b"].iter().for_each(|file| world.node(1).disk.flip_byte(file, 9));
+    world.node(2).disk.wipe();
+    (1..3).for_each(|number| world.start(number));
+    assert_eq!(world.time_to_commit_ms(8_000), None);
+    for status in [1, 2].map(|number| world.status(number)) {
+        assert_eq!((status.standing, status.bytes_to_fetch), (Standing::Fetching, 0));
+        let awaited = status.waiting_for.unwrap();
+        assert!(awaited.contains("[0]") && awaited.contains("sound disk, or override"), "{awaited}");
+    }
+
+    world.start(0);
+    world.assert_recovers();
 }
 
 #[test]

@@ -39,7 +39,6 @@ impl Clients {
     pub(super) fn disbelieve(&mut self, world: &World, call: &OpenCall) {
         match call.errand {
             Errand::Send { id, .. } | Errand::Wait(id) if world.plan.is_lying_gateway(call.gateway) => {
-                self.transaction(id).is_with_liar |= matches!(call.errand, Errand::Send { .. });
                 self.go_on(world, call, (id, call.errand.clone()), RETRY_MS);
             }
             // A gateway that has missed a builder group has asked the liar, and the true home has heard nothing.

@@ -6,7 +6,7 @@
 use sb_protocol::BundleId;
 
 use super::{Clients, OpenCall, Transaction};
-use crate::world::{EPOCH_MS, World};
+use crate::world::World;
 
 impl Clients {
     /// Whether more singles wanted the block of the ledger of `id`, during `call`, than it holds.
@@ -14,14 +14,18 @@ impl Clients {
         let Some(ledger) = self.transactions[&id].signed.bundle.only_ledger() else { return false };
         // One that is cancelled keeps its room until the next cut.
         let cut_ms = call.asked_ms.saturating_sub(world.network.slot_ms);
-        let wants_room = |&(id, it): &(&BundleId, &Transaction)| {
+        let wants_room = |it: &&Transaction| {
             let is_awaited = it.answered_ms.is_none_or(|at_ms| at_ms >= call.asked_ms);
-            let may_come_again =
-                it.is_with_liar && it.outcome.is_none() && !id.is_expired_at(EPOCH_MS + cut_ms);
+            // What left the liar in the slot before may have been on its way at the cut.
+            let since_ms = cut_ms.saturating_sub(world.network.slot_ms);
+            let came_late = || {
+                it.outcome.is_none()
+                    && world.liar.as_ref().is_some_and(|liar| liar.has_passed_on(&it.signed, since_ms))
+            };
             it.signed.bundle.only_ledger() == Some(ledger)
-                && (it.attempted_ms >= cut_ms || is_awaited || may_come_again)
+                && (it.attempted_ms >= cut_ms || is_awaited || came_late())
         };
-        let singles = self.transactions.iter().filter(wants_room).count();
+        let singles = self.transactions.values().filter(wants_room).count();
         singles > world.plan.policy(ledger).block_size.singles as usize
     }
 }

@@ -35,9 +35,13 @@ impl Clients {
 
     /// Holds any answer that says *pruned* against the age of what was asked for.
     pub(super) fn check_age(&self, world: &mut World, errand: &Errand, answer: &Result<Reply, ApiError>) {
-        let Errand::Read(request) = errand else { return };
+        let request = match errand {
+            Errand::Read(request) => &**request,
+            Errand::Fetch(ledger) => &self.chains[ledger].request(*ledger),
+            _ => return,
+        };
         let mut pruned = Vec::new();
-        match (&**request, answer) {
+        match (request, answer) {
             (&Request::GetBlock(GetBlock { ledger, height }), Err(ApiError::Pruned)) => {
                 let blocks = self.ages.unsealed_ms.get(&ledger);
                 let since_ms = blocks.and_then(|blocks| blocks.get(height.checked_sub(1)? as usize));

@@ -29,8 +29,6 @@ pub(crate) struct Transaction {
     pub(crate) outcome: Option<Status>,
     /// When it was last sent.
     pub(super) attempted_ms: u64,
-    /// Whether a lying gateway has had it, and so may pass it on at any time.
-    pub(super) is_with_liar: bool,
     /// When it was first refused for a real reason, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
 }
@@ -113,7 +111,6 @@ impl Clients {
                 hindrance: Hindrance::default(),
                 outcome: None,
                 attempted_ms: sent_ms,
-                is_with_liar: false,
                 answered_ms: None,
             },
         );
@@ -123,7 +120,7 @@ impl Clients {
         id
     }
 
-    pub(super) fn transaction(&mut self, id: BundleId) -> &mut Transaction {
+    fn transaction(&mut self, id: BundleId) -> &mut Transaction {
         self.transactions.get_mut(&id).expect("it was sent")
     }
 

@@ -20,7 +20,7 @@ mod scripts;
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Bytes, Channel};
-use sb_protocol::{Network, NodeId, wire};
+use sb_protocol::{Network, NodeId, SignedBundle, wire};
 use sb_service::{Message, Request};
 
 pub(crate) use self::plan::LiarPlan;
@@ -82,6 +82,8 @@ pub(crate) struct Liar {
     examples: BTreeMap<Subject, (Field, NodeId)>,
     /// By when they are due.
     outbox: BTreeMap<u64, Vec<Letter>>,
+    /// What a lying gateway has sent as it lied, and when.
+    passed_on: Vec<(u64, Bytes)>,
     forger: Forger,
     scripts: Scripts,
     dice: Dice,
@@ -98,6 +100,7 @@ impl Liar {
             subjects: Vec::new(),
             examples: BTreeMap::new(),
             outbox: BTreeMap::new(),
+            passed_on: Vec::new(),
             forger: Forger::default(),
             scripts: Scripts::new(plan.group),
             dice: Dice::new(seed, "liar"),
@@ -113,7 +116,10 @@ impl Liar {
             Some(ms) if (world.now_ms - ms).is_multiple_of(RELENT_EVERY_MS) => liar.relent(world),
             Some(_) => {}
         }
-        liar.outbox.remove(&world.now_ms).into_iter().flatten().for_each(|letter| world.post(letter));
+        for letter in liar.outbox.remove(&world.now_ms).into_iter().flatten() {
+            liar.note_lie(world.now_ms, &letter);
+            world.post(letter);
+        }
         world.liar = Some(liar);
     }
 
@@ -127,6 +133,19 @@ impl Liar {
     /// Whether it may have lied about something that began at `began_ms`.
     pub(crate) fn was_lying_after(&self, began_ms: u64) -> bool {
         self.stopped_ms.is_none_or(|stopped_ms| began_ms <= stopped_ms)
+    }
+
+    /// Whether, as a gateway, it has passed `signed` on in a lie. An altered message may hold an earlier bundle.
+    pub(crate) fn has_passed_on(&self, signed: &SignedBundle, since_ms: u64) -> bool {
+        let sought = wire::encode(signed);
+        let mut recent = self.passed_on.iter().rev().take_while(|(at_ms, _)| *at_ms >= since_ms);
+        recent.any(|(_, bytes)| bytes.windows(sought.len()).any(|it| it == sought))
+    }
+
+    fn note_lie(&mut self, now_ms: u64, letter: &Letter) {
+        if self.plan.role == LiarRole::Gateway {
+            self.passed_on.push((now_ms, letter.bytes.clone()));
+        }
     }
 
     fn change_spells(&mut self, now_ms: u64) {
@@ -175,6 +194,7 @@ impl Liar {
             {
                 let told_before = self.times_told(spell.lie);
                 let told = self.tell(now_ms, network, spell, letter);
+                told.iter().for_each(|letter| self.note_lie(now_ms, letter));
                 self.spells[index].times_left -= self.times_told(spell.lie) - told_before;
                 letter = told?;
             }
