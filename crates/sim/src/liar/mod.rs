@@ -143,7 +143,7 @@ impl Liar {
     }
 
     fn note_lie(&mut self, now_ms: u64, letter: &Letter) {
-        if self.plan.role == LiarRole::Gateway {
+        if self.plan.role == LiarRole::Gateway && letter.bytes.len() <= MAX_STUDIED_BYTES {
             self.passed_on.push((now_ms, letter.bytes.clone()));
         }
     }
