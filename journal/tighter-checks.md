@@ -54,3 +54,11 @@ The first 10,000 fresh seeds under these checks (from 400,000,000) had five fail
 | 400003640 | With a retention of 1 s, the last block that the check fetched was pruned, so it took the chain for empty. | the check's | It fetches on until it has a block, and each *pruned* that it is told is held to the retention. |
 | 400001390, 400004726 | A gateway that had missed a builder group gave a timed bundle to a lying one, and the client only waited. | the client's | It sends again, as after any answer that it does not believe. The bundle is still timed. |
 | 400008511 | A lying gateway passed on a single after it had been refused, which filled a block of four. The next refusal was true. | the check's | Such a single counts as wanting room if the liar did send it within the last two slots. This excuses more, but only with a lying gateway and a small block. |
+
+The next 10,000 (from 410,000,000) had three, all errors of the simulator.
+
+| seed | what happened | the change |
+| --- | --- | --- |
+| 410000038 | Two lies in a row dropped a lender from a vote, and the liar then had to refuse its own certificate. | The true lenders are put back after each lie, from the honest message. |
+| 410002483 | Timed bundles must not contend, but the ring of 80 grants had come round to one that was still pending. | The ring has 200, more than one lifetime can use. |
+| 410009971 | Faults held `add-builder-group` up for 18 s, and the announced share was refused, as it must be. | A bundle of that share is not timed while its group does not run. |

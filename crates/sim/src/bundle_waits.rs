@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use sb_ledger::BlockSize;
-use sb_protocol::{BundleId, Name, NodeId};
+use sb_protocol::{BundleId, Name, Network, NodeId};
 
 use crate::{
     Check, Waits,
@@ -92,9 +92,19 @@ impl BundleWaits {
 
     fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
         let was_excused = |group| self.excused_ms.get(&group).is_some_and(|&at_ms| at_ms >= probe.sent_ms);
-        groups(world, id, probe)
-            .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
+        !is_for_announced_group(world, id)
+            && groups(world, id, probe)
+                .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
     }
+}
+
+/// Whether a builder group that does not run yet would change the home of `id`. Nobody saves such a bundle.
+fn is_for_announced_group(world: &World, id: BundleId) -> bool {
+    world.announced.as_ref().is_some_and(|announced| {
+        let mut network = Network::clone(&world.network);
+        network.builders.push(announced.clone());
+        network.home(&id) != world.network.home(&id)
+    })
 }
 
 /// Its ledgers and its builder group.

@@ -23,9 +23,9 @@ use crate::{
     wrong_clocks::Episode,
 };
 
-/// Under a small cap, timed bundles take turns to move so many grants to and fro. That is more than a storm
-/// has of them, so that none waits for another.
-pub(crate) const SPARE_GRANTS: u64 = 80;
+/// Under a small cap, timed bundles take turns to move so many grants to and fro. That is more than are sent
+/// in the longest lifetime, so that none waits for another.
+pub(crate) const SPARE_GRANTS: u64 = 200;
 
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]

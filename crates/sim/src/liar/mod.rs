@@ -197,6 +197,9 @@ impl Liar {
                 told.iter().for_each(|letter| self.note_lie(now_ms, letter));
                 self.spells[index].times_left -= self.times_told(spell.lie) - told_before;
                 letter = told?;
+                if let Some(bytes) = scripts::with_true_lenders(&message, &letter.bytes) {
+                    letter.bytes = bytes.into();
+                }
             }
         }
         self.note_sent(&letter);
@@ -249,7 +252,6 @@ impl Liar {
                 let bytes = message.and_then(|it| self.rewrite(network, lie, (letter.to, it), habit));
                 let Some(bytes) = bytes.filter(|bytes| *bytes != letter.bytes) else { return Some(letter) };
                 self.count(lie);
-                let bytes = scripts::with_true_lenders(&letter.bytes, &bytes).unwrap_or(bytes);
                 return Some(Letter { bytes: bytes.into(), ..letter });
             }
         }

@@ -174,13 +174,13 @@ impl Scripts {
 
 /// The `false_vote` with the lenders of the `true_vote` added. A ledger that hides one only gets a certificate
 /// that it must refuse itself. Since it never does, the liar's holds too must end after the storm.
-pub(super) fn with_true_lenders(true_vote: &[u8], false_vote: &[u8]) -> Option<Vec<u8>> {
-    let Message::Answer { response: Response::Vote(truth), .. } = wire::decode(true_vote).ok()? else {
+pub(super) fn with_true_lenders(true_vote: &Message, false_vote: &[u8]) -> Option<Vec<u8>> {
+    let Message::Answer { response: Response::Vote(truth), .. } = true_vote else {
         return None;
     };
     let mut message = wire::decode(false_vote).ok()?;
     let Message::Answer { response: Response::Vote(vote), .. } = &mut message else { return None };
-    let hidden: Vec<_> = truth.after.into_iter().filter(|pair| !vote.after.contains(pair)).collect();
+    let hidden: Vec<_> = truth.after.iter().copied().filter(|pair| !vote.after.contains(pair)).collect();
     vote.after.extend(&hidden);
     (!hidden.is_empty()).then(|| wire::encode(&message))
 }
