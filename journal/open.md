@@ -42,6 +42,8 @@ Nothing here loses data or gives a wrong answer, unless an operator has overridd
 - The simulator's operator knows nothing of replicas that are starting or were left behind, nor of revisions that are held back or withdrawn. Only tests of real networks cover those.
 - No chain in the model check has a ledger that reorders, or two builder groups. No test keeps the far ledger that stops all bundles.
 - The independent check's `expired_within_30_s` fails after a step of the clocks, which rule 8 allows. Its run with the deliberate bug `decide-by-own-file` timed out.
+- The simulator's operator waits for every group before it confirms a new builder group, and the real command only for the builders. A lying ledger's invented votes can still hide a lender, which would be a false alarm.
+- The last seven seeds in `failed-seeds.txt` were errors of the simulator, and have no story.
 - The older seeds in `failed-seeds.txt` name no test, and may no longer tell their stories.
 - The attack `conflicting_programmes` probably tests nothing: all its bundles fail as `not_authorised`.
 - That blocks are half a slot to one and a half apart after a step back is tested under one leader, and not across a restart.

@@ -28,7 +28,7 @@ stricter than the ledger, which also bounds each key by itself. It needs the pas
 | --- | --- |
 | A transfer between two accounts of its own | A marketplace has no such step: listing and buying both create keys. |
 | Create something, and accept `state_full` | Near the cap it waits for other open parts, so its time says nothing. |
-| **Revoke one spare account's grant and give it to another** | Chosen. It works on every kind of ledger. The opening state has 80 spare grants, and the cap is larger by their size. |
+| **Revoke one spare account's grant and give it to another** | Chosen. It works on every kind of ledger. The opening state has 80 spare grants (later 200), and the cap is larger by their size. |
 
 ## Measured
 
@@ -59,6 +59,6 @@ The next 10,000 (from 410,000,000) had three, all errors of the simulator.
 
 | seed | what happened | the change |
 | --- | --- | --- |
-| 410000038 | Two lies in a row dropped a lender from a vote, and the liar then had to refuse its own certificate. | The true lenders are put back after each lie, from the honest message. |
-| 410002483 | Timed bundles must not contend, but the ring of 80 grants had come round to one that was still pending. | The ring has 200, more than one lifetime can use. |
-| 410009971 | Faults held `add-builder-group` up for 18 s, and the announced share was refused, as it must be. | A bundle of that share is not timed while its group does not run. |
+| 410000038 | Two lies in a row dropped a lender from a vote, and the liar then had to refuse its own certificate. The check, lacking its blocks, also reported a half. | The true lenders are put back after each lie, from the honest message. |
+| 410002483 | Timed bundles must not contend, but the ring of 80 grants had come round to one that was still pending, behind a ledger with tiny blocks. | The ring has 200, more than one lifetime can use. |
+| 410009971 | The simulator's operator waited 18 s for a stalled ledger, and meanwhile the announced share was refused, as it must be. The real command would have put the share off. | The 3 s of a bundle of that share count from the end of the announcement. A first version dropped it for good, which a review found too kind. |

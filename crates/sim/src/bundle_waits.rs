@@ -38,6 +38,8 @@ pub(crate) struct BundleWaits {
     conditions: BTreeMap<NodeId, (Conditions, bool)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
+    /// When each probe last belonged to a builder group that was only announced.
+    homeless_ms: BTreeMap<BundleId, u64>,
 }
 
 impl BundleWaits {
@@ -52,6 +54,9 @@ impl BundleWaits {
                 sent_ms,
                 id,
             };
+            if is_for_announced_group(world, id) {
+                self.homeless_ms.insert(id, world.now_ms);
+            }
             let is_timed = self.is_timed(world, monitor, id, probe);
             if is_timed
                 && slot_ms == 1000
@@ -87,14 +92,13 @@ impl BundleWaits {
 
     fn quiet_since_ms(&self, world: &World, id: BundleId, probe: &Transaction) -> u64 {
         let changes_ms = groups(world, id, probe).filter_map(|group| self.changed_ms.get(&group).copied());
-        changes_ms.fold(probe.sent_ms, u64::max)
+        changes_ms.chain(self.homeless_ms.get(&id).copied()).fold(probe.sent_ms, u64::max)
     }
 
     fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
         let was_excused = |group| self.excused_ms.get(&group).is_some_and(|&at_ms| at_ms >= probe.sent_ms);
-        !is_for_announced_group(world, id)
-            && groups(world, id, probe)
-                .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
+        groups(world, id, probe)
+            .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
     }
 }
 
