@@ -3,6 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
@@ -68,6 +69,8 @@ impl Stranger {
         gateway_urls: &[String],
     ) -> Self {
         let attack = scenario.attacks[place].clone();
+        // Several attacks may prepare at once, and a block has little room for their heavy transactions.
+        let client = Client::new(gateway_urls).with_patience(Duration::from_secs(attack.expires_s.into()));
         Self {
             keys: (0..attack.keys.min(KEPT_KEYS))
                 .map(|number| derive_key(seed, place, number.into()))
@@ -75,7 +78,7 @@ impl Stranger {
             scenario: scenario.clone(),
             attack,
             place,
-            client: Client::new(gateway_urls),
+            client,
             network: network.clone(),
             seed,
             gateway_urls: gateway_urls.to_vec(),
