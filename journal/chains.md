@@ -15,6 +15,20 @@ behind it another. In `busy-wallets.toml` that line grew without end, at only 8,
 | What is chained | Counters. | Cells too. A hold would need a list of values, and no scenario has a bundle that waits on a cell. |
 | How often to try again | Until nothing more gets in, or the tries have cost twice the first pass. | Without a bound, which a sender could make quadratic. |
 
+## Measured
+
+8c0f706 and the new build alternately, on a quiet EPYC of 32 cores with `libsecp256k1`. All runs are shown, and none had a violation.
+
+| | 8c0f706 | with chains |
+| --- | --- | --- |
+| `busy-wallets.toml`, bundles' p99, ms | 19,989 / 16,597 / 16,972 | 1,018 / 1,016 / 1,018 |
+| its bundles that failed for lack of funds | 15,168 / 14,394 / 14,452 | 10,993 / 10,972 / 11,169 |
+| its singles that did (**worse**) | 4,527 / 4,229 / 4,413 | 8,577 / 8,388 / 8,674 |
+| `on-sale.toml`, bundles' p99, ms | 1,630 / 1,284 / 1,298 | 1,366 / 1,283 / 1,291 |
+| its CPU for a transaction, µs | 310 / 283 / 291 | 292 / 286 / 290 |
+
+As many transactions fail as before. Reasoned: bundles now get money that used to be left for the next slot's singles. A sale gains nothing and pays nothing.
+
 ## What went wrong
 
 - **Trying again only what *depends* was not enough.** The third bundle of a chain *surely fails* in the first pass, since the second's credit has not been counted. Of a chain of thirty, two landed.
@@ -27,7 +41,7 @@ behind it another. In `busy-wallets.toml` that line grew without end, at only 8,
 
 ## Several builder groups (measured)
 
-`busy-wallets.toml` with three builder groups, 200,000 users and 25 s. One run each, on a busy machine, before the last two fixes above:
+`busy-wallets.toml` with three builder groups, 200,000 users and 25 s. One run each, on a busy machine, and before the fixes for the void lender and the low bound. (The finished code gives 6,472 at full size.)
 
 | a bundle's group is chosen by | bundles' p99, ms | chained | vetoed parts |
 | --- | --- | --- | --- |

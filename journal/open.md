@@ -11,7 +11,8 @@ Nothing here loses data or gives a wrong answer, unless an operator has overridd
 | **A single can take over 2 s** (promise 5) when the machine with its ledger's leader and its client's gateway is cut off, heard for 50 ms and cut off again: 2,038 ms at 10 ms each way, 2,166 ms at 20. | The story in `crates/sim/tests/stories/partitions.rs` that is marked `#[ignore]`. It keeps the bound of 2 s, and fails. | The gateway and the group each wait out their own silence twice. Two other causes of such waits are fixed; which of the three struck on five real machines is not known. The cure is one failure detector for both, which belongs to [the new slot](the-new-slot.md). |
 | **Blocks can come over 5% too fast** (promise 6) while most clocks of a group take a staircase of small steps forward. | 4 of 100 seeds, when such a staircase was added to the simulator ([small steps](small-steps.md)). It was the same before steps were summed. | A step under 10 s is followed at once. The staircase is a story, and is not drawn by the seeds. |
 | **Healthy singles are refused on a starved machine** just after a builder outage: 7,253 in one run. | [Read from a report](starved-machines.md), and not reproduced. | Staged bundles and singles share one queue of checks. The five rules for overload replace it. |
-| **Bundles are refused after a builder outage**, and `on-sale.toml` misses its bound. | `scenarios/builder-outage.toml`, `scenarios/on-sale.toml` | The same. Our `builder-outage.toml` does not yet bound `bundles.refused`. |
+| **Bundles are refused after a builder outage**: 16,049. And `on-sale.toml` meets its bound only just, in two runs of three. | `scenarios/builder-outage.toml`, `scenarios/on-sale.toml` | The same. Our `builder-outage.toml` does not yet bound `bundles.refused`. |
+| **Busy wallets wait 6.5 s at the 99th percentile with three builder groups.** | [Chains](chains.md) | Choosing the group by the first signer was tried, and made it worse. |
 | **One far ledger stops all bundles** when the slot is too short for its distance: 644 of 644 expired with slots of 250 ms and one ledger 150 ms away, though none touched it. | [Instruments](instruments.md) | Every deadline allows for the network's one `delayMs`. They should follow each ledger's measured round trip. |
 | **A replica that missed `replace-host` stays out** for as long as the new replica leads, or until `admin finish`. Its group runs one short. | [The independent check](independent-check.md), with five replicas | It refuses a leader that its file does not name, and does not know that leader's address either. A follower could pass it the newest file. |
 | **A replaced machine that comes back can lead replicas which missed the replacement.** Other groups refuse it, so its group's bundles wait until the revision reaches those replicas. | 2 of 2,500 seeds fail the 3 s bound for bundles, by 2.5 and 3.5 s: `superbuilder sim --seed 430008104` (or 430017098) `--changes add-ledger,replace-machine,add-builder,raise-retention,replace-in-outage`. The check was not changed. | The same cure: any node that has the newest file should pass it to one that has not. |

@@ -8,7 +8,7 @@ The slot is being rebuilt in four steps. `docs/protocol.md` describes only what 
 | 2. Chains | [Built](chains.md), for counters |
 | 2. Instalments, a late close, telling first; both slots as explicit state machines | Not begun |
 | 3. Five rules for overload, one table of times, one failure detector | Not begun |
-| 4. Builder groups by first signer; fewer bytes on disk; the hot ledger's thread | Not begun. The report has [the instruments](instruments.md). |
+| 4. Several builder groups with chains; fewer bytes on disk; the hot ledger's thread | Not begun. The first signer alone [does not help](chains.md#several-builder-groups-measured). The report has [the instruments](instruments.md). |
 
 Chains went ahead of the rest of step 2, since they are rules of the replicated state and `Round` only passes them on. So writing `Round` afresh need not touch them.
 

@@ -25,6 +25,9 @@ use crate::{
 /// How many transactions are under way at a time while an attack is prepared.
 const LANDING_AT_ONCE: usize = 5_000;
 
+/// Several attacks may prepare at once, and a block has little room for their heavy transactions.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 /// So many keys are worked out once. An attack with more works the rest out at each turn.
 const KEPT_KEYS: u32 = 1_024;
 
@@ -69,8 +72,7 @@ impl Stranger {
         gateway_urls: &[String],
     ) -> Self {
         let attack = scenario.attacks[place].clone();
-        // Several attacks may prepare at once, and a block has little room for their heavy transactions.
-        let client = Client::new(gateway_urls).with_patience(Duration::from_secs(attack.expires_s.into()));
+        let client = Client::new(gateway_urls).with_patience(PATIENCE);
         Self {
             keys: (0..attack.keys.min(KEPT_KEYS))
                 .map(|number| derive_key(seed, place, number.into()))
