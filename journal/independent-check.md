@@ -170,3 +170,7 @@ Measured at a load average of 10 to 250 on 32 cores: all seven trials twice with
 With `decide-by-own-file` the `changes` trial did not end within 280 s, and gave no verdict.
 
 The second replacement of the `hosts` trial was changed to prefer groups that the first did not touch. No reason was written down; a second reader took it for wider coverage.
+
+## After chains
+
+All seven trials ran again on 9ea80da, beside other work, with `checks/independent/run BINARY`. Every safety check passed, and thousands of parts were chained. `clocks` was late, on `expired_within_30_s` as before.

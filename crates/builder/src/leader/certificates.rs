@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Certificate, LinkAt, Name, Status};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, Status, sabotage::Bug};
 use sb_service::{Call, Request, Response, Trouble};
 use sb_store::{Found, StoreError};
 
@@ -131,7 +131,11 @@ impl Certificates {
             let open = pulse.open.iter().filter(|link| link.group == cx.group).map(|link| link.number);
             Some((ledger, open.fold(last.number + 1, u64::min)))
         };
-        let released: Vec<_> = self.releasing.iter().filter_map(settled_below).collect();
+        let mut released: Vec<_> = self.releasing.iter().filter_map(settled_below).collect();
+        if Bug::DecideByOwnFile.is_planted() {
+            let unknown = cx.core().unreleased().filter(|&(ledger, _)| cx.network.ledger(ledger).is_none());
+            released.extend(unknown.map(|(ledger, last)| (ledger, last.number + 1)));
+        }
         self.releasing = cx.core().unreleased().collect();
         if !released.is_empty() {
             cx.propose(QueueCommand::Release(released));
