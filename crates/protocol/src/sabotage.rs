@@ -49,13 +49,15 @@ pub enum Bug {
     DecideByOwnFile,
     /// The same, and a dead replica of a group without a majority moves to a new machine under its old number.
     MoveReplica,
+    /// As [`Bug::DecideByOwnFile`], and a builder keeps no link for a ledger that its file lacks.
+    ReleaseByOwnFile,
     /// A gateway says that an id whose home it does not know was never saved.
     UnknownWithoutHome,
 }
 
 impl Bug {
     /// Every deliberate bug.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -76,6 +78,7 @@ impl Bug {
         Self::LookWithoutBound,
         Self::DecideByOwnFile,
         Self::MoveReplica,
+        Self::ReleaseByOwnFile,
         Self::UnknownWithoutHome,
     ];
 

@@ -27,7 +27,7 @@ impl Configuration {
         let (network, earlier) = (&self.network, &logged.network);
         let confirmed = |it: &Self| it.network.builders.len().saturating_sub(it.has_announcement.into());
         network == earlier
-            || Bug::any_planted([Bug::DecideByOwnFile, Bug::MoveReplica])
+            || Bug::any_planted([Bug::DecideByOwnFile, Bug::MoveReplica, Bug::ReleaseByOwnFile])
             || network.revision > earlier.revision
                 && confirmed(self) >= confirmed(logged)
                 && network.extends(earlier, earlier.ledgers.len(), confirmed(logged))

@@ -38,7 +38,7 @@ const LEAST_ADDED_BYTES: usize = 1024;
 /// Longer messages are neither altered nor remembered.
 const MAX_STUDIED_BYTES: usize = 1 << 15;
 /// Each costs the simulator about a second.
-const MAX_INFLATED: u64 = 2;
+const MAX_INFLATED: usize = 3;
 /// Between two looks, after the healing, for links that a lying builder group has left open.
 const RELENT_EVERY_MS: u64 = 3000;
 
@@ -76,6 +76,8 @@ pub(crate) struct Liar {
     spells: Vec<Spell>,
     next_spell_ms: u64,
     added_bytes: usize,
+    /// One message on each of these was inflated. Otherwise pings, which come first, would take every turn.
+    inflated: Vec<Subject>,
     /// Of all that its nodes have sent.
     subjects: Vec<Subject>,
     /// The last message on each subject, whoever sent it, and whom it was for.
@@ -97,6 +99,7 @@ impl Liar {
             spells: Vec::new(),
             next_spell_ms: 0,
             added_bytes: 0,
+            inflated: Vec::new(),
             subjects: Vec::new(),
             examples: BTreeMap::new(),
             outbox: BTreeMap::new(),
@@ -222,8 +225,7 @@ impl Liar {
         let is_heard = self.plan.has(from) || self.plan.has(to) || (!is_private && self.dice.percent(10));
         let fields = is_heard.then(|| Field::of("", message))?;
         debug_assert_eq!(fields.encode(), letter.bytes, "the fields of {message:?} are all found");
-        let inner = fields.children().iter().map(|child| child.variant).find(|it| !it.is_empty());
-        let subject = (fields.variant, inner.unwrap_or_default());
+        let subject = subject_of(&fields);
         self.forger.overhear(&fields);
         self.examples.insert(subject, (fields, to));
         Some(subject)
@@ -270,8 +272,12 @@ impl Liar {
             Lie::Alter => return Some(self.altered(network, to, Field::of("", &message), habit)),
             Lie::Inflate => {
                 let mut fields = Field::of("", &message);
-                let has_time = self.times_told(lie) < MAX_INFLATED;
-                return (has_time && Forger::inflate(&mut fields, dice)).then(|| fields.encode());
+                let subject = subject_of(&fields);
+                let has_turn = self.inflated.len() < MAX_INFLATED && !self.inflated.contains(&subject);
+                return (has_turn && Forger::inflate(&mut fields, dice)).then(|| {
+                    self.inflated.push(subject);
+                    fields.encode()
+                });
             }
             Lie::Pose => {
                 let mut nodes = || (0..dice.below(3)).map(|_| self.anyone_else(network, dice)).collect();
@@ -381,4 +387,9 @@ impl Liar {
     fn count(&mut self, lie: Lie) {
         *self.told.entry(lie).or_default() += 1;
     }
+}
+
+fn subject_of(message: &Field) -> Subject {
+    let inner = message.children().iter().map(|child| child.variant).find(|it| !it.is_empty());
+    (message.variant, inner.unwrap_or_default())
 }

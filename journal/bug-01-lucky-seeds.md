@@ -1,0 +1,19 @@
+# Checks that passed by a lucky seed
+
+**How it showed.** `scripts/deliberate-bugs` missed `decide-by-own-file` after a change that had nothing to do with it.
+
+**Cause.** Any change to the nodes redraws the seeds. Two rows were caught by 4 seeds of 2,400 and by 3 of 1,680, and the script gives up after 2,400.
+
+**Fix.** Those two rows have stories in `crates/sim/tests/deliberate_bugs.rs`, which the same check of the record judges. Each passes without its bug, and names the
+promise with it, in about half a second. The other rows stay with seeds.
+
+Later fixes hid two rows, and the checks were mended, not the planted bugs:
+
+- A replica without a leader now asks its peers for a newer revision, so the story's replica no longer missed it. The story loses that answer.
+- A ping now always holds a list, and pings come first. So the liar spent both of its long messages on them, and `look-without-bound` went unseen.
+  It now inflates one message on each of three subjects.
+
+**An attempt that was undone.** After the miss, `decide-by-own-file` was given a second fault, the old release of links. That hid the fact that the first alone no longer splits
+a bundle. It is as it was again, and breaks two other promises. The two faults together are `release-by-own-file`.
+
+**Cost.** Nothing shows any more that random seeds reach those two stories. A seed whose liar inflates takes about a second longer.
