@@ -21,6 +21,12 @@ class Cables:
                 route(caller, node) for caller in self.plugged for node in self.plugged
                 if node.group == group and node is not caller and (node in nodes or caller in nodes)]}) for group, proxy in self.proxies.items()))
 
+    async def unplug(self, node):
+        """Frees the ways to a revoked node, whose ports a new one takes."""
+        async with self.turn:
+            self.plugged.remove(node)
+            await tell(self.proxies[node.group], {"cut": list(self.cuts), "reset": [], "routes": [], "vacated": [place(node)]})
+
     async def cut(self, ways):
         self.cuts += Counter(ways)
         await self.publish(reset=[])
@@ -40,8 +46,11 @@ class Cables:
             await proxy.wait()
 
 
+def place(node): return node.ports["address"], node.ports["peer_port"]
+
+
 def route(caller, node):
-    address, port = node.ports["address"], node.ports["peer_port"]
+    address, port = place(node)
     return {"way": [caller.id, node.id], "at": [f"127.1.{caller.number}.{address.split('.')[-1]}", port], "to": [address, port]}
 
 

@@ -1,7 +1,6 @@
 """The trial of changes that one replica of each group and a gateway miss: a longer retention, and a new ledger. Those replicas then lead."""
 import asyncio
 import random
-import re
 import time
 
 import mutations
@@ -22,9 +21,7 @@ LEADING_S, STRANDED_S, PRUNED_WITHIN_S, STRAND_ATTEMPTS = 15, 12, 20, 20
 
 
 async def set_retention(network, retention_s):
-    path, revision = network.operator / "network.toml", network.file()["network"]["revision"]
-    text = re.sub(r"(?m)^retentionS = .*", f"retentionS = {retention_s}", path.read_text())
-    path.write_text(re.sub(r"(?m)^revision = .*", f"revision = {revision + 1}", text))
+    network.edit("retentionS", retention_s)
     await network.change("finish")
 
 

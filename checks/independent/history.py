@@ -94,7 +94,7 @@ class History:
         elif method == "sb_getStatuses":
             reports = [item["result"] for item in result if "result" in item]
         elif method == "sb_outcomes":
-            reports = result
+            reports = [item for item in result if "status" in item]  # The others only say that an id cannot be told yet.
         elif method == "sb_getPart":
             self.parts[call["params"]["id"], call["params"]["ledger"]].append(Seen(*times, result))
             applied = [call["params"]["id"]] if "included" in result else []
@@ -146,7 +146,8 @@ class History:
     def may_seem_too_far(self, id, time):
         home = self.home(id)
         earliest = time + min(0, self.offset_s(home, time)) - CLOCK_SLACK_S - self.behind_s(home, time)
-        return self.bundles[id]["bundle"]["expiresAt"] > earliest + self.network["maxLifetimeS"]
+        return self.bundles[id]["bundle"]["expiresAt"] > earliest + min([self.network["maxLifetimeS"]] + [
+            fault["lifetime_s"] for fault in self.faults if "lifetime_s" in fault and fault["start"] < time < fault["end"]])
 
     def has_had_its_life(self, id, time):
         """If its home has been far ahead since it was sent, the life that its wallet gave it counts, less a little."""

@@ -9,26 +9,35 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import aiohttp
 
+import answers
+import backups
 import changes
 import clocks
 import disks
+import fsyncs
+import homes
 import hosts
 import limits
+import outages
+import overrides
+import replacements
 import storm
 import wallets
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
 from nemesis import Nemesis
 from network import Network
-from report import report
+from report import EXAMPLES, report
 from splits import successor
 
-TRIALS = {"storm": storm, "limits": limits, "disks": disks, "clocks": clocks, "wallets": wallets, "hosts": hosts, "changes": changes}
-PORTS = {name: range(10_000 + 3000 * place, 13_000 + 3000 * place) for place, name in enumerate(TRIALS)}
+TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
+                                              overrides, backups, replacements, homes, fsyncs, outages, answers)}
+PORTS = {name: range(10_000 + 1500 * place, 11_300 + 1500 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -41,6 +50,8 @@ async def watch_machine(samples):
 
 async def experiment(options, record):
     trial, connections = TRIALS[options.only], []
+    if hasattr(trial, "prepare"):
+        trial.prepare()
     network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
                       **getattr(trial, "LAYOUT", {}))
     record["troubles"] = network.troubles
@@ -85,20 +96,20 @@ def run_one(options):
         finally:
             os.nice(10)  # Other trials may still be timing their networks.
             options.record.write_text(json.dumps(record))
-            print(f"record: {options.record}", *record.get("troubles", []), sep="\n")
+            print(f"record: {options.record}", *record.get("troubles", [])[:EXAMPLES], sep="\n")
     record = json.loads(options.record.read_text())
     return report(record, TRIALS[record["trial"]])
 
 
 def run_all(options):
-    """Side by side, each trial in a process and on a network of its own."""
-    children, statuses = {}, {}
-    for name in options.trials:
+    """Some side by side, each trial in a process and on a network of its own."""
+    def run(name):
         with open(options.out / f"{name}.txt", "w") as output:
-            children[name] = subprocess.Popen([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / name],
-                                              stdout=output, stderr=output)
-    for name, child in children.items():
-        statuses[name] = {0: "PASSED", 2: "LATE"}.get(child.wait(), "FAILED")
+            return subprocess.call([sys.executable, "-u", *sys.argv, "--only", name, "--out", options.out / name], stdout=output, stderr=output)
+
+    statuses = {}
+    for name, status in zip(options.trials, ThreadPoolExecutor(options.at_once).map(run, options.trials)):
+        statuses[name] = {0: "PASSED", 2: "LATE"}.get(status, "FAILED")
         print(f"== {name} ==", (options.out / f"{name}.txt").read_text(), sep="\n")
     print(", ".join(f"{name} {status}" for name, status in statuses.items()))
     return 1 if "FAILED" in statuses.values() else 2 if "LATE" in statuses.values() else 0
@@ -110,7 +121,8 @@ def main():
     source.add_argument("binary", type=Path, nargs="?", help="the superbuilder command")
     source.add_argument("--record", type=Path, help="only check this saved record")
     parser.add_argument("--only", choices=TRIALS, help="run one trial instead of all")
-    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these side by side instead of all")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), help="run these instead of all")
+    parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")

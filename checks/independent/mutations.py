@@ -18,13 +18,16 @@ def the_end(history): return history.calls[-1]["end"]
 
 
 def saved(history): a_report(history, status=400)["status"] = 0
+def never_means_never(history): hear(history, 0, "sb_getStatus", {}, {"id": a_report(history, status=200)["id"], "status": 0, "never": True})
 def never_half(history): a_block(history)["linked"][0]["committed"].pop()
 def no_reverts(history): a_block(history)["own"][0]["bundle"]["steps"][0].update(action="transfer", amount=10**9)
 def sovereignty(history): a_block(history)["seal"]["header"]["slot"] -= 1
 def once(history): history.chains["payments-0"][-1]["own"].append(a_block(history)["own"][0])
 def one_home(history): history.network["builders"][-1]["fromExpiryS"] += 1000
+def in_real_time_order(history): history.chains["payments-0"][-1]["own"].append(a_block(history)["own"].pop())
 def only_what_was_signed(history): history.bundles[a_block(history)["own"][0]["id"]]["refusal"] = 1009
 def receipts(history): history.answered["sb_getReceipt"][-1]["result"]["parts"][0]["proof"]["count"] += 1
+def proofs_are_served(history): history.troubles.append("sb_getReceipt of an applied bundle has no answer")
 def blocks_without_gaps(history): history.calls.append(history.answered["sb_block"][0])
 
 

@@ -85,4 +85,5 @@ class Nemesis:
         added, _ = await asyncio.gather(add_builder_group(self.network, random.Random(f"{seed}/growth")),
                                         self.phase(f"{seed}/growing", GROWTH_S, [(self.crash, self.builders() + ["gateway"])]))
         self.faults.append(added)
+        await self.network.change("finish")  # For a gateway that was down at the last one.
         await self.phase(f"{seed}/grown", GROWTH_S, [(self.crash, self.builders()[-1:])])

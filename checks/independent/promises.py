@@ -23,6 +23,13 @@ def saved(history):
             yield f"{id} has status {last}, and the chains have {history.landed(id)}"
 
 
+def never_means_never(history):
+    """An id that its home has once called never saved is not saved later."""
+    for id, statuses in history.statuses.items():
+        if any(seen.value.get("never") for seen in statuses) and (history.landed(id) or any(seen.value["status"] >= 100 for seen in statuses)):
+            yield f"{id} was called never saved, and ends as {history.last.get(id)}"
+
+
 def never_half(history):
     """A single is in the own section of the block that its status names. All parts of another are in the link that it names."""
     for id, signed in history.bundles.items():
@@ -136,8 +143,9 @@ def once(history):
 
 
 def one_home(history):
-    """Only the builder group that its id names links a bundle, also while a group is added. Each group gets some."""
-    idle = {group["name"] for group in history.network["builders"]}
+    """Only the builder group that its id names links a bundle, also while a group is added. Each group gets some,
+    unless clocks that were ahead have put its share off."""
+    idle = {group["name"] for group in history.network["builders"]} - {fault["group"] for fault in history.faults if fault.get("put_off")}
     for chain in history.chains.values():
         for section in (section for block in chain for section in block["linked"]):
             idle.discard(section["group"])
@@ -190,6 +198,16 @@ def honest_failure(history):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
             yield f"{id} failed, and is in {history.landed(id)}"
+
+
+def in_real_time_order(history):
+    """What was known to be applied before another bundle was first sent comes before it, on every ledger."""
+    for ledger, chain in history.chains.items():
+        sent_last = 0, None
+        for id in (part["id"] for block in chain for part in parts_of(block)):
+            if history.known_applied.get(id, math.inf) < sent_last[0]:
+                yield f"{id} was known to be applied before {sent_last[1]} was sent, and comes after it on {ledger}"
+            sent_last = max(sent_last, (history.first_sent(id), id), key=lambda sent: sent[0])
 
 
 def no_reader_sees_half(history):
@@ -376,10 +394,17 @@ def money_adds_up(history):
             yield f"{key} ends with {read.get(key)}, and the applied bundles left it {owed[key]}"
 
 
+def is_about_a_proof(trouble): return trouble.startswith(("sb_getReceipt", "sb_getCertificate", "sb_getSettledCertificate"))
+
+
+def proofs_are_served(history):
+    yield from filter(is_about_a_proof, history.troubles)
+
+
 def recovers(history):
-    yield from history.troubles
+    yield from (trouble for trouble in history.troubles if not is_about_a_proof(trouble))
 
 
-SAFETY = [saved, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
-          unknown_only_if_missed, honest_failure, no_reader_sees_half, linearizable_reads, only_what_was_signed, receipts,
-          certificates, nothing_pruned, blocks_without_gaps, minority_is_silent, overload_saves_nothing, steady_time, recovers]
+SAFETY = [saved, never_means_never, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
+          unknown_only_if_missed, honest_failure, in_real_time_order, no_reader_sees_half, linearizable_reads, only_what_was_signed, receipts,
+          certificates, proofs_are_served, nothing_pruned, blocks_without_gaps, minority_is_silent, overload_saves_nothing, steady_time, recovers]

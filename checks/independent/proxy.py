@@ -4,9 +4,10 @@ Each line of input gives new routes and says which ways are cut, and is answered
 import asyncio
 import json
 import sys
+from collections import defaultdict
 from functools import partial
 
-cut_ways, ends = set(), set()
+cut_ways, ends, listeners = set(), set(), defaultdict(list)
 
 
 class End(asyncio.Protocol):
@@ -61,8 +62,10 @@ async def main():
         command = json.loads(line)
         cut_ways.clear()
         cut_ways.update(map(tuple, command["cut"]))
+        for listener in (listener for place in command.get("vacated", []) for listener in listeners.pop(tuple(place), [])):
+            listener.close()
         for route in command["routes"]:
-            await loop.create_server(partial(End, tuple(route["way"]), destination=route["to"]), *route["at"])
+            listeners[tuple(route["to"])].append(await loop.create_server(partial(End, tuple(route["way"]), destination=route["to"]), *route["at"]))
         for end in list(ends):
             if list(end.way) in command["reset"]:
                 end.transport.abort()

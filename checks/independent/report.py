@@ -43,6 +43,8 @@ def tally(title, items):
 
 
 def report(record, trial):
+    if hasattr(trial, "forget_what_has_no_copy"):
+        trial.forget_what_has_no_copy(record)
     history = History(record)
     print(f"{len(history.bundles)} bundles, {len(history.calls)} calls, {len(history.faults)} faults")
     tally("faults", (fault["what"] for fault in history.faults))

@@ -1,0 +1,217 @@
+"""The trial of `admin override`: most of a ledger's or a builder group's replicas are gone for good, and the group is grown again."""
+import asyncio
+import random
+import time
+
+import mutations
+import promises
+from cables import both_ways, one_way
+from clients import MONEY, TICKETS
+from crashes import bad_moment
+from history import History
+from network import ADDRESSES
+from splits import ids, successor, without
+
+SHARE_OF_RATE = 0.5
+LAYOUT = {"gateways": 2}
+BEHIND_S, ON_ITS_WAY_S, ATTEMPTS = 3, 0.5, 25
+
+
+def host_of(node): return f"h{ADDRESSES.index(node.ports['address'])}"
+async def kill(nodes): await asyncio.gather(*(node.kill() for node in nodes))
+async def override(network, node): return await network.attempt("override", node.id, "--accept-data-loss", patience_s=30)
+
+
+async def override_when_allowed(network, node):
+    """It is refused for as long as the survivor still believes in a leader."""
+    for _ in range(20):
+        if not (ending := await override(network, node))[0]:
+            return
+        await asyncio.sleep(0.5)
+    network.troubles.append(f"{node.id} is the only replica left, and its override ends with {ending}")
+
+
+async def grow_back(network, survivor):
+    hosts = [f"h{number}" for number in range(network.replicas) if f"h{number}" != host_of(survivor)]
+    await network.change("grow", survivor.group, "--replicas", str(network.replicas), "--on", ",".join(hosts))
+    await network.recovered(network.groups[survivor.group])
+
+
+async def leader_first(nodes, dice):
+    leader = await successor(nodes)
+    return [leader, *dice.sample(without(nodes, [leader]), len(nodes) - 1)]
+
+
+async def strand_a_link(network, clients, nodes, ledger):
+    """Keeps a builder group's words from one ledger, from between an offer and its certificate, which the link's other ledgers get.
+    Returns the ways that are cut, and whether that worked."""
+    delay_s = 0.03
+    for attempt in range(ATTEMPTS):
+        await asyncio.sleep(1 - time.time() % 1 + delay_s)
+        await network.cables.cut(ways := one_way(nodes, network.groups[ledger]))
+        await asyncio.sleep(0.3)
+        health = await clients.health()
+        stranded, others = (any(link["group"] == nodes[0].group for name in names for link in (health.get(name, {}).get("pulse") or {"open": []})["open"])
+                            for names in ([ledger], without([*MONEY, TICKETS], [ledger])))
+        if stranded and not others or attempt == ATTEMPTS - 1:
+            return ways, stranded
+        await network.cables.mend(ways, reset=False)
+        delay_s *= clients.dice.uniform(1.1, 1.4) if others else clients.dice.uniform(0.5, 0.9) if delay_s > 0.004 else 20
+
+
+async def builder_story(network, clients, nodes, dice, who):
+    """The survivor is the leader, a follower, a follower that was cut off for some links, or a leader that was deposed."""
+    survivor, ledger = nodes[0] if who in ("leader", "deposed leader") else nodes[-1], dice.choice([*MONEY, TICKETS])
+    others, apart = without(nodes, [survivor]), []
+    if who in ("follower that is behind", "deposed leader"):
+        await bad_moment(dice)
+        apart = both_ways([survivor], others)
+    last_heard = time.time()
+    await network.cables.cut(apart)
+    await asyncio.sleep(BEHIND_S if apart else 0)
+    ways, stranded = await strand_a_link(network, clients, nodes, ledger)
+    last_heard = last_heard if apart else time.time()
+    await kill(others)
+    lost = [last_heard - ON_ITS_WAY_S, time.time() + ON_ITS_WAY_S]
+    await network.cables.mend(apart + ways, reset=True)
+    late = dice.choice([[], network.groups[ledger], network.groups[dice.choice(without([*MONEY, TICKETS], [ledger]))]])
+    await network.cables.cut(ways := both_ways([survivor], late))
+    await override_when_allowed(network, survivor)
+    await asyncio.sleep(dice.uniform(1, 3))
+    await network.cables.mend(ways, reset=True)
+    return survivor, {"what": f"override of a builder group's {who}", "stranded": stranded} | ({"lost": lost} if who != "leader" else {})
+
+
+async def ledgers_leader(network, _clients, nodes, dice):
+    await bad_moment(dice)
+    await kill(nodes[1:])
+    await override_when_allowed(network, nodes[0])
+    return nodes[0], {"what": "override of a ledger's leader"}
+
+
+async def listens(node):
+    while True:
+        try:
+            return (await asyncio.open_connection(node.ports["address"], node.ports["admin_port"]))[1].close()
+        except OSError:
+            await asyncio.sleep(0.005)
+
+
+async def after_a_power_cut(network, _clients, nodes, dice):
+    """A bare majority comes back, so some disk has all that was acknowledged. The operator hurries, and first names one that is behind."""
+    behind, back = nodes[-1], nodes[len(nodes) // 2:]
+    await network.cables.cut(ways := both_ways([behind], nodes))
+    await asyncio.sleep(BEHIND_S)
+    await bad_moment(dice)
+    await kill(nodes)
+    for node in back:
+        node.start()
+    await asyncio.gather(*map(listens, back))
+    refusals = {"it is behind a replica that answers": await override(network, behind)}
+    await network.cables.mend(ways, reset=True)
+    for node in [behind] * (not refusals["it is behind a replica that answers"][0]) + without(back, [behind]) * 10:
+        if not (await override(network, node))[0]:
+            break
+        await asyncio.sleep(0.5)
+    await kill(without(back, [node]))
+    return node, {"what": "override after a power cut", "refusals": refusals}
+
+
+async def harm(nemesis, clients, options):
+    network, dice = nemesis.network, random.Random(f"{options.seed}/overrides")
+    builders = [(dice.choice(nemesis.builders()), lambda *arguments, who=who: builder_story(*arguments, who))
+                for who in ("leader", "follower", "follower that is behind", "follower that is behind", "deposed leader")]
+    stories = builders + [(dice.choice(nemesis.builders()), after_a_power_cut), (dice.choice(MONEY), after_a_power_cut), (TICKETS, ledgers_leader)]
+    for group, story in dice.sample(stories, len(stories)):
+        await asyncio.sleep(3)
+        start, nodes = time.time(), await leader_first(network.groups[group], dice)
+        refusals = {"its group has a leader": await override(network, nodes[0])}
+        survivor, fault = await story(network, clients, nodes, dice)
+        await network.recovered([survivor])
+        await asyncio.sleep(2)
+        await grow_back(network, survivor)
+        await asyncio.sleep(2)
+        pulses = [entry.get("pulse") or {"open": []} for entry in (await clients.health()).values()]
+        nemesis.faults.append(fault | {"group": group, "nodes": ids(nodes), "start": start, "end": time.time(), "stops_bundles": True,
+                                       "refusals": refusals | fault.get("refusals", {}), "open": [link for pulse in pulses for link in pulse["open"]]})
+        if network.troubles:
+            return
+
+
+def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults)]
+
+
+def forget_what_has_no_copy(record):
+    """Strikes from the record the answers that only the lost disks could keep: what a builder group said after its survivor had last
+    heard it, and no ledger has settled. All that it said before, and all that any ledger knows, is judged like any other answer."""
+    history, record["forgotten"] = History(record), 0
+    settled = {place.link[:2] for replay in history.replays.values() for places in replay.places.values() for place in places if place.link}
+    for fault in (fault for fault in history.faults if "lost" in fault):
+        def is_lost(report):
+            return "status" in report and history.home(report["id"]) == fault["group"] and (fault["group"], report.get("link")) not in settled and (
+                said_first(history, report) > fault["lost"][0])
+
+        for call in (call for call in history.calls if fault["lost"][0] < call["end"] < fault["lost"][1] and call.get("result")):
+            answers = call["result"] if isinstance(call["result"], list) else [call["result"]]
+            if "bundle" in call and history.home(call["bundle"]) == fault["group"] and history.acknowledged(call["bundle"]) > fault["lost"][0]:
+                del call["result"]
+            elif call["method"] in ("sb_getStatus", "sb_waitForOutcome", "sb_cancel") and is_lost(answers[0]):
+                del call["result"]
+            elif call["method"] == "sb_outcomes" and any(map(is_lost, answers)):
+                call["result"] = [report for report in answers if not is_lost(report)]
+            else:
+                continue
+            record["forgotten"] += 1
+
+
+def said_first(history, report):
+    """When a client first heard this of a bundle. An acknowledgement says that it is pending."""
+    heard = [seen.end for seen in history.statuses[report["id"]] if seen.value["status"] == report["status"]]
+    return min(heard + [history.acknowledged(report["id"])] * (report["status"] == 100))
+
+
+def stories(history): return [fault for fault in history.faults if "refusals" in fault]
+
+
+def a_needless_override_is_refused(history):
+    for fault in stories(history):
+        yield from (f"a replica of {fault['group']} was overridden though {why}: {words}" for why, (status, words) in fault["refusals"].items() if not status)
+
+
+def no_hold_stays(history):
+    for fault in stories(history):
+        yield from (f"after the {fault['what']}, {link} is still open" for link in fault["open"] if link["slot"] < fault["end"] - 3)
+
+
+def a_link_was_stranded(history):
+    if not any(fault.get("stranded") for fault in stories(history)):
+        yield "no builder group was overridden with a link open"
+
+
+def notes(history):
+    return [f"{sum(bool(fault.get('stranded')) for fault in stories(history))} overrides had a link open; "
+            f"{history.forgotten} answers had no copy left, and are not judged"]
+
+
+def an_override_beside_a_leader(history): stories(history)[0]["refusals"]["its group has a leader"] = [0, "Done."]
+def a_link_stays_open(history): stories(history)[0]["open"].append({"slot": 0})
+
+
+def no_link_was_open(history):
+    for fault in stories(history):
+        fault["stranded"] = False
+
+
+def in_a_lost_link(history):
+    """A block and its section, with a bundle that a builder group applied after its survivor had last heard it."""
+    return next((block, section) for fault in stories(history) if "lost" in fault for block in history.chains[MONEY[0]] for section in block["linked"]
+                if section["group"] == fault["group"] and section["committed"] and fault["lost"][0] < block["seal"]["header"]["slot"] < fault["lost"][1])
+
+
+def paid_without_a_ticket(history): in_a_lost_link(history)[1]["committed"].pop()
+def landed_and_unknown(history): history.last[in_a_lost_link(history)[1]["committed"][0]["id"]]["status"] = 0
+
+
+SAFETY, TIMING = [a_needless_override_is_refused, no_hold_stays, a_link_was_stranded], []
+LIES = [(a_needless_override_is_refused, an_override_beside_a_leader), (no_hold_stays, a_link_stays_open), (a_link_was_stranded, no_link_was_open),
+        (promises.never_half, paid_without_a_ticket), (promises.saved, landed_and_unknown), (promises.forward_only, mutations.forward_only)]
