@@ -1,10 +1,13 @@
 //! Accepts connections, and sorts each request: a page, a browser's preflight, or JSON-RPC.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use hyper::{
     Method, StatusCode,
-    body::Incoming,
+    body::{Body, Incoming},
     header::{self, HeaderValue},
     server::conn::http1,
     service::service_fn,
@@ -32,6 +35,7 @@ use super::{
     Limits, RpcConfig,
     batches::BoundedBatches,
     desk::{Counter, Desk},
+    intake::Intake,
     methods,
     seats::{Seat, Seats},
     session::{LEAST_CALL_BYTES, Session},
@@ -147,7 +151,15 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         session: Arc<Session>,
     ) -> Result<(), BoxError> {
-        let service = service_fn(|request| self.answer(request, session.clone()));
+        let stream = Intake::new(stream, session.clone());
+        let service = service_fn(|request: HttpRequest<Incoming>| {
+            // This cannot wait until the answer is polled, since the library reads on meanwhile.
+            if is_upgrade_request(&request) && request.body().is_end_stream() {
+                session.begun_bytes.store(0, Relaxed);
+                session.is_websocket.store(true, Relaxed);
+            }
+            self.answer(request, session.clone())
+        });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
         Ok(http.serve_connection(TokioIo::new(stream), service).with_upgrades().await?)
@@ -158,19 +170,28 @@ impl Server {
         mut request: HttpRequest<Incoming>,
         session: Arc<Session>,
     ) -> Result<HttpResponse, BoxError> {
+        let (is_upgrade, is_websocket) = (is_upgrade_request(&request), session.is_websocket.load(Relaxed));
         let mut response = match *request.method() {
-            Method::OPTIONS => preflight()?,
-            Method::GET | Method::HEAD if !is_upgrade_request(&request) => {
-                self.page(request.uri().path()).await?
+            // `Intake` could not tell where its body ends and the frames begin.
+            _ if is_upgrade && !is_websocket => {
+                HttpResponse::builder().status(StatusCode::BAD_REQUEST).body(HttpBody::empty())?
             }
+            Method::OPTIONS => preflight()?,
+            Method::GET | Method::HEAD if !is_upgrade => self.page(request.uri().path()).await?,
             _ => {
                 request.extensions_mut().insert(session.clone());
+                let session = session.clone();
                 let batches = move |service| BoundedBatches { service, session: session.clone() };
                 let json_rpc =
                     self.json_rpc.clone().set_rpc_middleware(RpcServiceBuilder::new().layer_fn(batches));
                 json_rpc.build(self.methods.clone(), self.running.0.clone()).call(request).await?
             }
         };
+        if !is_websocket {
+            session.begun_bytes.store(0, Relaxed);
+        } else if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         // Any page may call: nothing here rests on a cookie or on where a call comes from.
         response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
         Ok(response)

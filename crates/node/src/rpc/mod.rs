@@ -4,9 +4,9 @@
 //! workers: it turns JSON into typed requests and back, and bounds what one client can hold.
 //!
 //! ```text
-//! socket ── http ──┬── methods ────────┬── session ── Counter ══ Desk ── Gateway
-//!                  ├── subscriptions ──┘              (tokio)    (the core thread)
-//!                  └── pages
+//! socket ── intake ── http ──┬── methods ────────┬── session ── Counter ══ Desk ── Gateway
+//!                            ├── subscriptions ──┘              (tokio)    (the core thread)
+//!                            └── pages
 //! ```
 
 mod batches;
@@ -14,6 +14,7 @@ mod config;
 mod desk;
 mod door;
 mod http;
+mod intake;
 mod live_page;
 mod methods;
 mod role;

@@ -78,6 +78,29 @@ async fn an_oversized_request_is_not_taken() {
 }
 
 #[tokio::test]
+async fn frames_arrive_however_they_are_split_and_one_that_is_too_long_is_skipped() {
+    let port = Port::with_limits(Limits::default()).await;
+    let (mut socket, text) = (port.bare_websocket().await, call("sb_getTraffic", json!([])));
+    let with_first_byte = |byte: u8, text: &str| [&[byte], &frame(text)[1..]].concat();
+    let long = text.clone() + &" ".repeat(api::MAX_REQUEST_BYTES as usize - text.len());
+    let ping = vec![0x89, 0x80, 0, 0, 0, 0];
+    let in_two = [with_first_byte(0x01, &text[..9]), ping, with_first_byte(0x80, &text[9..])].concat();
+    // More than an address may have half sent, so each must give its room back.
+    let frames = [frame(&long).repeat(20), frame(&(long + " ")), in_two];
+
+    socket.write_all(&frames.concat()).await.unwrap();
+    for byte in frame(&text) {
+        socket.write_all(&[byte]).await.unwrap();
+    }
+
+    let mut heard = Vec::new();
+    let count = |heard: &[u8], word| String::from_utf8_lossy(heard).matches(word).count();
+    while (count(&heard, "result"), count(&heard, "-32007")) != (22, 1) {
+        assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it has closed");
+    }
+}
+
+#[tokio::test]
 async fn connections_are_bounded_and_a_closed_one_frees_its_place() {
     let port = Port::with_limits(Limits { connections: 2, ..Limits::default() }).await;
     let (first, second) = (port.bare_websocket().await, open(&port).await.unwrap());

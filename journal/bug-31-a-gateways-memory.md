@@ -1,0 +1,45 @@
+# A stranger could take a gateway's memory
+
+## How it showed
+
+On real processes, with the default limits, from one address:
+
+| the stranger sent | the gateway grew by |
+| --- | --- |
+| a 14-byte WebSocket header that announces 4 MiB, on each of 256 connections | 1,107 MiB |
+| calls padded to 4 MiB that wait, on 16 connections | 2,087 MiB |
+| 1 MB of `sb_getSettledCertificate` on one connection, and read no answer | 918 to 1,609 MiB |
+| waits, on connections that it closed at once | 2.1 GiB in 25 s |
+
+## The causes
+
+1. The WebSocket library fills a frame's whole length with zeros before it reads any of it. Nothing counted a message until it had become a call.
+2. Unanswered calls were bounded for each connection, and not together.
+3. That method was missing from the list of those that take turns.
+4. The RPC library drops a call's task when the client hangs up. That freed the seat, while the gateway still held the wait.
+
+## The fix
+
+1. [`intake.rs`](../crates/node/src/rpc/intake.rs) passes a frame on only when all of it has come. It charges what has come of a frame, of a message in several frames
+   or of an HTTP body to the address (64 MiB) and the gateway (512 MiB), and closes a connection that has no room. It hands HTTP over line by line, since the HTTP library
+   would otherwise read past the handshake, and take a header with it unseen.
+2. What a call holds beyond 4 KiB is charged to its address (256 MiB) and to the gateway (1 GiB).
+3. The method takes turns.
+4. The gateway's thread keeps the seat until it has answered.
+
+Patching the WebSocket library to grow its buffer step by step also passes the first test. It was not taken: it needs a copy of that crate here, and bounds nothing that is really sent.
+
+## The tests
+
+- `cargo test -p superbuilder --test operations strangers`: `a_message_that_is_only_announced_…`, `the_half_sent_messages_…` (four ways) and `the_unanswered_calls_…`.
+- `e2e/edge/strangers.test.mjs`: the certificates, and the waits that are left behind.
+- `cargo test -p sb-node --test edge frames_arrive`: honest frames still arrive, however they are split.
+
+## What it cost
+
+Each request is copied once more. A large call can be refused, or its connection closed, while others hold the room; a small one never is. A seat stays taken for up to 30 s after a hang-up.
+A request for a WebSocket that has a body is refused, and one that fails closes its connection.
+
+## What is left
+
+Answers that a client does not read are bounded for each connection only: `the_unread_answers_of_one_address_are_bounded_together` is expected to fail.
