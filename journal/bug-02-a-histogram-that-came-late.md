@@ -1,0 +1,11 @@
+# A test failed whenever the machine was quiet
+
+**How it showed.** `every_alert_watches_metrics…` failed 5 runs of 6 on quiet cores: "gave up waiting until a node serves superbuilder_long_turn_ms".
+
+**The cause.** That histogram existed only once some turn had taken 10 ms. So the alert that watches it had no series on a healthy node, and the test waited for a slow turn.
+
+**The fix.** A node serves it from the start, empty.
+
+**The test.** `cargo test -p superbuilder --test operations every_alert_watches`, unchanged.
+
+**What it cost.** Nothing.
