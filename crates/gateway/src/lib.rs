@@ -57,7 +57,7 @@ pub struct CallId(pub u64);
 pub struct Origin {
     /// The host's number for the connection. It must not be used twice.
     pub connection: u64,
-    /// The client's address or, for IPv6, its /64, all of which one client usually holds.
+    /// The client's address or, for IPv6, its /48, all of which one client may hold.
     pub address: IpAddr,
 }
 
@@ -65,7 +65,7 @@ impl Origin {
     /// A connection from `peer`.
     pub fn new(connection: u64, peer: IpAddr) -> Self {
         let address = match peer.to_canonical() {
-            IpAddr::V6(peer) if !peer.is_loopback() => Ipv6Addr::from_bits(peer.to_bits() >> 64 << 64).into(),
+            IpAddr::V6(peer) if !peer.is_loopback() => Ipv6Addr::from_bits(peer.to_bits() >> 80 << 80).into(),
             peer => peer,
         };
         Self { connection, address }

@@ -6,6 +6,8 @@ use crate::{Map, Origin, Seed};
 
 /// What a connection may hold whatever the others do. Connections are bounded, so this is too.
 const RESERVE: usize = 128;
+/// As much room again is kept for this many addresses, in equal parts, for when others have taken theirs.
+const RESERVED_ADDRESSES: usize = 512;
 
 /// Beyond its reserve, a client may hold only as much as it leaves free: a dynamic threshold, as in
 /// a switch's shared buffer. So an address gets half of the room at most, and a connection a third.
@@ -25,7 +27,9 @@ impl Shares {
     pub(crate) fn has_room(&self, origin: Origin, more: usize) -> bool {
         let connection = self.connections.get(&origin.connection).map_or(0, |&(_, held)| held) + more;
         let address = self.addresses.get(&origin.address).copied().unwrap_or(0) + more;
-        connection <= RESERVE || connection + address <= self.room.saturating_sub(self.held + more)
+        connection <= RESERVE
+            || (address <= self.room / RESERVED_ADDRESSES && self.held + more <= 2 * self.room)
+            || connection + address <= self.room.saturating_sub(self.held + more)
     }
 
     /// Takes one place, whether or not there is room.

@@ -67,6 +67,13 @@ fn one_address_leaves_waits_for_other_addresses_and_a_few_for_each_connection() 
 }
 
 #[test]
+fn the_addresses_of_one_ipv6_site_count_as_one() {
+    let address = |text: &str| Origin::new(1, text.parse().unwrap()).address;
+    assert_eq!(address("2001:db8:1:ff00::1"), address("2001:db8:1:2::3"));
+    assert_ne!(address("2001:db8:1::1"), address("2001:db8:2::1"));
+}
+
+#[test]
 fn waits_that_have_ended_count_no_more() {
     let (mut stage, ids) = (Stage::new(), made_up_ids(4_200));
     let taken = watch_greedily(&mut stage, client(1, 1), 100, &ids);

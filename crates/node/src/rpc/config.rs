@@ -34,7 +34,7 @@ pub struct PublicTls {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. Further ones are closed at once.
+    /// Open connections. The last eighth go only to addresses that have few, in place of those that have most.
     pub connections: usize,
     /// Open connections from one address other than loopback, which may be a proxy.
     pub connections_per_address: usize,

@@ -37,7 +37,7 @@ use super::{
     desk::{Counter, Desk},
     intake::Intake,
     methods,
-    seats::{Seat, Seats},
+    seats::{Eviction, Seat, Seats},
     session::{LEAST_CALL_BYTES, Session},
     socket::Socket,
     turns::Room,
@@ -112,7 +112,7 @@ impl Server {
             match listener.accept().await {
                 Ok((stream, peer)) => {
                     let origin = Origin::new(connection, peer.ip());
-                    if let Some(seat) = server.seats.take(origin.address, &server.limits) {
+                    if let Some(seat) = server.seats.take(origin, &server.limits) {
                         let serving = server.clone().serve_connection(stream, origin, seat);
                         tokio::spawn(async move {
                             serving
@@ -133,11 +133,11 @@ impl Server {
         self: Arc<Self>,
         stream: TcpStream,
         origin: Origin,
-        seat: Seat,
+        (seat, eviction): (Seat, Eviction),
     ) -> Result<(), BoxError> {
         stream.set_nodelay(true)?;
         let session = Arc::new(Session::new(origin, self.counter.clone(), &self.limits, seat));
-        let socket = Socket::new(stream, session.clone(), &self.limits);
+        let socket = Socket::new(stream, session.clone(), &self.limits, eviction);
         match &self.tls {
             Some(tls) => {
                 self.speak_http(timeout(GREETING_TIMEOUT, tls.accept(socket)).await??, session).await

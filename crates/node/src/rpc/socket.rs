@@ -1,4 +1,4 @@
-//! A client's socket, which closes on a client that stops reading or falls silent.
+//! A client's socket, which closes on a client that stops reading, falls silent or must make way.
 
 use std::{
     io,
@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 
-use super::{Limits, session::Session};
+use super::{Limits, seats::Eviction, session::Session};
 
 /// A TCP stream that tells its [`Session`] what it reads, and when it is full.
 ///
@@ -25,6 +25,8 @@ pub(super) struct Socket {
     session: Arc<Session>,
     silence: Patience,
     stall: Patience,
+    /// `None` once it has come.
+    eviction: Option<Eviction>,
     /// Who waits for the stall to end, to read again.
     reader: Option<Waker>,
 }
@@ -57,9 +59,9 @@ impl Patience {
 }
 
 impl Socket {
-    pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits) -> Self {
+    pub(super) fn new(stream: TcpStream, session: Arc<Session>, limits: &Limits, eviction: Eviction) -> Self {
         let (silence, stall) = (Patience::new(limits.silence_ms), Patience::new(limits.stall_ms));
-        Self { stream, session, silence, stall, reader: None }
+        Self { stream, session, silence, stall, eviction: Some(eviction), reader: None }
     }
 }
 
@@ -76,6 +78,10 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.eviction.as_mut().is_none_or(|eviction| Pin::new(eviction).poll(context).is_ready()) {
+            self.eviction = None;
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         if self.stall.is_running {
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
