@@ -27,7 +27,8 @@ export async function showBundle(panel, id) {
     report = await call('sb_waitForOutcome', { id, timeoutMs: WAIT_ROUND_MS })
   }
 
-  if (report.status === UNKNOWN) frame(pill('bad', 'unknown'), make('p', 'No bundle with this id has been saved.'))
+  const prospect = report.never ? ', and none ever can be.' : ' so far. One may still be on its way.'
+  if (report.status === UNKNOWN) frame(pill('bad', 'unknown'), make('p', `No bundle with this id has been saved${prospect}`))
   if (report.status === PRUNED) frame(pill('warn', 'pruned'), make('p', 'It is older than the history that is kept.'))
   if (report.status === FAILED) frame(pill('bad', 'failed'), journey(failure(report)))
   if (report.status !== APPLIED) return

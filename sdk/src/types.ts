@@ -46,14 +46,20 @@ export const Status = { unknown: 0, pruned: 1, pending: 100, applied: 200, faile
 
 /** A bundle's status. */
 export type Report = { id: Hex } & (
-  | { status: typeof Status.unknown | typeof Status.pruned }
+  /** It is not saved so far. Unless `never` is set, a send that is still on its way may yet save it. */
+  | { status: typeof Status.unknown; never?: undefined }
+  | { status: typeof Status.unknown; never: true }
+  | { status: typeof Status.pruned }
   | { status: typeof Status.pending; waitingFor: 'slot' | 'votes' | 'hold' | { ledger: string } }
   | ({ status: typeof Status.applied } & Landing)
   | ({ status: typeof Status.failed } & Failure)
 )
 
-/** A status that is not pending. */
-export type Outcome = Exclude<Report, { status: typeof Status.pending }>
+/** A status after which the bundle cannot land. One that is pruned may have landed before. */
+export type Outcome = Exclude<
+  Report,
+  { status: typeof Status.pending } | { status: typeof Status.unknown; never?: undefined }
+>
 
 /** What a bundle would do now: `failure` is null if it would succeed. */
 export type Simulation = { failure: Failure | null; asOf: Record<string, { height: number; sealed: boolean }> }

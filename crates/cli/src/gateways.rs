@@ -50,7 +50,8 @@ impl Format {
 
 fn in_words(Report { id, status }: &Report) -> String {
     match status {
-        Status::Unknown => "was never saved".into(),
+        Status::Unknown => "is not saved so far, but may yet be: do not sign it anew".into(),
+        Status::Never => "was never saved, and never can be".into(),
         Status::Pruned => "is older than the history that is kept".into(),
         Status::Pending(WaitingFor::Slot) => "is pending, and waits for the next slot".into(),
         Status::Pending(WaitingFor::Ledger(ledger)) => format!("is pending, and waits for {ledger}"),

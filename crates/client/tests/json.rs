@@ -14,6 +14,7 @@ fn statuses_have_the_codes_of_eip_5792() {
     let ledger = Name::new("ticketing-0");
     let table = [
         (Status::Unknown, json!({ "id": ID, "status": 0 })),
+        (Status::Never, json!({ "id": ID, "status": 0, "never": true })),
         (Status::Pruned, json!({ "id": ID, "status": 1 })),
         (Status::Pending(WaitingFor::Slot), json!({ "id": ID, "status": 100, "waitingFor": "slot" })),
         (

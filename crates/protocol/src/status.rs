@@ -109,7 +109,7 @@ pub enum WaitingFor {
 /// A bundle's status, as the group that saves it knows it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Status {
-    /// It has not been saved.
+    /// It has not been saved so far. A send that is still on its way may yet save it.
     Unknown,
     /// It is older than the history that is kept, and can never run again.
     Pruned,
@@ -122,6 +122,8 @@ pub enum Status {
     },
     /// It is in no block, and never will be.
     Failed(Failure),
+    /// It has not been saved, and never can be, whatever any clock says later.
+    Never,
 }
 
 impl Status {

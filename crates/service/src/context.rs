@@ -68,6 +68,11 @@ pub trait Leader: Sized {
     /// What the pending bundle `id` waits for.
     fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
 
+    /// Whether `id` may have landed though the group has no trace of it, since its log was overridden.
+    fn may_have_lost(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::Core) -> Pulse;
 

@@ -1,6 +1,9 @@
 //! One spell as a group's leader: saving bundles, telling statuses, cancelling and housekeeping.
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+};
 
 use sb_host::Point;
 use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
@@ -26,6 +29,8 @@ const ANNOUNCE_MS: u64 = 60;
 const SETTLE_MS: u64 = 10;
 /// Housekeeping comes this far into each second, when the slot's own work is done.
 const TIDY_OFFSET_MS: u64 = 650;
+/// The most seconds of expiry that one housekeeping closes.
+const MAX_CLOSED_AT_ONCE: usize = 256;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
@@ -60,6 +65,8 @@ pub(crate) struct Lead<L> {
     tidied_second: u64,
     /// The uptime up to which the log has been told of the running time.
     tidied_ms: u64,
+    /// The seconds of expiry that the next housekeeping is to close.
+    to_close: BTreeSet<u32>,
 }
 
 impl<L: Leader> Lead<L> {
@@ -77,6 +84,7 @@ impl<L: Leader> Lead<L> {
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
+            to_close: BTreeSet::new(),
         }
     }
 
@@ -231,7 +239,7 @@ impl<L: Leader> Lead<L> {
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (_, None | Some(Status::Unknown | Status::Pruned)) => Err(Refusal::Expired),
+                (_, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => Err(Refusal::Expired),
                 (id, Some(status)) => {
                     tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
                     Ok((id, status))
@@ -241,20 +249,31 @@ impl<L: Leader> Lead<L> {
         });
     }
 
-    fn tell_statuses(&self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
+    fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
         let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id)).collect();
         let mut is_own = are_own.iter();
         ids.retain(|_| is_own.next() == Some(&true));
+        self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             Response::Statuses(are_own.into_iter().map(|is_own| is_own.then(|| statuses.next())?).collect())
         });
     }
 
-    fn tell_cancelled(&self, cx: &mut Context<L>, call: Call, id: BundleId) {
+    fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
+        self.close_soon(cx, &[id]);
         self.tell(cx, call, vec![id], false, |statuses| {
             Response::Cancelled(CancelOutcome::Status(statuses[0]))
         });
+    }
+
+    /// An id is told as *never* only once its second of expiry is closed. A busy group's are closed by the
+    /// ids that they had. An idle group closes those that it is asked about, and says so when asked again.
+    fn close_soon(&mut self, cx: &Context<L>, ids: &[BundleId]) {
+        let machine = cx.machine().0;
+        let open = ids.iter().filter(|id| machine.statuses.may_reopen(id)).map(BundleId::expiry_s);
+        let room = MAX_CLOSED_AT_ONCE - self.to_close.len();
+        self.to_close.extend(open.filter(|&second| machine.running.has_run_since(second)).take(room));
     }
 
     /// Answers `call` with what `respond` makes of the statuses of `ids`.
@@ -290,12 +309,14 @@ impl<L: Leader> Lead<L> {
             cx.office.desk.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
+        let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id);
+        let ruled_out: Vec<_> = ids.iter().map(is_ruled_out).collect();
         cx.answer_from_disk(call, move || {
-            ids.iter()
-                .zip(known)
-                .map(|(id, known)| reader.get(id, known))
-                .collect::<Result<_, _>>()
-                .map(respond)
+            let read = |((id, known), is_ruled_out)| match reader.get(id, known) {
+                Ok(Status::Unknown) if is_ruled_out => Ok(Status::Never),
+                status => status,
+            };
+            ids.iter().zip(known).zip(ruled_out).map(read).collect::<Result<_, _>>().map(respond)
         });
     }
 
@@ -350,6 +371,9 @@ impl<L: Leader> Lead<L> {
         if mem::replace(&mut self.tidied_second, second) != second {
             if self.witness.marks != cx.machine().0.marks {
                 cx.propose_any(&Command::Witness(self.witness.marks.clone()));
+            }
+            if !self.to_close.is_empty() {
+                cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));
             }
             let now_ms = cx.host.uptime_ms();
             cx.propose_any(&Command::Tidy(Tidy {

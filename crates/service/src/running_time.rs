@@ -94,6 +94,13 @@ impl RunningTime {
         believed_ms
     }
 
+    /// Whether the believed time has run through this second, or has yet to. A group that is ahead, and
+    /// believes it, has not run through the true present, and so never closes that.
+    pub(crate) fn has_run_since(&self, second: u32) -> bool {
+        let first_ms = |step: &Step| step.since_ms.saturating_add_signed(step.ahead_ms);
+        self.steps.front().is_some_and(|believed| first_ms(believed) <= u64::from(second) * 1000)
+    }
+
     /// Records a step forward, or takes back as much of the earlier steps as the time has gone back.
     fn note_time(&mut self, time_ms: u64) {
         let ahead_ms = time_ms as i64 - self.now_ms as i64;

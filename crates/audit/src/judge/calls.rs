@@ -5,7 +5,11 @@ use std::{fmt::Display, io};
 use sb_protocol::{BundleId, Name, PartStatus, Refusal, Status};
 
 use super::Judge;
-use crate::{Answer, Call, Promise, Seen, findings::Gap, index::Transaction};
+use crate::{
+    Answer, Call, Promise, Seen,
+    findings::Gap,
+    index::{NEVER, Transaction},
+};
 
 impl Judge<'_> {
     pub(super) fn call(&self, call: &Call) -> io::Result<()> {
@@ -67,6 +71,9 @@ impl Judge<'_> {
         match (status, known.outcome) {
             (Status::Unknown, _) if was_final || known.saved_ms < before_ms => {
                 self.wrong(Promise::Saved, id, call, "did not know it, after it was saved");
+            }
+            (Status::Never, _) if known.saved_ms != NEVER || !known.landed_on.is_empty() => {
+                self.wrong(Promise::Saved, id, call, "said that it never can be saved, and it was");
             }
             (Status::Pending(_), _) if was_final => {
                 self.wrong(Promise::ForwardOnly, id, call, "said pending, after its outcome had been seen");

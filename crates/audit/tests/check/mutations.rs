@@ -40,6 +40,7 @@ fn lost_repeated_and_misreported() {
         (Saved, "applied in block 1, but in block 2", |s, _| s.places[0].slot = 2),
         (Saved, "applied in link 102, but in link 103", |s, _| s.alter_header = |header| header.links[0].number += 1),
         (Saved, "did not know it", |s, c| s.see(1550, Seen::Status(c.bundle, Status::Unknown))),
+        (Saved, "never can be saved", |s, c| s.see(1, Seen::Status(c.bundle, Status::Never))),
         (Saved, "keeps everything", |s, c| s.see(9000, Seen::Status(c.single, Status::Pruned))),
         (Once, "again", |s, c| s.place(c.single, 8, None)),
         (Once, "link 111 of builder-0 again", |s, _| s.alter_header = |header| header.links[0].number = header.links[0].number.min(111)),

@@ -130,7 +130,8 @@ methods! {
         ids: Vec<BundleId>,
     } -> Vec<Item<Report>>;
 
-    /// Returns a bundle's status once it is no longer pending, or else when the time is up.
+    /// Returns a bundle's status once it is no longer pending, or else when the time is up. One that is not
+    /// saved is 0 at once: unless `never` is set, ask again.
     "sb_waitForOutcome": WaitForOutcome {
         /// The bundle.
         id: BundleId,
@@ -323,7 +324,8 @@ methods! {
 
 subscriptions! {
     /// Sends the status of each watched bundle once it is no longer pending, many to a notification.
-    /// An id that was never saved comes back as unknown. `sb_sendBundles` and `sb_watchOutcomes` add ids.
+    /// An id that is not saved comes back as 0, and is no longer watched: unless `never` is set, watch it again.
+    /// `sb_sendBundles` and `sb_watchOutcomes` add ids.
     "sb_subscribeOutcomes", "sb_outcomes", "sb_unsubscribeOutcomes": SubscribeOutcomes {
         /// The bundles to watch from the start.
         #[serde(default)]

@@ -28,8 +28,13 @@ struct ReportJson {
     /// The bundle.
     id: BundleId,
     /// As in EIP-5792: 100 pending, 200 applied on all its ledgers, 400 failed with no effect on any.
-    /// Outside its ranges, so that neither passes for a failure: 0 never saved, 1 pruned.
+    /// Outside its ranges, so that neither passes for a failure: 0 not saved so far, and 1 pruned,
+    /// which may have been any of them.
     status: u16,
+    /// For 0: present, and true, once it never can be saved. Without it, a send that is still on its way may
+    /// yet save it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    never: Option<bool>,
     /// For 100: what it waits for.
     #[serde(skip_serializing_if = "Option::is_none")]
     waiting_for: Option<WaitingFor>,
@@ -55,6 +60,7 @@ impl From<Report> for ReportJson {
         let bare = |status| Self { id, status, ..Self::default() };
         match status {
             Status::Unknown => bare(UNKNOWN),
+            Status::Never => Self { never: Some(true), ..bare(UNKNOWN) },
             Status::Pruned => bare(PRUNED),
             Status::Pending(what) => Self { waiting_for: Some(what), ..bare(PENDING) },
             Status::Applied { at } if id.single_on().is_some() => Self { height: Some(at), ..bare(APPLIED) },
@@ -72,6 +78,7 @@ impl TryFrom<ReportJson> for Report {
     fn try_from(json: ReportJson) -> Result<Self, Self::Error> {
         let ReportJson { id, step, ledger, .. } = json;
         let status = match json.status {
+            UNKNOWN if json.never == Some(true) => Some(Status::Never),
             UNKNOWN => Some(Status::Unknown),
             PRUNED => Some(Status::Pruned),
             PENDING => json.waiting_for.map(Status::Pending),

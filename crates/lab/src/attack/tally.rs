@@ -74,7 +74,7 @@ impl Tally {
                     Status::Failed(failure) => {
                         *figures.failures.entry(failure.reason.name()).or_default() += 1
                     }
-                    Status::Pending(_) | Status::Unknown | Status::Pruned => {}
+                    Status::Pending(_) | Status::Unknown | Status::Never | Status::Pruned => {}
                 }
             }
         }

@@ -97,11 +97,15 @@ impl Flight {
         match (status, self.phase) {
             (Status::Applied { .. }, _) => Next::End(Fate::Applied),
             (Status::Failed(failure), _) => Next::End(Fate::Failed(failure.reason)),
-            (Status::Unknown | Status::Pruned, Phase::Inquiring(fate)) if self.attempts_open == 0 => {
+            (Status::Unknown | Status::Never | Status::Pruned, Phase::Inquiring(fate))
+                if self.attempts_open == 0 =>
+            {
                 Next::End(fate)
             }
             // If it was saved, this is a broken promise, which the check will find in the record.
-            (Status::Unknown | Status::Pruned, Phase::Inquiring(_) | Phase::Saved) => Next::TryAgain,
+            (Status::Unknown | Status::Never | Status::Pruned, Phase::Inquiring(_) | Phase::Saved) => {
+                Next::TryAgain
+            }
             (Status::Pending(_), _) | (_, Phase::Sending) => Next::Wait,
         }
     }

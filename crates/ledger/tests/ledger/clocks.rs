@@ -138,3 +138,50 @@ fn a_ledger_that_was_off_for_a_week_serves_at_once_and_prunes_in_the_end() {
     assert_eq!(net.status(&left_pending), Status::Pruned);
     assert_eq!(net.block(CASH, 5), Err(Trouble::Pruned));
 }
+
+#[test]
+fn a_single_that_was_called_never_saved_stays_out_when_the_time_steps_back() {
+    let mut net = Net::start();
+    let single = payment(&mut net, 0);
+    net.wait_ms(19_000);
+    assert_eq!(net.status(&single), Status::Unknown, "it can still be saved");
+    net.wait_ms(8000);
+    assert_eq!(net.status(&single), Status::Unknown, "a step back would still let it in");
+    net.wait_ms(1100);
+    assert_eq!(net.status(&single), Status::Never);
+
+    let unasked = net.sign_for(BUILDER.group, 5, &ALICE, pay(&ALICE, 1));
+    net.wait_ms(15_000);
+    boot_with_clock_moved(&mut net, -40_000);
+    net.wait_ms(3000);
+    assert_eq!((net.save(&single), net.status(&single)), (Err(Refusal::Expired), Status::Never));
+    lands_at_the_next_cut(&mut net, &unasked);
+}
+
+#[test]
+fn a_ledger_that_is_ahead_does_not_say_never_of_a_single_that_is_still_alive() {
+    let mut net = Net::start();
+    net.wait_ms(2000);
+    let single = net.sign_for(BUILDER.group, 55, &ALICE, pay(&ALICE, 1));
+    boot_with_clock_moved(&mut net, HOUR_MS);
+    for _ in 0..10 {
+        net.wait_ms(1000);
+        assert_eq!((net.save(&single), net.status(&single)), (Err(Refusal::Expired), Status::Unknown));
+    }
+    net.node(CASH).move_clock(-HOUR_MS);
+    net.wait_ms(28_000);
+    lands_at_the_next_cut(&mut net, &single);
+}
+
+/// A ledger that was founded on wrong clocks believes them, and to it the true present is long past.
+#[test]
+fn a_question_does_not_close_a_second_that_the_ledger_has_not_run_through() {
+    let mut net = Net::start();
+    net.wait_ms(2000);
+    let mut single = payment(&mut net, 0);
+    single.id.0[..4].copy_from_slice(&(net.slot() as u32 - 3000).to_be_bytes());
+    for _ in 0..3 {
+        assert_eq!(net.status(&single), Status::Unknown);
+        net.wait_ms(1000);
+    }
+}
