@@ -83,7 +83,7 @@ impl Flight {
                 Next::End(Fate::Refused)
             }
             (Answer::Refused(_), _) => {
-                self.phase = Phase::Inquiring(Fate::Refused);
+                (self.phase, self.asks) = (Phase::Inquiring(Fate::Refused), 1);
                 Next::TryAgain
             }
             (Answer::Unknown, _) => {
@@ -93,13 +93,21 @@ impl Flight {
         }
     }
 
+    /// Takes a gateway's word that an attempt reached no leader, and so saved nothing.
+    pub(super) fn found_unavailable(&mut self, gateway: usize, now_us: u64) -> Next {
+        let was_unsure = self.unsure;
+        let next = self.answered(gateway, &Answer::Unknown, now_us);
+        self.unsure = was_unsure;
+        next
+    }
+
     pub(super) fn reported(&self, status: Status) -> Next {
         match (status, self.phase) {
             (Status::Applied { .. }, _) => Next::End(Fate::Applied),
             (Status::Failed(failure), _) => Next::End(Fate::Failed(failure.reason)),
-            (Status::Unknown | Status::Never | Status::Pruned, Phase::Inquiring(fate))
-                if self.attempts_open == 0 =>
-            {
+            (Status::Never | Status::Pruned, Phase::Inquiring(fate)) => Next::End(fate),
+            // Otherwise an attempt that a gateway gave up on may still be on its way. A flawed one cannot land.
+            (Status::Unknown, Phase::Inquiring(fate)) if self.is_surely_unsaved() || self.is_flawed => {
                 Next::End(fate)
             }
             // If it was saved, this is a broken promise, which the check will find in the record.

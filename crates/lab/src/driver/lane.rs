@@ -231,7 +231,7 @@ impl Lane {
         let gateway = self.usable_from(self.flights[&id].gateway + 1, &id);
         let flight = self.flights.get_mut(&id).expect("it was just seen");
         if flight.phase == Phase::Sending && id.is_expired_at(now_us / 1000) {
-            flight.phase = Phase::Inquiring(Fate::Unanswered);
+            (flight.phase, flight.asks) = (Phase::Inquiring(Fate::Unanswered), 0);
         }
         match gateway.map(|gateway| &mut self.lines[gateway]) {
             Some(line) if flight.phase == Phase::Sending => {
@@ -297,13 +297,18 @@ impl Lane {
         };
         let mut items = items.into_iter();
         for &id in &call.ids {
-            let answer = match items.next() {
+            let item = items.next();
+            let is_unavailable = matches!(item, Some(Item(Err(ApiError::Unavailable))));
+            let answer = match item {
                 Some(Item(Ok(given))) => Answer::acknowledged(id, given),
                 Some(Item(Err(ApiError::Refused(refusal)))) => Answer::Refused(refusal),
                 _ => Answer::Unknown,
             };
             if let Some(flight) = self.flights.get_mut(&id) {
-                let next = flight.answered(call.gateway, &answer, at_us);
+                let next = match is_unavailable {
+                    true => flight.found_unavailable(call.gateway, at_us),
+                    false => flight.answered(call.gateway, &answer, at_us),
+                };
                 self.follow(id, next, at_us);
             }
             self.recorder.call(call.gateway, call.asked_us..at_us, Seen::Attempt(id, answer));

@@ -14,6 +14,8 @@ const LONGEST_TICK_US: u64 = 6_000;
 /// The pause before a second attempt. It doubles with each further one.
 const FIRST_RETRY_US: u64 = 25_000;
 const LONGEST_RETRY_US: u64 = 400_000;
+/// An inquiry can last until the expiry, so its pauses grow further.
+const LONGEST_INQUIRY_PAUSE_US: u64 = 3_200_000;
 /// An acknowledgement is overdue after this long, and an outcome after this long and a slot.
 const OVERDUE_US: u64 = 500_000;
 const MAX_PATIENCE_DOUBLINGS: u32 = 3;
@@ -83,8 +85,11 @@ pub(super) fn until_tick_us(network: &Network, now_us: u64) -> u64 {
 
 /// When to try again after an answer that settled nothing. The time that the answer took counts.
 pub(super) fn retry_at_us(flight: &Flight) -> u64 {
-    flight.asked_us
-        + FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1)).min(LONGEST_RETRY_US)
+    let longest_us = match flight.phase {
+        Phase::Inquiring(_) => LONGEST_INQUIRY_PAUSE_US,
+        Phase::Sending | Phase::Saved => LONGEST_RETRY_US,
+    };
+    flight.asked_us + FIRST_RETRY_US.saturating_mul(2u64.saturating_pow(flight.asks - 1)).min(longest_us)
 }
 
 /// When the gateway that was last asked has taken too long.

@@ -1,0 +1,12 @@
+# The driver called a bundle refused that then landed
+
+**How it showed.** In one run of three of `builder-outage.toml`: "lost: it was saved, and never seen to be final", of a bundle that was in both its chains.
+
+**Cause.** One attempt got no answer and the next was refused. The driver read status 0 and ended the bundle as refused, while the first attempt still waited in the leader's queue of checks.
+
+**Fix.** After an attempt whose outcome is unknown, the driver asks until the status is final or [*never*](bug-17-not-yet-and-never.md), with pauses that grow to 3.2 s.
+An attempt that ended as *unavailable* saved nothing, and no longer counts as unknown.
+
+**Tests.** `cargo test -p sb-lab --lib flight`. The last line of `a_refusal_counts_only_once_…` asserted the wrong behaviour, and now demands *never*.
+
+**Cost.** A run with such a bundle near its end drains for up to a lifetime longer, within the same 120 s. One that is saved late may be seen up to 3.2 s after that.
