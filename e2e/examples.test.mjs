@@ -2,7 +2,10 @@
 
 import assert from 'node:assert/strict'
 import { execFile } from 'node:child_process'
+import { once } from 'node:events'
 import { readFileSync } from 'node:fs'
+import { createServer } from 'node:http'
+import { text } from 'node:stream/consumers'
 import { after, test } from 'node:test'
 import { promisify } from 'node:util'
 import { Status, connect } from '@superbuilder/sdk'
@@ -30,6 +33,25 @@ for (const [number, [tool, program, file]] of examples.entries()) {
     const money = await client.call('sb_getBalance', { ledger: 'payments-0', account })
     const tickets = await client.call('sb_getTickets', { ledger: 'ticketing-0', event: 'cup-final', account })
     assert.deepEqual([money.value, tickets.value], [1_000_000 - 120, 1])
+  })
+
+  test(`after a lost answer, the example for ${tool} gives the bundle to send again, which buys once`, async (t) => {
+    const deaf = createServer(async (request, response) => {
+      const [body, headers] = [await text(request), { 'content-type': 'application/json' }]
+      const answer = await (await fetch(network.gateways[0], { method: 'POST', headers, body })).text()
+      body.includes('sb_sendBundle') ? response.destroy() : response.writeHead(200, headers).end(answer)
+    })
+    await once(deaf.listen(0, '127.0.0.1'), 'listening')
+    t.after(() => deaf.close())
+    const env = { ...process.env, KEY: network.keys[number], GATEWAY: `http://127.0.0.1:${deaf.address().port}` }
+    const place = { ledger: 'ticketing-0', event: 'cup-final', account: privateKeyToAddress(env.KEY) }
+    const tickets = async () => (await client.call('sb_getTickets', place)).value
+    const before = await tickets()
+
+    const { stderr } = await run(program, [file], { cwd: ROOT, env }).catch((it) => it)
+    assert.match(stderr, /running this again would buy twice/)
+    assert.equal((await client.sendAndWait(JSON.parse(stderr.trim().split('\n').at(-1)))).status, Status.applied)
+    assert.equal(await tickets(), before + 1)
   })
 }
 

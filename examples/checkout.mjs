@@ -2,7 +2,7 @@
 import { createClient, http, toHex, zeroAddress } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
-const { request } = createClient({ transport: http(process.env.GATEWAY ?? 'http://127.0.0.1:8545') })
+const { request } = createClient({ transport: http(process.env.GATEWAY ?? 'http://127.0.0.1:8545', { timeout: 40_000 }) })
 const call = (method, ...params) => request({ method, params })
 const buyer = privateKeyToAccount(process.env.KEY)
 
@@ -20,5 +20,12 @@ const bundle = {
 }
 
 const signature = await buyer.signTypedData({ ...typedData, primaryType: 'Bundle', message: bundle })
-const id = await call('sb_sendBundle', { bundle, signatures: [signature] }) // saved: it cannot be lost
-console.log(await call('sb_waitForOutcome', id)) // status 200: on both ledgers; 400: on neither
+const signed = { bundle, signatures: [signature] }
+try {
+  const id = await call('sb_sendBundle', signed) // saved: it cannot be lost
+  console.log(await call('sb_waitForOutcome', id)) // status 200: on both ledgers; 400: on neither; 100: ask again
+} catch (error) {
+  console.error(`${error.details}\nIt may still land, and running this again would buy twice. Give sb_sendBundle this instead:`)
+  console.error(JSON.stringify(signed))
+  process.exitCode = 1
+}

@@ -7,7 +7,8 @@ def call(method, *params):
     body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).encode()
     url = os.getenv("GATEWAY", "http://127.0.0.1:8545")
     answer = json.load(urlopen(Request(url, body, {"content-type": "application/json"})))
-    return answer.get("result") or exit(answer["error"]["message"])
+    if "error" in answer: raise RuntimeError(answer["error"])
+    return answer["result"]
 
 buyer, info = Account.from_key(os.environ["KEY"]), call("sb_getNetwork")
 event = call("sb_getEvent", "ticketing-0", "cup-final")["value"]
@@ -22,7 +23,12 @@ bundle = {
     "salt": "0x" + os.urandom(8).hex(),
 }
 
+# eth-account takes only the types that a bundle uses.
 types = {name: info["typedData"]["types"][name] for name in ("Bundle", "Step")}
 signature = buyer.sign_typed_data(info["typedData"]["domain"], types, bundle).signature.to_0x_hex()
-id = call("sb_sendBundle", {"bundle": bundle, "signatures": [signature]})  # saved: it cannot be lost
-print(call("sb_waitForOutcome", id))  # status 200: on both ledgers; 400: on neither
+signed = {"bundle": bundle, "signatures": [signature]}
+try:
+    id = call("sb_sendBundle", signed)  # saved: it cannot be lost
+    print(call("sb_waitForOutcome", id))  # status 200: on both ledgers; 400: on neither; 100: ask again
+except Exception as error:
+    exit(f"{error}\nIt may still land, and running this again would buy twice. Give sb_sendBundle this instead:\n{json.dumps(signed)}")

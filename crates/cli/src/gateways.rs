@@ -7,6 +7,9 @@ use sb_client::{Client, Report};
 use sb_protocol::{Failure, Status, WaitingFor};
 use serde::Serialize;
 
+/// The exit status when a bundle may have landed, or yet may. A script must not take that for a failure.
+pub(crate) const NOT_KNOWN: u8 = 3;
+
 /// Says where a network's public API is.
 #[derive(clap::Args)]
 pub(crate) struct Gateways {
@@ -40,11 +43,14 @@ impl Format {
         Ok(())
     }
 
-    /// The exit status is 0 for a bundle that is applied or pending, and 1 for any other.
+    /// The exit status is 0 for a bundle that is applied or pending, and 1 for one that surely never lands.
     pub(crate) fn print_report(self, report: &Report) -> Result<ExitCode> {
         self.print(report, format!("{} {}", report.id, in_words(report)))?;
-        let is_well = matches!(report.status, Status::Applied { .. } | Status::Pending(_));
-        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(match report.status {
+            Status::Applied { .. } | Status::Pending(_) => ExitCode::SUCCESS,
+            Status::Failed(_) | Status::Never => ExitCode::FAILURE,
+            Status::Unknown | Status::Pruned => NOT_KNOWN.into(),
+        })
     }
 }
 
@@ -52,7 +58,7 @@ fn in_words(Report { id, status }: &Report) -> String {
     match status {
         Status::Unknown => "is not saved so far, but may yet be: do not sign it anew".into(),
         Status::Never => "was never saved, and never can be".into(),
-        Status::Pruned => "is older than the history that is kept".into(),
+        Status::Pruned => "is older than the history that is kept, and may have been applied".into(),
         Status::Pending(WaitingFor::Slot) => "is pending, and waits for the next slot".into(),
         Status::Pending(WaitingFor::Ledger(ledger)) => format!("is pending, and waits for {ledger}"),
         Status::Pending(WaitingFor::Votes) => "is pending, and waits for its ledgers' votes".into(),

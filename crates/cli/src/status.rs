@@ -10,7 +10,7 @@ use sb_node::admin::{AdminError, Health, NodeStatus};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::gateways::{Format, Gateways};
+use crate::gateways::{Format, Gateways, NOT_KNOWN};
 use crate::up::DEFAULT_DIRECTORY;
 
 /// Names a network, and gives the right to administer it.
@@ -45,7 +45,13 @@ type Statuses = BTreeMap<NodeId, Result<NodeStatus, AdminError>>;
 /// The exit status is 1 if anything is amiss.
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(id) = arguments.id {
-        return arguments.format.print_report(&arguments.gateways.client().call(GetStatus { id }).await?);
+        return match arguments.gateways.client().call(GetStatus { id }).await {
+            Ok(report) => arguments.format.print_report(&report),
+            Err(error) => {
+                eprintln!("error: the status of {id} is not known: {error}");
+                Ok(NOT_KNOWN.into())
+            }
+        };
     }
     let operator = arguments.operator.open()?;
     let file = NetworkFile::load(&operator.network_file())?;

@@ -12,9 +12,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub enum ApiError {
     #[error("{0}")]
     Refused(#[from] Refusal),
-    #[error("it may or may not have been saved: send it again, which is safe")]
+    #[error(
+        "it may or may not have been saved: send the same signed bundle again, and do not sign a new one"
+    )]
     OutcomeUnknown,
-    #[error("no leader could be reached in time, and nothing was changed: try again")]
+    #[error("no leader could be reached in time, and this call changed nothing: make the same call again")]
     Unavailable,
     #[error("in doubt: an undecided bundle touches this, so ask again shortly")]
     InDoubt,
