@@ -28,7 +28,8 @@ class Connection:
     async def subscribe(self, ledger):
         self.outcomes = (await self.call("sb_subscribeOutcomes")).get("result")
         if ledger:
-            await self.call("sb_subscribeBlocks", ledger=ledger)
+            self.followed = {"ledger": ledger}
+            await self.call("sb_subscribeBlocks", **self.followed)
 
     async def listen(self):
         opened = time.time()
@@ -40,6 +41,10 @@ class Connection:
                 self.record(message["method"], {"subscription": message["params"]["subscription"]}, opened, message["params"])
                 if message["method"] == "sb_outcomes" and "error" in message["params"]:
                     self.outcomes, self.renewal = None, asyncio.create_task(self.subscribe(None))
+                if message["method"] == "sb_block" and "result" in message["params"]:
+                    self.followed["fromHeight"] = message["params"]["result"]["seal"]["header"]["height"] + 1
+                elif message["method"] == "sb_block" and message["params"]["error"]["code"] == 2002:
+                    self.resumption = asyncio.create_task(self.call("sb_subscribeBlocks", **self.followed))
             elif answer := self.answers.get(message["id"]):
                 answer.put_nowait(message)
         for answer in self.answers.values():

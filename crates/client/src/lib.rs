@@ -21,6 +21,6 @@ mod backoff;
 mod client;
 mod connection;
 
-pub use api::{ApiError, Item, Method, Report, Submission};
+pub use api::{ApiError, Item, Method, Notice, Report, Submission};
 pub use client::Client;
 pub use connection::{CallError, Connection, Stream};

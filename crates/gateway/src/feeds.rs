@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sb_client::{ApiError, Report, api::MAX_ITEMS};
+use sb_client::{ApiError, Notice, Report, api::MAX_ITEMS};
 
 use crate::{FeedId, Origin, Output};
 
@@ -23,7 +23,7 @@ pub(crate) struct Feeds {
 #[derive(Default)]
 struct Feed {
     watched: usize,
-    unsent: Vec<Report>,
+    unsent: Vec<Notice>,
 }
 
 impl Feeds {
@@ -74,19 +74,23 @@ impl Feeds {
     }
 
     pub(crate) fn tell(&mut self, id: FeedId, report: Report) {
+        self.notify(id, Notice::Report(report));
+    }
+
+    pub(crate) fn notify(&mut self, id: FeedId, notice: Notice) {
         let Some(feed) = self.open.get_mut(&id) else { return };
         if feed.unsent.is_empty() {
             self.stirred.push(id);
         }
-        feed.watched -= 1;
-        feed.unsent.push(report);
+        feed.watched -= usize::from(matches!(notice, Notice::Report(_)));
+        feed.unsent.push(notice);
     }
 
     pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
         for id in self.stirred.drain(..) {
             let Some(feed) = self.open.get_mut(&id) else { continue };
             let unsent = std::mem::take(&mut feed.unsent);
-            outputs.extend(unsent.chunks(MAX_ITEMS).map(|reports| Output::Outcomes(id, reports.to_vec())));
+            outputs.extend(unsent.chunks(MAX_ITEMS).map(|notices| Output::Outcomes(id, notices.to_vec())));
         }
     }
 

@@ -41,7 +41,7 @@ mod watches;
 use std::net::{IpAddr, Ipv6Addr};
 
 pub use gateway::{Gateway, GatewayConfig};
-use sb_client::{ApiError, Report, api::Reply};
+use sb_client::{ApiError, Notice, api::Reply};
 pub use status::{Counts, GatewayStatus};
 
 /// Clients choose the keys, so each gateway draws its own seed. The order follows from that seed.
@@ -88,5 +88,5 @@ pub enum Output {
     /// The answer to a call.
     Answer(CallId, Result<Reply, ApiError>),
     /// Watched bundles that are no longer pending.
-    Outcomes(FeedId, Vec<Report>),
+    Outcomes(FeedId, Vec<Notice>),
 }

@@ -5,6 +5,10 @@ use sb_protocol::{BundleId, Hash, NodeId, Status};
 
 use crate::network::*;
 
+fn reports(notices: Vec<sb_client::Notice>) -> impl Iterator<Item = Report> {
+    notices.into_iter().filter_map(sb_client::Notice::report)
+}
+
 #[tokio::test]
 async fn outcomes_stream_back_across_the_death_of_every_leader() {
     let running = Running::start(3).await;
@@ -25,7 +29,7 @@ async fn outcomes_stream_back_across_the_death_of_every_leader() {
     ids.sort();
     let mut told = BTreeMap::new();
     while told.len() < ids.len() {
-        for Report { id, status } in at_last(outcomes.next()).await.unwrap() {
+        for Report { id, status } in reports(at_last(outcomes.next()).await.unwrap()) {
             assert!(matches!(status, Status::Applied { .. }) && told.insert(id, status).is_none());
         }
     }
@@ -36,10 +40,7 @@ async fn outcomes_stream_back_across_the_death_of_every_leader() {
     told.insert(never_sent, Status::Unknown);
     let mut again = running.connect(1).await.subscribe(&SubscribeOutcomes { ids }).await.unwrap();
     while !told.is_empty() {
-        at_last(again.next())
-            .await
-            .unwrap()
-            .iter()
+        reports(at_last(again.next()).await.unwrap())
             .for_each(|it| assert_eq!(told.remove(&it.id), Some(it.status)));
     }
 }

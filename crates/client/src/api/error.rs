@@ -1,9 +1,11 @@
 //! Typed errors with stable codes.
 
 use jsonrpsee::types::{ErrorCode, ErrorObject, ErrorObjectOwned, error::TOO_MANY_SUBSCRIPTIONS_CODE};
-use sb_protocol::{Name, Refusal};
+use sb_protocol::{BundleId, Name, Refusal};
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Report;
 
 /// Why a call, or one item of it, has no result. This is the `data` of the JSON-RPC error.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
@@ -136,15 +138,53 @@ struct ErrorJson {
     data: ApiError,
 }
 
+impl From<ApiError> for ErrorJson {
+    fn from(error: ApiError) -> Self {
+        Self { code: error.code(), message: error.to_string(), data: error }
+    }
+}
+
+/// What an outcome subscription says of one bundle.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+#[schemars(inline)]
+pub enum Notice {
+    /// It is not pending, and is no longer watched.
+    Report(Report),
+    /// This gateway cannot tell for now, though another may. It is still watched.
+    Untold {
+        /// The bundle.
+        id: BundleId,
+        /// What `sb_getStatus` would answer.
+        #[serde(serialize_with = "write_error", deserialize_with = "read_error")]
+        #[schemars(with = "ErrorJson")]
+        error: ApiError,
+    },
+}
+
+impl Notice {
+    /// The status, if it gives one.
+    pub fn report(self) -> Option<Report> {
+        match self {
+            Self::Report(report) => Some(report),
+            Self::Untold { .. } => None,
+        }
+    }
+}
+
+fn write_error<S: Serializer>(error: &ApiError, serializer: S) -> Result<S::Ok, S::Error> {
+    ErrorJson::from(error.clone()).serialize(serializer)
+}
+
+fn read_error<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ApiError, D::Error> {
+    ErrorJson::deserialize(deserializer).map(|error| error.data)
+}
+
 impl<T: Serialize> Serialize for Item<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
             Ok(result) => ItemJson::Result(result),
-            Err(error) => ItemJson::Error(ErrorJson {
-                code: error.code(),
-                message: error.to_string(),
-                data: error.clone(),
-            }),
+            Err(error) => ItemJson::Error(error.clone().into()),
         }
         .serialize(serializer)
     }

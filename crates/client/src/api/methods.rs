@@ -325,13 +325,14 @@ methods! {
 subscriptions! {
     /// Sends the status of each watched bundle once it is no longer pending, many to a notification.
     /// An id that is not saved comes back as 0, and is no longer watched: unless `never` is set, watch it again.
+    /// One that this gateway has been unable to tell for 2 s comes back with an `error`, and stays watched.
     /// `sb_sendBundles` and `sb_watchOutcomes` add ids.
     "sb_subscribeOutcomes", "sb_outcomes", "sb_unsubscribeOutcomes": SubscribeOutcomes {
         /// The bundles to watch from the start.
         #[serde(default)]
         #[serde(deserialize_with = "bounded::items")]
         ids: Vec<BundleId>,
-    } -> Vec<Report>;
+    } -> Vec<super::Notice>;
 
     /// Sends a ledger's blocks in order and with no gap, each once it is settled.
     "sb_subscribeBlocks", "sb_block", "sb_unsubscribeBlocks": SubscribeBlocks {

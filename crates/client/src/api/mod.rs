@@ -9,7 +9,7 @@ mod report;
 mod types;
 
 pub use bounded::complaint;
-pub use error::{ApiError, Item};
+pub use error::{ApiError, Item, Notice};
 pub use methods::*;
 pub use openrpc::openrpc;
 pub use reference::reference;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use sb_client::{
-    ApiError, Item, Method, Report,
+    ApiError, Item, Method, Notice, Report,
     api::{Reply, SendBundles},
 };
 use sb_execution::Rulebook;
@@ -138,6 +138,8 @@ pub(crate) struct Stage {
     calls: u64,
     answers: BTreeMap<CallId, Result<Reply, ApiError>>,
     told: Vec<(FeedId, Report)>,
+    /// What subscriptions have heard that the gateway cannot tell.
+    pub(crate) untold: Vec<(FeedId, BundleId, ApiError)>,
     /// Which replicas have been polled, and for what.
     pub(crate) polled: Vec<(NodeId, Vec<BundleId>)>,
 }
@@ -161,7 +163,7 @@ impl Stage {
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
         let mut world = World::default();
         let gateway = Gateway::new(config, &mut world);
-        let (answers, told, polled) = Default::default();
+        let (answers, told, untold, polled) = Default::default();
         let mut stage = Self {
             gateway,
             origin: client(1, 1),
@@ -171,6 +173,7 @@ impl Stage {
             calls: 0,
             answers,
             told,
+            untold,
             polled,
         };
         stage.pass(100);
@@ -344,7 +347,10 @@ impl Stage {
         for output in self.gateway.take_outputs() {
             match output {
                 Output::Answer(call, answer) => assert!(self.answers.insert(call, answer).is_none()),
-                Output::Outcomes(feed, reports) => self.told.extend(reports.into_iter().map(|it| (feed, it))),
+                Output::Outcomes(feed, notices) => notices.into_iter().for_each(|notice| match notice {
+                    Notice::Report(report) => self.told.push((feed, report)),
+                    Notice::Untold { id, error } => self.untold.push((feed, id, error)),
+                }),
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use sb_client::{
-    CallError, Connection, Item, Report, Submission,
+    CallError, Connection, Item, Notice, Report, Submission,
     api::{MAX_ITEMS, SendBundles, WatchOutcomes},
 };
 use sb_protocol::{BundleId, SignedBundle};
@@ -134,7 +134,9 @@ async fn listen(url: &str, gateway: usize, inbox: &Inbox) -> Option<()> {
     let asked_us = now_us();
     let mut outcomes = connection.outcomes().await.ok()?;
     inbox.send((gateway, News::Connected(Socket { connection, subscription: outcomes.id() }))).await.ok()?;
-    while let Some(reports) = outcomes.next().await {
+    while let Some(notices) = outcomes.next().await {
+        // The driver learns of a gateway's lost groups from its health.
+        let reports = notices.into_iter().filter_map(Notice::report).collect();
         inbox.send((gateway, News::Outcomes { reports, span_us: asked_us..now_us() })).await.ok()?;
     }
     inbox.send((gateway, News::Disconnected)).await.ok()

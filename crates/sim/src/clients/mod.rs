@@ -110,8 +110,9 @@ impl Clients {
                     let call = self.open.remove(&call).expect("a gateway answers a call once");
                     self.answered(world, call, answer);
                 }
-                News::Output(Output::Outcomes(_, reports)) => {
-                    reports.into_iter().for_each(|report| self.notified(world, gateway, report));
+                News::Output(Output::Outcomes(_, notices)) => {
+                    let reports = notices.into_iter().filter_map(sb_client::Notice::report);
+                    reports.for_each(|report| self.notified(world, gateway, report));
                 }
                 News::HungUp => self.hung_up(world, gateway),
             }

@@ -1,0 +1,15 @@
+# Subscribers waited in silence, and clients stopped at a stale gateway
+
+## Subscribers
+
+**How it showed.** A gateway had lost a bundle's home, or had missed its builder group. The bundle was applied, and the subscriber heard nothing. Nor did a subscriber to blocks.
+
+**Cause.** Only outcome subscriptions were ever ended, and only when every group was lost.
+
+**Fix.** After 2 s an outcome subscriber gets `{id, error}` for each id that its gateway cannot tell. The id stays watched, so a client that ignores this still hears the outcome
+when the group is back. Ending the subscription was rejected: one ledger that is down would end everyone's. A subscription to blocks or headers is for one ledger, so it does end:
+at once if the gateway hears no leader, and after 10 s if it cannot read the next block.
+
+**Tests.** `a_subscriber_is_told_…` in `gateway/tests/stuck_watches.rs`, and "is told when" in `e2e/edge/outcomes.test.mjs`.
+
+**Cost.** `sb_outcomes` has a second kind of item, with no `status`. A subscriber to blocks must subscribe again after its ledger has been down for 10 s.
