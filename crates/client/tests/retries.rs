@@ -99,3 +99,15 @@ async fn it_does_not_pause_between_gateways_that_are_cut_off() {
     urls.push(gateway(vec![Ok(ID)]).await);
     assert_eq!(send(&Client::new(urls)).await, Ok(ID));
 }
+
+#[tokio::test]
+async fn it_gets_past_a_gateway_that_missed_a_ledger_and_asks_each_only_once() {
+    let unknown = Refusal::UnknownLedger { step: 1, ledger: Name::new("payments-9") };
+    for error in [unknown.into(), ApiError::InvalidRequest("this gateway knows no such ledger".into())] {
+        let stale = || gateway(vec![Err(error.clone())]);
+        let busy = gateway(vec![Err(OVERLOADED), Ok(ID)]).await;
+        assert_eq!(send(&Client::new([stale().await, busy])).await, Ok(ID));
+        let urls = [dead_gateway().await, stale().await, stale().await];
+        assert_eq!(send(&Client::new(urls)).await, Err(error));
+    }
+}

@@ -83,6 +83,11 @@ impl ApiError {
         refusals.into_iter().map(Self::Refused).chain(others).collect()
     }
 
+    /// Whether it is what a gateway says of a ledger that it has missed, so that another may do better.
+    pub fn may_be_stale(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::UnknownLedger { .. }) | Self::InvalidRequest(_))
+    }
+
     /// Whether the same call may well succeed a moment later, or through another gateway.
     pub fn is_transient(&self) -> bool {
         matches!(
