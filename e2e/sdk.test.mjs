@@ -98,6 +98,12 @@ test("an outcome gives a single's height or a bundle's link, and either leads to
   }
 })
 
+test('a client whose patience has no end does not give up at once', async () => {
+  const patient = await connect(network.gateways[1], { patienceMs: Infinity })
+  const { status } = await patient.sendAndWait(await client.sign(client.build([pay(bob, alice.address, 1)]), bob))
+  assert.equal(status, Status.applied)
+})
+
 test('a bundle lives for 60 s unless told otherwise', (t) => {
   t.mock.method(Date, 'now', () => 1_000_000)
   assert.equal(client.build(checkout(alice)).expiresAt, 1060)

@@ -3,14 +3,17 @@
 //! A batch keeps its answers until it has them all. Nothing is written meanwhile, so a full socket
 //! cannot slow it down, as it does single calls.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use jsonrpsee::{
     BatchResponseBuilder, MethodResponse,
     core::middleware::{Batch, BatchEntry, Notification, Request, RpcServiceT},
     types::Id,
 };
-use sb_client::api::MAX_REQUEST_BYTES;
+use sb_client::{ApiError, api::MAX_REQUEST_BYTES};
 
 use super::session::Session;
 
@@ -19,6 +22,9 @@ use super::session::Session;
 pub(super) struct BoundedBatches<S> {
     pub(super) service: S,
     pub(super) session: Arc<Session>,
+    /// For how long a batch goes on starting its calls. A client of plain HTTP says nothing while it waits,
+    /// and would be cut off as silent before it had any answer.
+    pub(super) start_within: Duration,
 }
 
 impl<S> RpcServiceT for BoundedBatches<S>
@@ -34,7 +40,7 @@ where
     }
 
     fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        let Self { service, session } = self.clone();
+        let (Self { service, session, start_within }, came_at) = (self.clone(), Instant::now());
         async move {
             let _charge = match session.admit() {
                 Ok(charge) => charge,
@@ -45,6 +51,16 @@ where
             let mut has_notification = false;
             for entry in batch {
                 let answer = match entry {
+                    // It would send its answer itself, before the batch did so again.
+                    Ok(BatchEntry::Call(request)) if request.method_name().starts_with("sb_subscribe") => {
+                        let error = ApiError::InvalidRequest("a batch cannot open a subscription".into());
+                        MethodResponse::error(request.id, error)
+                    }
+                    Ok(BatchEntry::Call(request)) if came_at.elapsed() > start_within => {
+                        let error =
+                            ApiError::OverLimit("the batch has run for too long to start this call".into());
+                        MethodResponse::error(request.id, error)
+                    }
                     Ok(BatchEntry::Call(request)) => service.call(request).await,
                     // No method takes notifications.
                     Ok(BatchEntry::Notification(_)) => {

@@ -181,7 +181,12 @@ impl Server {
             _ => {
                 request.extensions_mut().insert(session.clone());
                 let session = session.clone();
-                let batches = move |service| BoundedBatches { service, session: session.clone() };
+                let start_within = match is_upgrade {
+                    true => Duration::MAX,
+                    false => Duration::from_millis(self.limits.silence_ms / 3),
+                };
+                let batches =
+                    move |service| BoundedBatches { service, session: session.clone(), start_within };
                 let json_rpc =
                     self.json_rpc.clone().set_rpc_middleware(RpcServiceBuilder::new().layer_fn(batches));
                 json_rpc.build(self.methods.clone(), self.running.0.clone()).call(request).await?
