@@ -59,6 +59,14 @@ pub(crate) fn write_public(path: &Path, bytes: &[u8]) -> Result<(), SetupError> 
     replace(path, bytes, 0o644).in_file(path)
 }
 
+/// Removes the file, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<(), SetupError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.in_file(path),
+    }
+}
+
 /// Durably, and in one step, since all the nodes of a host read and write one network file.
 fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;

@@ -132,3 +132,23 @@ fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
     files.filter(|file| !file.starts_with("store")).for_each(|file| disk.remove(&file).unwrap());
     assert!(is_refused_as_new(), "with its store alone");
 }
+
+#[test]
+fn an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal() {
+    let mut world = World::running(1, 3);
+    world.load_every_ms = None;
+    world.run(100);
+    let held = world.status(2).last_index;
+    world.operate(0, Operation::RemoveMember(2)).unwrap();
+    world.run_until(100, |world| world.status(2).last_index > held).unwrap();
+    (0..2).for_each(|number| world.kill(number));
+    world.run(1_000);
+    assert!(world.status(2).commit_index <= held, "the story needs a removal that is not committed");
+
+    world.operate(2, Operation::Override).unwrap();
+
+    world.run_until(2_000, |world| world.leader() == Some(2)).expect("the survivor leads");
+    world.kill(2);
+    world.start(2);
+    world.run_until(2_000, |world| world.leader() == Some(2)).expect("it leads after a restart too");
+}

@@ -1,0 +1,24 @@
+# A replacement revoked a voter before its group had removed it
+
+**How it showed.** `replace-replica` or `replace-host` of a running machine, and one restart of another replica meanwhile: the group waited for good for
+the revoked replica, with every disk intact. Commands that ran at once, or a typo in another ledger's policy, held the window open.
+
+**Cause.** The file that revokes was published first, and the removal came only once every node had taken it.
+
+**Fix.** The log decides first. A replica that is being replaced is noted as `leaving` in `deployment.toml`, and *stays in the network file* until a majority
+of the remaining voters know of its removal. So every saved file is safe to give to any node. Gateways are revoked at once.
+An override now asks a leaving replica for its log, and may choose it, also if its log ends with its own uncommitted removal.
+
+**Tests.** `operations`: all of `leaving`, and `a_group_outlasts_a_restart_while_a_running_replica_is_being_replaced`.
+`group`: `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.
+
+**Cost.** One more revision for each replacement, and the revocation waits for the removals and any hand-over. A replica whose group has stopped is not revoked
+until that group serves again or is overridden.
+
+**What failed.**
+- Removing the voter before anything is saved: a kill then left `finish` stuck.
+- Taking it out of the file at once, and holding the file back. The file still reached nodes through the hosts' folders, and through a command that gave up on
+  a builder group. One stopped group held up every other change, and an override did not ask the leaving replica.
+
+**What is left.** A replica that cannot be removed for 3 s and two slots, while its peers could elect alone, is revoked first: nothing else deposes a thief that
+leads. A restart of a peer between that and the removal still needs an override in a group of three.
