@@ -51,7 +51,7 @@ pub struct Announcement {
 pub struct Revision {
     /// Its `network.revision`.
     pub number: u64,
-    /// Covers all of it but the addresses.
+    /// Covers all of it but the addresses. Those of new replicas count, since they say which machine has a number.
     pub digest: Hash,
 }
 
@@ -163,7 +163,10 @@ impl NetworkFile {
 
     /// Names this very file.
     pub fn revision(&self) -> Revision {
-        let meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        let mut meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        for endpoint in self.starting.iter().filter_map(|id| self.nodes.get(id)) {
+            meaning.extend(wire::encode(&endpoint.address));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
@@ -229,6 +232,19 @@ impl NetworkFile {
             }
         }
         Ok(())
+    }
+
+    /// Whether an operator may make `edited` of this file by hand. Members and addresses change only by commands,
+    /// since a replica with another address would be a second machine with the same number.
+    pub(crate) fn allows_edit(&self, edited: &Self) -> Result<(), String> {
+        self.allows(edited)?;
+        let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
+        let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        if *edited == (Self { network, ..self.clone() }) {
+            Ok(())
+        } else {
+            Err("only `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
+        }
     }
 
     /// Whether a node that runs on this file may change to `next`: ids and votes that have been
