@@ -84,11 +84,13 @@ fn signatures(statuses: &Statuses) -> String {
     }
 }
 
-/// Left so, a replica that lost its disk would found its group again, or a builder group's share be refused.
+/// Left so, a replica that lost its disk would found its group again, a builder group's share be refused,
+/// or a new replica never vote.
 fn unfinished(file: &NetworkFile) -> Option<String> {
-    let group = file.new_builder().or(file.founding.first().copied())?;
+    let group = file.new_builder().or(file.founding.first().copied()).map(|group| group.to_string());
+    let new = group.or(file.starting.first().map(NodeId::to_string))?;
     Some(format!(
-        "{group} is still being added: run `superbuilder admin finish`, unless the command still runs"
+        "{new} is still being added: run `superbuilder admin finish`, unless the command still runs"
     ))
 }
 

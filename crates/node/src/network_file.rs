@@ -24,8 +24,8 @@ pub struct NetworkFile {
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub founding: BTreeSet<Name>,
-    /// New replicas of groups that are in service, which have not been seen to run. They are let in, but
-    /// no group adds them yet, so a replica that restarts need not wait for them.
+    /// New replicas of groups that are in service, which have not yet caught up. They are let in and are sent the
+    /// log, but they are not listed as members and cannot vote, so a replica that restarts need not wait for them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub starting: BTreeSet<NodeId>,
     /// Set while the last builder group is only announced.

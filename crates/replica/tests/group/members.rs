@@ -152,3 +152,22 @@ fn an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal() {
     world.start(2);
     world.run_until(2_000, |world| world.leader() == Some(2)).expect("it leads after a restart too");
 }
+
+#[test]
+fn a_learner_that_is_not_listed_does_not_vote_and_no_restart_waits_for_it() {
+    let mut world = World::running(1, 3);
+    world.kill(2);
+    world.operate(0, Operation::RemoveMember(2)).unwrap();
+    world.run(500);
+    (0..2).for_each(|number| world.node(number).process.as_mut().unwrap().replica.promote_only(&[0, 1]));
+    let new = world.add_node();
+    world.operate(0, Operation::AddMember(new)).unwrap();
+    world.run_until(2_000, |world| world.is_good(new)).expect("it catches up");
+    world.run(2_000);
+    assert_eq!(voters(&world), [0, 1]);
+
+    world.kill(new);
+    world.kill(1);
+    world.start(1);
+    assert!(world.time_to_commit_ms(60_000).is_some(), "{:?}", world.status(1).waiting_for);
+}
