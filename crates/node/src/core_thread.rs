@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
 use sb_protocol::{Name, NodeId};
-use sb_service::Configuration;
+use sb_service::{Configuration, Hearsay};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
@@ -31,6 +31,11 @@ pub trait Hosted: Process + 'static {
 
     /// The newest revision that a replica knows, which it may have learnt from its group's log.
     fn newest(&self) -> Option<&Arc<Configuration>> {
+        None
+    }
+
+    /// The replicas that a replica lets in on a peer's word.
+    fn hearsay(&self) -> Option<&Arc<Hearsay>> {
         None
     }
 
@@ -87,8 +92,8 @@ pub(crate) struct Core<P> {
     pub(crate) host: RealHost,
     /// Its host's. A group's log never changes that, since nodes of other groups read it too.
     pub(crate) file: Arc<NetworkFile>,
-    /// The revision by which a replica's transport finds its peers and lets them in.
-    routed_by: Option<Arc<Configuration>>,
+    /// The revision by which a replica's transport finds its peers and lets them in, and any hearsay beside it.
+    routed_by: Option<(Arc<Configuration>, Option<Arc<Hearsay>>)>,
     id: NodeId,
     run: u64,
     policy: PolicySource,
@@ -185,11 +190,18 @@ impl<P: Hosted> Core<P> {
     }
 
     fn follow_newest(&mut self) {
-        if let Some(newest) = self.process.newest()
-            && self.routed_by.replace(newest.clone()).is_none_or(|last| !Arc::ptr_eq(&last, newest))
+        let Some(newest) = self.process.newest() else { return };
+        let hearsay = self.process.hearsay();
+        if let Some((last, last_hearsay)) = &self.routed_by
+            && Arc::ptr_eq(last, newest)
+            && last_hearsay.as_ref().map(Arc::as_ptr) == hearsay.map(Arc::as_ptr)
         {
-            self.host.transport.set_network(Arc::new(NetworkFile::of(newest)));
+            return;
         }
+        self.routed_by = Some((newest.clone(), hearsay.cloned()));
+        let mut file = NetworkFile::of(newest);
+        hearsay.into_iter().for_each(|hearsay| file.let_in(hearsay));
+        self.host.transport.set_network(Arc::new(file));
     }
 
     fn follow_veto_switch(&mut self) {

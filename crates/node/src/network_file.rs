@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, LedgerInfo, Name, Network, NodeId, wire};
-use sb_service::Configuration;
+use sb_service::{Configuration, Hearsay};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -161,6 +161,14 @@ impl NetworkFile {
         serde_json::from_slice(&configuration.file).expect("a replica of this group encoded it")
     }
 
+    /// Adds the addresses of the newcomers. The peer's file may hold anything, so nothing else is taken from it.
+    pub(crate) fn let_in(&mut self, hearsay: &Hearsay) {
+        let Ok(mut told) = serde_json::from_slice::<Self>(&hearsay.file) else { return };
+        for (id, endpoint) in hearsay.newcomers.iter().filter_map(|id| told.nodes.remove_entry(id)) {
+            self.nodes.entry(id).or_insert(endpoint);
+        }
+    }
+
     /// Names this very file.
     pub fn revision(&self) -> Revision {
         let mut meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
@@ -269,4 +277,23 @@ impl NetworkFile {
 
 fn genesis_hash(encoded: &[u8]) -> Hash {
     Hasher::new("genesis").bytes(encoded).finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OperatorFolder;
+    use crate::deploy::Shape;
+
+    #[test]
+    fn a_peers_word_that_is_no_network_file_changes_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::create(directory.path(), Shape::default().name).unwrap();
+        let own = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let mut routed_by = own.clone();
+
+        routed_by.let_in(&Hearsay { newcomers: ["payments-0/9".parse().unwrap()].into(), file: "{".into() });
+
+        assert_eq!(routed_by, own);
+    }
 }

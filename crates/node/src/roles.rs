@@ -10,7 +10,7 @@ use sb_execution::Rulebook;
 use sb_host::Host;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
 use sb_protocol::{GroupKey, PublicKey};
-use sb_service::{Configuration, Gauge, Leader, Server, ServerStatus};
+use sb_service::{Configuration, Gauge, Hearsay, Leader, Server, ServerStatus};
 
 use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
@@ -103,6 +103,10 @@ impl<L: Governed> Hosted for Server<L> {
 
     fn newest(&self) -> Option<&Arc<Configuration>> {
         Some(self.newest())
+    }
+
+    fn hearsay(&self) -> Option<&Arc<Hearsay>> {
+        self.hearsay()
     }
 
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {

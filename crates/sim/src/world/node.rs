@@ -86,6 +86,11 @@ impl Node {
         &self.role().and_then(Role::newest).unwrap_or(&self.file).network
     }
 
+    /// Whether it can reach `peer`, and lets it in.
+    pub(super) fn knows(&self, peer: NodeId) -> bool {
+        self.routed_by().has_node(peer) || self.role().is_some_and(|role| role.has_heard_of(peer))
+    }
+
     /// When its present turn ends, if that has stalled.
     pub(super) fn busy_until_ms(&self) -> Option<u64> {
         Some(self.running.as_ref()?.busy.as_ref()?.0)

@@ -73,6 +73,16 @@ impl Role {
         }
     }
 
+    /// Whether a replica lets `peer` in on another's word.
+    pub(super) fn has_heard_of(&self, peer: NodeId) -> bool {
+        let hearsay = match self {
+            Self::Ledger(ledger) => ledger.hearsay(),
+            Self::Builder(builder) => builder.hearsay(),
+            Self::Gateway(_) => None,
+        };
+        hearsay.is_some_and(|hearsay| hearsay.newcomers.contains(&peer))
+    }
+
     pub(super) fn operate(
         &mut self,
         host: &mut dyn Host,

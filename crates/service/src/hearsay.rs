@@ -1,0 +1,30 @@
+//! What a replica that has no leader takes from a peer's word about a later revision.
+//!
+//! Its leader may be a replica that it has not heard of, and so does not let in. But the peer may be a
+//! machine that is revoked, and network files are not signed. So its word only ever adds replicas to let in.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use sb_protocol::{Name, NodeId};
+
+use crate::Configuration;
+
+/// Replicas of a node's own group that it knows of only from a peer.
+#[derive(Debug)]
+pub struct Hearsay {
+    /// Numbers only rise, so none of these is a replica that the node knows to be revoked.
+    pub newcomers: BTreeSet<NodeId>,
+    /// The peer's file, which should have their addresses. Nobody has checked it.
+    pub file: Bytes,
+}
+
+impl Hearsay {
+    /// What `told` adds to the replicas of `group` that are `known`, if anything.
+    pub(crate) fn new(group: Name, known: &Configuration, told: &Configuration) -> Option<Self> {
+        let highest = *known.network.members(group)?.iter().max()?;
+        let numbers = told.network.members(group)?.iter().filter(|&&number| number > highest);
+        let newcomers: BTreeSet<_> = numbers.map(|&number| NodeId { group, number }).collect();
+        (!newcomers.is_empty()).then(|| Self { newcomers, file: told.file.clone() })
+    }
+}

@@ -1,0 +1,20 @@
+# A replica that missed a replacement stayed out
+
+**How it showed.** A replica that was down during `replace-host` refused the new replica. While that one led, it stayed out; and of five replicas, a connected majority could
+elect nobody. A replaced machine that came back could lead such replicas, and the rest of the network then refused the whole group.
+
+**Cause.** A replica learnt a revision only from the operator or from its leader. And the old machine was revoked while it was still a voter.
+
+**Fix.** A replica that has had no leader for a second tells its peers its revision, and they answer with a later committed one. It takes from that answer only the addresses
+of replicas of its own group with higher numbers than it knows, lets those in, and learns the rest from the log. The old machine is [removed first](bug-22-revoked-before-removed.md), so it cannot lead.
+
+**Tests.** `operations`: `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`. `sb-sim`: `replaced_leader` and `revoked`.
+
+**Cost.** Two more messages on the wire. A peer's word can get a replica of the same group let in, which still needs a certificate of the network.
+
+**What failed.**
+- Letting gateways hear an unlisted leader through a listed follower: a revoked machine was then believed about a payment.
+- Taking the peer's whole file. A revoked machine could list itself again, and have that committed.
+- Taking it only until the next revision, and never proposing it. A forged one still cut its receiver off from its group, and a malformed one made it panic.
+
+**What is left.** A revoked machine that keeps sending false addresses can keep such a replica out until `finish`.
