@@ -9,13 +9,20 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has no leader, and does nothing" }
 
+      # A group whose replicas are all down has no series of its own.
+      - alert: GatewaysHearNoLeader
+        expr: min(superbuilder_leaderless_groups) > 0 or absent(superbuilder_leaderless_groups)
+        for: 5s
+        labels: { severity: page }
+        annotations: { summary: "Some group is out of every gateway's reach, or no gateway runs" }
+
       - alert: DataMayBeLost
         expr: max by (group) (superbuilder_stopped_for_loss) == 1
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has stopped, because acknowledged data may be gone" }
 
       - alert: LedgerMissesSlots
-        expr: max by (group) (delta(superbuilder_height[1m])) < 50 and max by (group) (superbuilder_keys_stored)
+        expr: max by (group) (delta(superbuilder_height[1m])) < 50 and max by (group) (max_over_time(superbuilder_keys_stored[1h]))
         for: 15s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} seals fewer than one block a slot" }
@@ -53,8 +60,7 @@ groups:
         annotations: { summary: "{{ $labels.node }} tells clients to come back later" }
 
       - alert: GroupHasNoSpareReplica
-        expr: superbuilder_good_voters < superbuilder_voters
-          and superbuilder_good_voters <= floor(superbuilder_voters / 2) + 1 and superbuilder_leading == 1
+        expr: superbuilder_good_voters <= floor(superbuilder_voters / 2) + 1 and superbuilder_leading == 1
         for: 2m
         labels: { severity: page }
         annotations: { summary: "One more failure stops {{ $labels.group }}" }

@@ -42,7 +42,7 @@ async fn serve_one<P: Hosted>(mut socket: TcpStream, remote: Remote<P>) -> io::R
         .await
 }
 
-/// A gateway serves these on its public port too.
+/// A gateway serves these on its public port too, but for the metrics.
 pub(crate) async fn page<P: Hosted>(path: &str, remote: &Remote<P>) -> (StatusCode, String) {
     let answer = tokio::time::timeout(CORE_PATIENCE, answer(path, remote)).await;
     answer.unwrap_or((UNAVAILABLE, "down: the core thread does not answer\n".into()))
@@ -63,6 +63,6 @@ async fn answer<P: Hosted>(path: &str, remote: &Remote<P>) -> (StatusCode, Strin
                 .await;
             (OK, metrics.expose(&status, traffic))
         }
-        _ => (NOT_FOUND, "try /healthz, /readyz or /metrics\n".into()),
+        _ => (NOT_FOUND, "try /healthz, /readyz, or on the monitor port /metrics\n".into()),
     }
 }

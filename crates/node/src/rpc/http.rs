@@ -206,6 +206,8 @@ impl Server {
         let page = match (self.pages)(path) {
             Some(page) => page,
             None => {
+                // The metrics are for the monitor port, which an operator may keep from strangers.
+                let path = if path == "/metrics" { "" } else { path };
                 let (status, body) = monitor::page(path, &self.counter.desk).await;
                 Page { status, content_type: monitor::CONTENT_TYPE, body }
             }

@@ -29,7 +29,7 @@ async fn pages_and_json_rpc_share_the_port_and_any_origin_may_call() {
     let table = [
         ("GET /", "200 OK", "<p>hello"),
         ("GET /healthz", "503 Service Unavailable", "no leader"),
-        ("GET /metrics", "200 OK", "superbuilder_bundles_saved_total"),
+        ("GET /metrics", "404 Not Found", "monitor port"),
         ("GET /nothing", "404 Not Found", ""),
         ("OPTIONS /", "204 No Content", "access-control-allow-headers: content-type"),
         ("POST /", "200 OK", r#""openrpc":"#),
