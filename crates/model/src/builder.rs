@@ -131,7 +131,10 @@ impl Role for Builder {
             Move::Expire => (
                 self.log.with(
                     u64::from(EXPIRY_S) * 1000 + 1,
-                    [Command::Tidy(sb_service::Tidy { ran_ms: u64::from(EXPIRY_S) * 1000 })],
+                    [Command::Tidy(sb_service::Tidy {
+                        ran_ms: u64::from(EXPIRY_S) * 1000,
+                        ..Default::default()
+                    })],
                 ),
                 None,
             ),

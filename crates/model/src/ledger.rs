@@ -90,7 +90,13 @@ impl Ledger {
     /// Logs `commands` after a cut, which changes nothing if there has been one. No single waits.
     fn after_cut(&self, before: Option<Command<ChainCommand>>, after: Option<ChainCommand>) -> Log<Chain> {
         let (height, slot) = (self.next_slot(), self.fixed.scenario.slot_at(self.next_slot()));
-        let cut = ChainCommand::Cut { height, slot, max_singles: u32::MAX, patient_from_ms: u64::MAX };
+        let cut = ChainCommand::Cut {
+            height,
+            slot,
+            max_singles: u32::MAX,
+            patient_from_ms: u64::MAX,
+            outside_time: Default::default(),
+        };
         self.log
             .with(slot * SLOT_MS, before.into_iter().chain([cut].into_iter().chain(after).map(Command::Own)))
     }

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use crate::{Context, Leader};
+use crate::{Context, Leader, OutsideTime};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
@@ -48,6 +48,16 @@ impl<L: Leader> Context<'_, L> {
             tracing::warn!(by_ms = ahead_ms, "the group's time goes back to its replicas' clocks");
             self.office.clock.taken.set((agreed_ms, now_ms));
         }
+    }
+
+    /// What the group's witnesses say of the time.
+    pub fn outside_time(&self) -> OutsideTime {
+        self.readings.outside_time(self.network, self.group, self.host.uptime_ms())
+    }
+
+    /// The time that has passed by that, even if the group's own has not.
+    pub(crate) fn earliest_ms(&self) -> u64 {
+        self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
     /// The latest expiry that a bundle may have now.

@@ -12,7 +12,8 @@ use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checker, clock::LeaderClock, desk::Desk, lead::Checking, reads::DiskReads,
+    checker::Checker, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
+    reads::DiskReads,
 };
 
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
@@ -114,6 +115,7 @@ pub struct Context<'a, L: Leader> {
     pub settings: &'a mut L::Settings,
     pub(crate) replica: &'a mut Replica<GroupMachine<L::Core>>,
     pub(crate) office: &'a mut Office,
+    pub(crate) readings: &'a Readings,
 }
 
 impl<L: Leader> Context<'_, L> {

@@ -159,7 +159,7 @@ impl<L: Leader> Lead<L> {
             Checking::ToSave { call, watch, refused, taken } => (call, watch, refused, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let latest_expiry_s = cx.latest_expiry_s();
+        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms(), cx.latest_expiry_s());
         let mut checked = verdicts.into_iter();
         let mut judge = |refusal: Option<Refusal>| {
             let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
@@ -169,6 +169,9 @@ impl<L: Leader> Lead<L> {
             }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
                 return Err(Refusal::LivesTooLong);
+            }
+            if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
+                return Err(Refusal::Expired);
             }
             self.role.admit(cx, &bundle)?;
             let id = bundle.id;
@@ -378,6 +381,7 @@ impl<L: Leader> Lead<L> {
             let now_ms = cx.host.uptime_ms();
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
+                outside_time: cx.outside_time(),
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms

@@ -79,12 +79,12 @@ impl Route {
         None
     }
 
-    /// Passes a `ping` that came this way on to the `leader` of this node's group, unless another
+    /// Passes a `message` that came this way on to the `leader` of this node's group, unless another
     /// follower has done so already.
-    pub(crate) fn refer(&self, host: &mut dyn Host, leader: NodeId, ping: &Message) {
+    pub(crate) fn refer(&self, host: &mut dyn Host, leader: NodeId, message: &Message) {
         let behind: Vec<_> = [self.peer].into_iter().chain(self.relays.iter().rev().copied()).collect();
         if behind.iter().all(|node| node.group != leader.group) {
-            Message::Relayed { behind, ahead: Vec::new(), message: wire::encode(ping).into() }
+            Message::Relayed { behind, ahead: Vec::new(), message: wire::encode(message).into() }
                 .send(host, leader);
         }
     }

@@ -7,12 +7,19 @@
 //! Small steps add up, so no step is too small to doubt. The time is believed only as far as it has stayed
 //! ahead of the running time for a whole day. In a healthy group the rest is one day's drift, and about a
 //! second for each change of leader in that day.
+//!
+//! Witnesses can shorten the doubt, and show that the time is wrong. What most gateways say counts only
+//! together with a second source: most witness groups, or a step in the group's own past.
 
 use std::collections::VecDeque;
 
 use sb_protocol::BundleId;
 use serde::{Deserialize, Serialize};
 
+use crate::OutsideTime;
+
+/// Times that are this close agree.
+const AGREEMENT_MS: u64 = 1000;
 /// A pending bundle's life may be this much off, since each change of leader loses some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
 /// Steps are gathered until they come to this much, so that drift does not make a record each second.
@@ -31,6 +38,19 @@ const NOTES_PER_RETENTION: u64 = 256;
 pub struct Tidy {
     /// For how long it has led since the last one.
     pub ran_ms: u64,
+    /// What it hears of the time.
+    pub outside_time: OutsideTime,
+}
+
+/// What a group makes of [`OutsideTime`]. The default leaves everything to its own time.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct TimeBounds {
+    /// The true time has probably reached this, so what expired before it is neither saved nor landed.
+    pub(crate) earliest_ms: u64,
+    /// It has not passed this, so what expires after it is neither failed as expired nor retired.
+    pub(crate) latest_ms: Option<u64>,
+    /// Witnesses that have taken no step have reached this, so the group's own steps up to it were real.
+    proven_ms: u64,
 }
 
 /// The running time at which a bundle will have had all the life that it had left when it was saved.
@@ -56,6 +76,8 @@ pub(crate) struct RunningTime {
     now_ms: u64,
     /// Oldest and lowest first. The first is believed, and the others are doubted.
     steps: VecDeque<Step>,
+    /// How far the time was ahead of the running time when most gateways last agreed with it.
+    agreed_ahead_ms: Option<i64>,
     max_lifetime_ms: u64,
     retention_s: Option<u32>,
     /// How much of the group's time has come in steps that are not yet believed.
@@ -81,6 +103,11 @@ impl RunningTime {
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
         self.now_ms += tidy.ran_ms;
         self.note_time(time_ms);
+        if let Some(agreed_ms) =
+            tidy.outside_time.gateways_from_ms.filter(|it| it.abs_diff(time_ms) < AGREEMENT_MS)
+        {
+            self.agreed_ahead_ms = Some(agreed_ms.min(time_ms) as i64 - self.now_ms as i64);
+        }
 
         // After steps of more than a lifetime, only a wallet that agrees with them gets an id in.
         let drained = self.last_step_older_than(self.max_lifetime_ms + DRAINED_AFTER_MS);
@@ -89,9 +116,35 @@ impl RunningTime {
         let believed = if is_agreed_with { drained } else { self.last_step_older_than(DOUBTED_FOR_MS) };
         self.steps.drain(..believed);
 
-        let believed_ms = self.now_ms.saturating_add_signed(self.steps[0].ahead_ms);
-        self.doubted_ms = time_ms - believed_ms;
-        believed_ms
+        self.doubted_ms = time_ms - self.believed_ms();
+        self.believed_ms()
+    }
+
+    /// The time at the last housekeeping, less the steps forward that are doubted.
+    pub(crate) fn believed_ms(&self) -> u64 {
+        self.steps.front().map_or(0, |believed| self.now_ms.saturating_add_signed(believed.ahead_ms))
+    }
+
+    /// Weighs what is heard at `time_ms`. No witness can raise the earliest time above that of a group
+    /// whose own has never stepped, so none can stop such a ledger's singles.
+    pub(crate) fn bounds(&self, time_ms: u64, outside_time: &OutsideTime) -> TimeBounds {
+        let has_stepped = !self.steps.is_empty() && time_ms > self.believed_ms() + BELIEVED_STEP_MS;
+        let gateways_ms = outside_time.gateways_from_ms.unwrap_or(0);
+        let proven_ms = gateways_ms.min(outside_time.groups_from_ms.filter(|_| has_stepped).unwrap_or(0));
+        // The running time never outruns the true time, so this is ahead only after a step back.
+        let carried_ms = self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it));
+        let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
+        let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
+        TimeBounds {
+            earliest_ms: proven_ms.max(carried_ms.min(gateways_ms)),
+            latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
+            proven_ms,
+        }
+    }
+
+    /// Whether ids may leave memory up to `time_ms`. That closes their seconds of expiry for good.
+    pub(crate) fn may_retire(time_ms: u64, bounds: &TimeBounds, ids_in_memory: usize) -> bool {
+        bounds.latest_ms.is_none_or(|it| time_ms <= it) || ids_in_memory >= CONVINCING_IDS
     }
 
     /// Whether the believed time has run through this second, or has yet to. A group that is ahead, and
@@ -137,9 +190,20 @@ impl RunningTime {
         Deadline(self.now_ms + (u64::from(id.expiry_s()) * 1000).saturating_sub(time_ms))
     }
 
-    /// A bundle has the life that it had left when it was saved, whatever the time says later. It is kept
-    /// beyond that only while it could be saved anew, since then it may land, and its expiry may be true.
-    pub(crate) fn has_expired(&self, id: &BundleId, Deadline(deadline_ms): Deadline, time_ms: u64) -> bool {
+    /// A bundle has the life that it had left when it was saved, whatever the time says later, unless
+    /// witnesses prove that to be over. It is kept beyond that only while it could be saved anew, since then it
+    /// may land, and its expiry may be true.
+    pub(crate) fn has_expired(
+        &self,
+        id: &BundleId,
+        Deadline(deadline_ms): Deadline,
+        time_ms: u64,
+        bounds: &TimeBounds,
+    ) -> bool {
+        if id.is_expired_at(time_ms.min(bounds.proven_ms)) {
+            return true;
+        }
+        let time_ms = time_ms.max(bounds.earliest_ms).min(bounds.latest_ms.unwrap_or(u64::MAX));
         if id.is_expired_at(time_ms) {
             return self.now_ms + BELIEVED_STEP_MS >= deadline_ms;
         }
@@ -154,7 +218,13 @@ mod tests {
     use super::*;
 
     const WEEK_MS: u64 = 7 * DOUBTED_FOR_MS;
-    const SECOND: Tidy = Tidy { ran_ms: 1000 };
+    const SILENCE: OutsideTime = OutsideTime {
+        gateways_from_ms: None,
+        gateways_until_ms: None,
+        groups_from_ms: None,
+        groups_until_ms: None,
+    };
+    const SECOND: Tidy = Tidy { ran_ms: 1000, outside_time: SILENCE };
 
     fn configured() -> RunningTime {
         let mut running = RunningTime::default();

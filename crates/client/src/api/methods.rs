@@ -103,7 +103,7 @@ methods! {
     } -> Vec<Item<BundleId>>;
 
     /// Runs a bundle on the present state of its ledgers, and neither saves it nor needs signatures.
-    /// It does not foresee `state_full`.
+    /// It fails as `expired` if one of those ledgers has passed its expiry. It does not foresee `state_full`.
     "sb_simulate": Simulate {
         /// The bundle.
         bundle: Bundle,

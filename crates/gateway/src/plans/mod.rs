@@ -56,15 +56,20 @@ pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiEr
     network.home(id).ok_or(ApiError::UnknownHome)
 }
 
-/// The first step for a call that needs nothing of the gateway's own state.
-pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
+/// The first step for a call that needs nothing of the gateway's own state, but for what it takes to be
+/// each ledger's time.
+pub(crate) fn plan(
+    config: &GatewayConfig,
+    call: Call,
+    time_ms: impl Fn(Name) -> u64,
+) -> Result<Plan, ApiError> {
     let network = &config.network;
     match call {
         Call::GetStatus(it) => Ok(status(network, it.id, Reply::GetStatus)),
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
-        Call::Simulate(it) => state::simulate(config, it.bundle),
+        Call::Simulate(it) => state::simulate(config, it.bundle, time_ms),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),

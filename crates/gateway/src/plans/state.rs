@@ -14,7 +14,7 @@ use sb_execution::{
     kinds::{self, Marketplace, Money, Terms, Ticketing},
 };
 use sb_protocol::{
-    Bundle, Name, Network,
+    Bundle, Failure, Name, Network, Reason,
     action::{
         ANYONE,
         kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
@@ -101,9 +101,15 @@ pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiErr
 }
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
-pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
+pub(super) fn simulate(
+    config: &GatewayConfig,
+    bundle: Bundle,
+    time_ms: impl Fn(Name) -> u64,
+) -> Result<Plan, ApiError> {
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
+    let expiry_ms = u64::from(bundle.expires_at) * 1000;
+    let has_expired = bundle.ledgers().into_iter().any(|ledger| time_ms(ledger) > expiry_ms);
     let part = |ledger| {
         let rules = config.rulebook.of(&config.network, ledger).expect("the bundle was checked").clone();
         let mut footprint = Footprint::default();
@@ -114,6 +120,7 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
     let questions = parts.iter().map(|(ledger, _, footprint, _)| (*ledger, look(footprint))).collect();
     let sequel = move |heard: Vec<Heard>| {
         let (mut as_of, mut failures, mut trouble) = (BTreeMap::new(), Vec::new(), None);
+        failures.extend(has_expired.then(|| Failure::whole(Reason::Expired)));
         for ((ledger, keys, footprint, rules), heard) in parts.into_iter().zip(heard) {
             let verdict = heard.and_then(|response| {
                 let Response::Seen { as_of: point, views } = response else { return Err(MISFIT) };

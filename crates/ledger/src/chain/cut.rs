@@ -34,12 +34,12 @@ impl Chain {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
             let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
-            let is_expired = id.is_expired_at(start_ms);
+            let is_expired = change.is_too_late(&id, start_ms);
             weight_run += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
-            match is_due.then(|| self.run_single(&single.bundle, start_ms, &mut room)) {
+            match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);
@@ -65,8 +65,8 @@ impl Chain {
         held
     }
 
-    fn run_single(&self, single: &CheckedBundle, start_ms: u64, room: &mut Room) -> Verdict {
-        if single.id.is_expired_at(start_ms) {
+    fn run_single(&self, single: &CheckedBundle, is_expired: bool, room: &mut Room) -> Verdict {
+        if is_expired {
             return Verdict::No(Failure::whole(Reason::Expired));
         }
         let state: &dyn State =

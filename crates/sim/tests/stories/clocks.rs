@@ -1,7 +1,7 @@
 //! Clocks that go wrong, and are put right.
 
-use sb_client::api::GetHead;
-use sb_protocol::{BundleId, Network, NodeId, Step};
+use sb_client::api::{GetHead, Simulate};
+use sb_protocol::{BundleId, Name, Network, NodeId, Reason, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, genesis};
@@ -60,4 +60,179 @@ fn nothing_lands_again_when_its_slot_comes_again_whether_or_not_it_was_pruned() 
         assert_eq!(story.tally(&ids), [(status, 2)].into());
         assert_eq!([CASH, FEES].map(|ledger| story.balance(ledger, alice.address())), [Ok(98), Ok(99)]);
     }
+}
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn three_ledgers() -> Story {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    story.wait_ms(2000);
+    story
+}
+
+fn members(story: &Story, groups: &[Name]) -> Vec<NodeId> {
+    groups.iter().flat_map(|&group| story.members(group)).collect()
+}
+
+fn pay_on(story: &mut Story, ledgers: &[Name], lifetime_s: u32) -> SignedBundle {
+    let alice = Story::user(1);
+    story.sign(
+        &alice,
+        lifetime_s,
+        ledgers.iter().map(|&it| Step::transfer(it, alice.address(), SHOP, 1)).collect(),
+    )
+}
+
+/// The `nodes` are off for `off_ms`, and start again with their clocks moved.
+fn reboot(story: &mut Story, nodes: &[NodeId], off_ms: u64, by_ms: i64) {
+    nodes.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(off_ms);
+    for &id in nodes {
+        story.move_clock(id, by_ms);
+        story.boot(id);
+    }
+}
+
+fn has_expired(status: Status) -> bool {
+    matches!(status, Status::Failed(failure) if failure.reason == Reason::Expired)
+}
+
+#[test]
+fn a_bundle_that_a_builder_saves_while_it_is_ahead_fails_at_its_true_expiry_or_lands_once_that_is_mended() {
+    let mut story = three_ledgers();
+    let builders = story.members(BUILDER);
+    reboot(&mut story, &builders, 0, 100_000);
+    story.wait_ms(2000);
+    let ids = [105, 140].map(|lifetime_s| pay_on(&mut story, &[CASH, FEES], lifetime_s));
+    let [short, long] = ids.map(|bundle| story.send(&bundle).unwrap());
+    story.wait_ms(103_000);
+    assert!(!story.status(short).is_final());
+    story.wait_ms(5000);
+    assert!(has_expired(story.status(short)));
+
+    reboot(&mut story, &builders, 0, -100_000);
+    story.wait_ms(5000);
+    assert!(matches!(story.status(long), Status::Applied { .. }));
+}
+
+#[test]
+fn a_ledger_that_boots_behind_takes_no_expired_single_from_its_first_moment_and_every_good_one() {
+    // In the second case its time has not gone back, but its outage seems shorter than it was.
+    for (is_builder_down, off_ms) in [(true, 0), (false, 90_000)] {
+        let mut story = three_ledgers();
+        let mut single = pay_on(&mut story, &[CASH], if is_builder_down { 5 } else { 95 });
+        story.wait_ms(10_000);
+        story.members(BUILDER).into_iter().filter(|_| is_builder_down).for_each(|id| story.kill(id));
+        let replicas = story.members(CASH);
+        reboot(&mut story, &replicas, off_ms, -60_000);
+        for _ in 0..100 {
+            assert!(story.send(&single).is_err());
+            story.wait_ms(30);
+        }
+        single = pay_on(&mut story, &[CASH], 5);
+        let id = story.send(&single).unwrap();
+        story.wait_ms(2000);
+        assert!(matches!(story.status(id), Status::Applied { .. }));
+    }
+}
+
+#[test]
+fn a_single_that_was_saved_in_time_does_not_land_late_on_a_ledger_that_boots_behind() {
+    let mut story = three_ledgers();
+    story.wait_until_slot_age(100);
+    let single = pay_on(&mut story, &[CASH], 70);
+    let id = story.send(&single).unwrap();
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 90_000, -60_000);
+    story.wait_ms(80_000);
+    assert!(has_expired(story.status(id)), "{:?}", story.status(id));
+}
+
+#[test]
+fn no_clocks_but_its_own_cost_a_ledger_a_single() {
+    for by_ms in [HOUR_MS, -HOUR_MS] {
+        let mut story = three_ledgers();
+        let others = members(&story, &[FEES, BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &others, 0, by_ms);
+        for is_after_an_outage in [false, true] {
+            let replicas = story.members(CASH);
+            reboot(&mut story, &replicas, if is_after_an_outage { 30_000 } else { 0 }, 0);
+            story.wait_ms(3000);
+            let ids = pay_each_second(&mut story, 10, 5);
+            story.wait_ms(1000);
+            assert_eq!(story.tally(&ids), [("applied", 10)].into());
+        }
+    }
+}
+
+#[test]
+fn what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back() {
+    for (home, ledgers) in [(BUILDER, &[CASH, FEES][..]), (CASH, &[CASH])] {
+        let mut story = three_ledgers();
+        story.wait_until_slot_age(100);
+        let signed = pay_on(&mut story, ledgers, 60);
+        let id = story.send(&signed).unwrap();
+        let replicas = story.members(home);
+        reboot(&mut story, &replicas, 70_000, 0);
+        story.wait_ms(4000);
+        assert!(has_expired(story.status(id)), "{:?}", story.status(id));
+    }
+}
+
+#[test]
+fn a_simulation_fails_as_expired_by_the_ledgers_time_and_not_by_the_gateways() {
+    for by_ms in [0, HOUR_MS, -HOUR_MS] {
+        let mut story = three_ledgers();
+        story.move_clock(NodeId::gateway(0), by_ms);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 5).bundle;
+        for expected in [None, Some(Reason::Expired)] {
+            let simulation = story.ask(0, Simulate { bundle: bundle.clone() }).unwrap();
+            assert_eq!(simulation.failure.map(|failure| failure.reason), expected);
+            story.wait_ms(6000);
+        }
+    }
+}
+
+/// Saves a bundle with a minute to live. All nodes are then off for `off_ms`, and boot with their clocks moved.
+fn bundle_through_a_restart_of_all(off_ms: u64, by_ms: i64) -> (Story, BundleId, Vec<NodeId>) {
+    let mut story = three_ledgers();
+    story.wait_until_slot_age(100);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+    let id = story.send(&bundle).unwrap();
+    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    reboot(&mut story, &all, off_ms, by_ms);
+    (story, id, all)
+}
+
+#[test]
+fn witnesses_whose_clocks_went_ahead_too_make_no_bundle_fail() {
+    let (mut story, id, all) = bundle_through_a_restart_of_all(0, HOUR_MS);
+    story.wait_ms(31_000);
+    reboot(&mut story, &all, 0, -HOUR_MS);
+    story.wait_ms(5000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+}
+
+// Known issue: after an outage of the whole network, what has expired stays pending for the life that it had left.
+// Every node sees here what it sees in the story above.
+#[test]
+#[should_panic(expected = "it expired an hour ago, and is pending")]
+fn what_expired_during_an_outage_of_the_whole_network_fails_within_30_s() {
+    let (mut story, id, _) = bundle_through_a_restart_of_all(HOUR_MS as u64, 0);
+    story.wait_ms(31_000);
+    assert!(story.status(id).is_final(), "it expired an hour ago, and is pending");
+}
+
+// Known issue: with most of the whole network's clocks behind, a transaction lands after its expiry.
+#[test]
+#[should_panic(expected = "it has landed after its expiry")]
+fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
+    let mut story = three_ledgers();
+    let single = pay_on(&mut story, &[CASH], 5);
+    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    reboot(&mut story, &all, 60_000, -60_000);
+    story.wait_ms(2000);
+    let Ok(id) = story.send(&single) else { return };
+    story.wait_ms(2000);
+    assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
 }

@@ -1,0 +1,36 @@
+# One group's wrong clocks gave wrong answers about expiry
+
+**How it showed.** With only a builder group's clocks 280 s ahead, a bundle with 300 s to live failed as `expired` within 60 s. With two of a ledger's three clocks
+400 s behind, a single that had been refused as expired landed five minutes late. And `sb_simulate` said that an expired bundle would succeed.
+
+**Cause.** A group went by its own clocks alone, though it hears gateways and other groups all the time. The simulation never looked at the expiry.
+
+**Fix.** Gateways and leaders tell the groups that they witness their time (`crates/service/src/outside_time.rs`). A leader logs what most of them say with each cut and each
+housekeeping, and `RunningTime::bounds` makes an earliest and a latest time of it. Nothing is saved or lands that expired before the earliest, and nothing fails as `expired`
+that expires after the latest. Slots and blocks never follow the witnesses. A simulation goes by the time of the bundle's ledgers.
+
+Most gateways must agree, counted among all that the network has, and a second source with them: the group's own past, or most witness groups. So a minority changes nothing,
+a builder outage leaves the protection against a step back in place, and no witness can stop the singles of a ledger whose own time has not stepped.
+
+| option (reasoned) | why not |
+| --- | --- |
+| A gateway refuses by its own clock | One wrong clock would refuse good singles. |
+| A group that most witnesses contradict saves nothing | Wrong clocks on the builder and the gateways would stop a ledger whose own are right. |
+| A group takes its witnesses' time for its own | The same, and they could move its slots. |
+| Put the time in pings | Only a leader is pinged, so a new one would begin without it. |
+
+**Tests.** `cargo test -p sb-sim --test admitted expir` has the two stories that first showed it. `cargo test -p sb-sim --test stories clocks` adds reboots, a builder outage,
+the simulation, and witnesses that are all wrong.
+
+**Cost.** One more message on the wire, twice a second from each witness to each replica. Four times in each cut and housekeeping entry, and one in the checkpoint.
+A ledger that has had an outage in the last day refuses good singles if most gateways are ahead, and most builder groups lie or were founded ahead.
+
+## What is left
+
+- **With most gateways' clocks wrong too, or out of reach, both wrong answers remain.** That is the case when most hosts are wrong and each runs one of everything.
+  If all machines are off for a minute and boot a minute behind, every node sees exactly what it sees after an instant restart, when the single must land. So no design tells them apart
+  without a clock from outside. Expected failure: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`.
+- A ledger that is founded behind sees what a right one sees when all its witnesses are ahead. Promise 5 wins, so it lands singles late. The same holds for one that comes back
+  behind by less than its outage, unless a builder group has run through that outage.
+- A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and is not final.
+- A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

@@ -1,0 +1,27 @@
+# What had expired stayed pending, and clocks that were ahead closed future expiries
+
+**How it showed.** After a builder outage of 20 s, bundles were pending 11 s past their expiry. What a builder group saved while it was 550 s behind stayed pending for 516 s
+after the correction. A ledger that was founded five minutes ahead refused every good single for 60 s, minutes after its clocks were right.
+
+**Cause.** By itself a group cannot tell an outage from wrong clocks, so it let each bundle have the life that it had left. And it had no earlier time by which to doubt
+that of its founding, so it retired ids, which closes their seconds of expiry.
+
+**Fix.** The [witnesses' time](bug-21-wrong-clocks-and-expiry.md). A bundle fails at once when it has expired by its home, by most gateways, and by most witness groups less the
+steps that those doubt themselves: groups that ran through the outage know that it was real. A group that has stepped back refuses what has expired. And no id is retired
+ahead of the witnesses' time, until a million are in memory.
+
+Asking only for the witnesses' present time would be wrong. When all clocks go ahead together, everything that is pending would fail falsely
+(`witnesses_whose_clocks_went_ahead_too_make_no_bundle_fail`).
+
+**Tests.** In `crates/sim/tests/admitted.rs`, `what_a_builder_saved_on_slow_clocks_…` and `a_ledger_that_was_founded_on_clocks_ahead_…`, which first showed it.
+In `stories/clocks.rs`, `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back`.
+
+**Cost.** None beyond that of the witnesses' time.
+
+## What is left
+
+After an outage of the whole network, or a correction of all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all
+clocks go ahead, where failing the bundle would be a wrong answer; so one of the two must give way. Expected failure: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s`.
+The independent check's `expired_within_30_s` has such an episode, with every node 400 s behind.
+
+For a day after an outage of its own, a group vouches only for a time that is behind by that outage.
