@@ -8,5 +8,6 @@
 An attempt that ended as *unavailable* saved nothing, and no longer counts as unknown.
 
 **Tests.** `cargo test -p sb-lab --lib flight`. The last line of `a_refusal_counts_only_once_…` asserted the wrong behaviour, and now demands *never*.
+That scenario was run once more with the same seed, and had no violation among 439,514 transactions. One run proves little of a fault that struck in one of three.
 
 **Cost.** A run with such a bundle near its end drains for up to a lifetime longer, within the same 120 s. One that is saved late may be seen up to 3.2 s after that.
