@@ -26,5 +26,5 @@ Two tests demanded the refusal that was the bug. They now demand that nothing se
 
 ## What is left
 
-- The bundle that the survivor voided is half applied if another of its ledgers never got the instalment. Its home retries it until it expires. The override accepts that loss, and the ledger reports the id.
+- The bundle that the survivor voided was half applied if another of its ledgers never got the instalment. That was [fixed later](bug-08-builder-override.md): the survivor now asks the ledgers first.
 - A lost link's certificate is no proof of a lie by itself, since an honest group signs one for a pruned link. So `Certificate::contradiction` does not count it.

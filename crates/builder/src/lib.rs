@@ -14,7 +14,8 @@
 //!
 //! # What is persisted
 //!
-//! Decided links, on a shelf; and in each checkpoint's head the pending bundles and the open link.
+//! Decided links, on a shelf; and in each checkpoint's head the pending bundles, the open link,
+//! and the bundles that have ended since the last housekeeping.
 
 mod leader;
 mod link;

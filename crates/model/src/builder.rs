@@ -76,7 +76,7 @@ impl Builder {
 
 impl Role for Builder {
     fn fingerprint(&self) -> Vec<u8> {
-        wire::encode(&(self.log.core().head(), &self.slots, self.fates()))
+        wire::encode(&(self.log.core().head_without_tail(), &self.slots, self.fates()))
     }
 
     fn fates(&self) -> Vec<Fate> {

@@ -3,7 +3,10 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, BundleId, GroupSignature, Hash, LinkAt, Name, Network, Proof, SignedHeader};
+use crate::{
+    Bundle, BundleId, Certificate, Decision, GroupSignature, Hash, LinkAt, Name, Network, Proof,
+    SignedHeader, Tree, root,
+};
 
 /// Shows that a bundle has its place in one ledger's block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -82,6 +85,14 @@ impl Receipt {
 }
 
 impl CommitProof {
+    /// The proof that `certificate` commits the bundle `id`, if it does.
+    pub fn of(certificate: &Certificate, id: BundleId) -> Option<Self> {
+        let place = certificate.ids(Decision::Committed).position(|&committed| committed == id)?;
+        let proof = Tree::new(certificate.ids(Decision::Committed)).proof(place);
+        let void = root(certificate.ids(Decision::Void));
+        Some(Self { link: certificate.link, proof, void, signature: certificate.signature })
+    }
+
     fn proves(&self, id: &BundleId, ledger: Name, network: &Network) -> Option<bool> {
         let digest =
             self.link.decision_digest(network.name, ledger, &self.proof.root_with(&id.0)?, &self.void);

@@ -163,6 +163,16 @@ impl<L: Leader> Context<'_, L> {
         self.replica.epoch()
     }
 
+    /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
+    pub fn doubts(&self, id: &BundleId) -> bool {
+        self.machine().0.doubts(self.epoch(), id)
+    }
+
+    /// The numbers of the replicas that are no longer this group's.
+    pub fn retired_replicas(&self) -> Vec<u16> {
+        self.replica.retired().collect()
+    }
+
     /// The replica's store.
     pub fn store(&self) -> &Store {
         self.machine().1

@@ -167,6 +167,10 @@ impl<L: Leader> Lead<L> {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
+            if bundle.id.is_expired_at(cx.time_ms()) && cx.doubts(&bundle.id) {
+                // It may have landed, and then its sender must hear that and not that it is too late.
+                return Err(OVERLOADED);
+            }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
                 return Err(Refusal::LivesTooLong);
             }
@@ -253,7 +257,10 @@ impl<L: Leader> Lead<L> {
     }
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
-        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id)).collect();
+        if !watch && !ids.is_empty() && ids.iter().all(|id| cx.doubts(id)) {
+            return cx.answer(call, Response::Trouble(Trouble::InDoubt));
+        }
+        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id) && !cx.doubts(id)).collect();
         let mut is_own = are_own.iter();
         ids.retain(|_| is_own.next() == Some(&true));
         self.close_soon(cx, &ids);
@@ -264,6 +271,9 @@ impl<L: Leader> Lead<L> {
     }
 
     fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
+        if cx.doubts(&id) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
         self.close_soon(cx, &[id]);
         self.tell(cx, call, vec![id], false, |statuses| {
             Response::Cancelled(CancelOutcome::Status(statuses[0]))
@@ -382,6 +392,7 @@ impl<L: Leader> Lead<L> {
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
                 outside_time: cx.outside_time(),
+                changes: cx.core().changes(),
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms

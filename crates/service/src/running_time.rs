@@ -38,6 +38,8 @@ const NOTES_PER_RETENTION: u64 = 256;
 pub struct Tidy {
     /// For how long it has led since the last one.
     pub ran_ms: u64,
+    /// The [`Core::changes`](crate::Core::changes) that it has seen committed.
+    pub changes: u64,
     /// What it hears of the time.
     pub outside_time: OutsideTime,
 }
@@ -90,6 +92,10 @@ impl RunningTime {
     /// Takes the lifetime and the retention of a revision that has been committed.
     pub(crate) fn configure(&mut self, max_lifetime_s: u32, retention_s: Option<u32>) {
         (self.max_lifetime_ms, self.retention_s) = (u64::from(max_lifetime_s) * 1000, retention_s);
+    }
+
+    pub(crate) fn has_retention(&self) -> bool {
+        self.retention_s.is_some()
     }
 
     /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
@@ -224,7 +230,7 @@ mod tests {
         groups_from_ms: None,
         groups_until_ms: None,
     };
-    const SECOND: Tidy = Tidy { ran_ms: 1000, outside_time: SILENCE };
+    const SECOND: Tidy = Tidy { ran_ms: 1000, changes: 0, outside_time: SILENCE };
 
     fn configured() -> RunningTime {
         let mut running = RunningTime::default();

@@ -73,13 +73,47 @@ pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiE
     }
     let network = network.clone();
     Ok(Plan::ask(home, Request::CommitProof(id), move |heard| {
-        let Response::CommitProof(proof) = heard? else { return Err(MISFIT) };
+        let proof = match heard? {
+            Response::CommitProof(proof) => proof,
+            Response::CommittedInLostLink => return Ok(receipt_from_ledgers(&network, home, id)),
+            _ => return Err(MISFIT),
+        };
         let (ledgers, commit) = *proof;
         ledgers
             .iter()
             .try_for_each(|&ledger| known_ledger(&network, ledger).map(drop).map_err(|_| MISFIT))?;
         Ok(part_proofs(id, &ledgers, Some(commit)))
     }))
+}
+
+/// The bundle's home has lost its link. Any of its ledgers can say which they are, and the first has the certificate.
+fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Plan {
+    let (names, network): (Vec<_>, _) = (network.ledgers.iter().map(|it| it.name).collect(), network.clone());
+    let questions = names.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect();
+    let sequel = move |heard: Vec<Heard>| {
+        let heard: BTreeMap<_, _> = names.into_iter().zip(heard).collect();
+        let proof_of = |ledger: &Name| match heard.get(ledger) {
+            Some(Ok(Response::PartProof(proof))) if proof.0.id(&network) == Some(id) => Ok(&**proof),
+            Some(Err(ApiError::Pruned)) => Err(ApiError::Pruned),
+            _ => Err(MISFIT),
+        };
+        let is_pruned = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));
+        let found = heard.keys().find_map(|ledger| proof_of(ledger).ok());
+        let bundle = found.ok_or(if is_pruned { ApiError::Pruned } else { MISFIT })?.0.clone();
+        let ledgers = bundle.ledgers();
+        let parts: Vec<_> =
+            ledgers.iter().map(|it| Ok(proof_of(it)?.1.clone())).collect::<Result<_, ApiError>>()?;
+        let request =
+            Request::SettledCertificate { height: parts[0].block.header.height, group, disowned: false };
+        Ok(Plan::ask(ledgers[0], request, move |heard| {
+            let Response::Certificate(certificate) = heard? else { return Err(MISFIT) };
+            Ok(Plan::Compute(Box::new(move || {
+                let commit = Some(CommitProof::of(&certificate, id).ok_or(MISFIT)?);
+                Ok(Reply::GetReceipt(Receipt { bundle, parts, commit }))
+            })))
+        }))
+    };
+    Plan::Ask(questions, Box::new(sequel))
 }
 
 fn part_proofs(id: BundleId, ledgers: &[Name], commit: Option<CommitProof>) -> Plan {

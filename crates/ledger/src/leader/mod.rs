@@ -5,12 +5,16 @@ mod room;
 mod slot;
 mod staging;
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use sb_execution::Rulebook;
 use sb_host::Point;
 use sb_protocol::{
-    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, NodeId, Refusal, WaitingFor,
+    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, Name, NodeId, Refusal, WaitingFor,
 };
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
@@ -43,6 +47,10 @@ pub struct LedgerLeader {
     room: Room,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(Ticket, Hash, Call)>,
+    /// The replicas that each overridden builder group has said are no longer its own, with the revision of that time.
+    retired: BTreeMap<Name, (u64, BTreeSet<u16>)>,
+    /// The release of each builder group that is on its way through the log.
+    releasing: BTreeMap<Name, Option<Ticket>>,
 }
 
 impl Leader for LedgerLeader {
@@ -56,6 +64,8 @@ impl Leader for LedgerLeader {
             readers: Readers::default(),
             room: Room::new(cx),
             settling: Vec::new(),
+            retired: BTreeMap::new(),
+            releasing: BTreeMap::new(),
         }
     }
 
@@ -97,7 +107,14 @@ impl Leader for LedgerLeader {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
+            Request::Settle(_) if self.is_retired(cx, call.from) => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable))
+            }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
+            Request::Release { needed } => self.release(cx, call, &needed),
+            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call.from.group, retired) => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
             request => self.readers.serve(cx, call, request),
         }
     }
@@ -118,6 +135,7 @@ impl Leader for LedgerLeader {
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }
+            ChainEvent::Released => return self.releasing.retain(|_, releasing| *releasing != ticket),
             ChainEvent::Sealed => self.slot.was_sealed(cx),
             ChainEvent::Settled { link, void, open } => {
                 for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
@@ -179,6 +197,32 @@ impl Leader for LedgerLeader {
 }
 
 impl LedgerLeader {
+    /// Once the network has been revised, only that says who is shut out. So a thief's word ends with its revocation.
+    fn is_retired(&self, cx: &Context, id: NodeId) -> bool {
+        let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(id);
+        self.retired
+            .get(&id.group)
+            .is_some_and(|(revision, retired)| retired.contains(&id.number) && !is_stale(*revision))
+    }
+
+    /// Takes no more certificates from the `retired` replicas of `group`. Says whether the last of
+    /// theirs has been applied: one that came after an answer could commit what the group then voids elsewhere.
+    fn shut_out(&mut self, cx: &Context, group: Name, retired: &[u16]) -> bool {
+        self.retired.insert(group, (cx.network.revision, retired.iter().copied().collect()));
+        !self.settling.iter().any(|(.., call)| self.is_retired(cx, call.from))
+    }
+
+    fn release(&mut self, cx: &mut Context, call: Call, needed: &[Range<u64>]) {
+        let group = call.from.group;
+        let heights = cx.core().unreleased(group).unneeded(needed);
+        if !heights.is_empty() {
+            self.releasing
+                .entry(group)
+                .or_insert_with(|| cx.propose(ChainCommand::Release { group, heights }));
+        }
+        cx.answer(call, Response::Done);
+    }
+
     fn settle(&mut self, cx: &mut Context, call: Call, certificate: &Certificate) {
         match cx.core().check_certificate(certificate, cx.network) {
             Ok(None) => cx.answer(call, Response::Done),

@@ -1,5 +1,7 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
+mod inquiry;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -8,13 +10,13 @@ use std::{
 
 use hashbrown::HashMap;
 use sb_protocol::{
-    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkAt, Name, Network, Reason, Status, Veto,
-    sabotage::Bug, wire,
+    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto, sabotage::Bug, wire,
 };
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
+use self::inquiry::{Inquiry, Tail};
 use crate::{CheckedVote, Link, link::Fate};
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
@@ -56,7 +58,8 @@ pub enum QueueCommand {
     /// A lost leader committed these `ids` in the link with this `number`.
     Landed { number: u64, ids: Vec<BundleId> },
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
-    Heard { ledger: Name, open: BTreeSet<BundleId> },
+    /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
+    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -91,28 +94,6 @@ struct Unreleased {
     last: LinkAt,
 }
 
-/// What an override has left in doubt.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Inquiry {
-    /// That of the last override.
-    epoch: u64,
-    /// The first link in question. The survivor's last is one, since its log may end in a deposed leader's word.
-    first: u64,
-    /// The latest expiry that a bundle which a lost leader saved can have.
-    last_lost_expiry_s: u64,
-    /// The ledgers that have not been heard, and those that have parts of such links open, with their ids.
-    ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
-}
-
-impl Inquiry {
-    /// Whether a lost leader may have committed it: none of its ledgers has said that it did not.
-    fn doubts(&self, bundle: &CheckedBundle) -> bool {
-        let may_have = |open: &Option<BTreeSet<_>>| open.as_ref().is_none_or(|it| it.contains(&bundle.id));
-        !self.ledgers.is_empty()
-            && bundle.bundle.ledgers().iter().all(|ledger| self.ledgers.get(ledger).is_some_and(may_have))
-    }
-}
-
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
@@ -124,6 +105,7 @@ struct Head {
     /// The number and the slot of the last link.
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
+    tail: Tail,
     inquiry: Inquiry,
 }
 
@@ -178,8 +160,19 @@ impl Core for Queue {
     }
 
     fn withdraw(&mut self, id: &BundleId) -> bool {
-        let is_doubted = self.pending(id).is_some_and(|bundle| self.head.inquiry.doubts(bundle));
-        !self.is_linked(id) && !is_doubted && self.take(id).is_some()
+        self.take_to_fail(id, Failure::whole(Reason::Cancelled))
+    }
+
+    fn doubts(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
+        self.is_in_doubt(epoch, id, is_final)
+    }
+
+    fn changes(&self) -> u64 {
+        self.head.tail.changes
+    }
+
+    fn confirm(&mut self, changes: u64) {
+        self.head.tail.confirm(changes);
     }
 
     fn last_record(&self) -> u64 {
@@ -192,8 +185,10 @@ impl Core for Queue {
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
         let expired = expired.filter(|pending| !self.head.inquiry.doubts(&pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
-            self.take(&id);
-            change.finish(id, Status::Failed(Failure::whole(Reason::Expired)));
+            let (pending, failure) =
+                (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
+            self.head.tail.note_end(pending, Some(failure));
+            change.finish(id, Status::Failed(failure));
         }
         let needed = self.head.open.keys().chain(self.head.unreleased.values().map(|it| &it.first));
         self.decided.prune_below(change.store, needed.copied().fold(prune_before, u64::min));
@@ -210,24 +205,11 @@ impl Core for Queue {
             }
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
             QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
-            QueueCommand::Landed { number, ids } => {
-                for id in ids {
-                    if !self.is_linked(&id) && (self.take(&id).is_some() || change.is_new(&id)) {
-                        change.finish(id, Status::Applied { at: number });
-                    } else if change.has_failed(&id) {
-                        tracing::error!(%id, number, "it has landed, though a deposed leader's word says that it failed");
-                    }
-                }
-            }
-            QueueCommand::Heard { ledger, open } => {
-                let ledgers = &mut self.head.inquiry.ledgers;
-                if ledgers.remove(&ledger).is_some() && !open.is_empty() {
-                    ledgers.insert(ledger, Some(open));
-                }
-            }
+            QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
+            QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
-                    if self.withdraw(&id) {
+                    if self.take_to_fail(&id, failure) {
                         change.finish(id, Status::Failed(failure));
                     }
                 }
@@ -258,22 +240,11 @@ impl Queue {
         Some(pending)
     }
 
-    /// Shelves the open link as it is. What it leaves undecided is in doubt, like any other pending bundle.
-    fn inquire(&mut self, change: &mut Change, epoch: u64, ledgers: Vec<Name>) {
-        let Head { inquiry, last, open, line, .. } = &mut self.head;
-        if epoch <= inquiry.epoch {
-            return;
-        }
-        let first = if inquiry.ledgers.is_empty() { last.0 } else { inquiry.first };
-        let last_lost_expiry_s =
-            inquiry.last_lost_expiry_s.max(change.time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
-        let ledgers = ledgers.into_iter().map(|it| (it, None)).collect();
-        *inquiry = Inquiry { epoch, first, last_lost_expiry_s, ledgers };
-        while let Some((number, link)) = open.pop_first() {
-            self.decided.put(change.store, number, wire::encode(&link).into());
-        }
-        line.values_mut().for_each(|pending| pending.linked = false);
-        self.linked_weight = 0;
+    /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
+    fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.head.inquiry.doubts(bundle));
+        let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
+        taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
     }
 
     /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
@@ -304,6 +275,7 @@ impl Queue {
             }
             self.head.open.insert(number, link);
             self.head.last = (number, slot);
+            self.head.tail.note_new_link();
         }
     }
 
@@ -314,6 +286,7 @@ impl Queue {
         decide: impl FnOnce(&mut Link) -> Vec<(BundleId, Fate)>,
     ) -> QueueEvent {
         let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
+        self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
@@ -353,9 +326,14 @@ impl Queue {
             Fate::Vetoed(ledger, veto) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                change.finish(id, Status::Failed(Failure::at(step, ledger, reason)));
+                let failure = Failure::at(step, ledger, reason);
+                self.head.tail.note_end(pending, Some(failure));
+                change.finish(id, Status::Failed(failure));
             }
-            Fate::Committed => change.finish(id, Status::Applied { at: number }),
+            Fate::Committed => {
+                self.head.tail.note_end(pending, None);
+                change.finish(id, Status::Applied { at: number });
+            }
         }
     }
 
@@ -420,30 +398,19 @@ impl Queue {
         self.head.unreleased.iter().map(|(&ledger, it)| (ledger, it.last))
     }
 
-    /// Whether a link with this `number` could only have been opened before `epoch` began.
-    pub(crate) fn is_before(number: u64, epoch: u64) -> bool {
-        number >> COUNTER_BITS < epoch
-    }
-
-    /// The epoch of the last override that the log has been told of.
-    pub(crate) fn epoch(&self) -> u64 {
-        self.head.inquiry.epoch
-    }
-
-    /// The numbers of the links that the last override has left in question, until all of them are settled.
-    pub(crate) fn in_question(&self) -> Option<Range<u64>> {
-        let Inquiry { epoch, first, ref ledgers, .. } = self.head.inquiry;
-        (!ledgers.is_empty()).then_some(first..epoch << COUNTER_BITS)
-    }
-
-    /// Whether a lost leader may have saved `id`.
-    pub(crate) fn may_have_lost(&self, id: &BundleId) -> bool {
-        u64::from(id.expiry_s()) <= self.head.inquiry.last_lost_expiry_s
-    }
-
-    /// Whether `ledger` may have parts of those links open.
-    pub(crate) fn inquires_of(&self, ledger: Name) -> bool {
-        self.head.inquiry.ledgers.contains_key(&ledger)
+    /// The numbers of the links that some ledger may not have settled, in order.
+    pub(crate) fn needed(&self) -> Vec<Range<u64>> {
+        let first = self.head.unreleased.values().map(|it| it.first).fold(self.head.last.0 + 1, u64::min);
+        let mut needed: Vec<_> = self.in_question().into_iter().chain(Some(first..u64::MAX)).collect();
+        needed.sort_by_key(|it| it.start);
+        needed.dedup_by(|next, before| {
+            let overlaps = next.start <= before.end;
+            if overlaps {
+                before.end = before.end.max(next.end);
+            }
+            overlaps
+        });
+        needed
     }
 
     /// For the links that [`Queue::recent`] does not have.

@@ -1,0 +1,215 @@
+//! What an override leaves in doubt, until the ledgers have said what became of it.
+//!
+//! The survivor lacks the end of the group's log. What it has may end in entries that a deposed leader never
+//! committed, and which the next leader contradicted. So the queue keeps each bundle that has ended until a later
+//! entry shows that its end was committed, and an override puts the rest back in line.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Status, wire};
+use sb_service::Change;
+use serde::{Deserialize, Serialize};
+
+use super::{COUNTER_BITS, Head, Pending, Queue};
+
+/// The end of the log, which is not yet known to be committed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Tail {
+    /// Counts the bundles that have ended, and the entries that have changed a link.
+    pub(super) changes: u64,
+    /// The count at the last change of a link.
+    link: Option<u64>,
+    /// The bundles that have ended, each with the count at that moment, and its failure unless it was applied.
+    ended: Vec<(u64, Pending, Option<Failure>)>,
+}
+
+impl Tail {
+    /// A leader opens a link only once it has seen the last one's decisions committed.
+    pub(super) fn note_new_link(&mut self) {
+        self.ended.retain(|(.., failure)| failure.is_some());
+        self.note_link();
+    }
+
+    pub(super) fn note_link(&mut self) {
+        self.changes += 1;
+        self.link = Some(self.changes);
+    }
+
+    pub(super) fn note_end(&mut self, pending: Pending, failure: Option<Failure>) {
+        self.changes += 1;
+        self.ended.push((self.changes, pending, failure));
+    }
+
+    /// Forgets the first so many `changes`, which a leader has seen committed.
+    pub(super) fn confirm(&mut self, changes: u64) {
+        self.link.take_if(|at| *at <= changes);
+        self.ended.retain(|(at, ..)| *at > changes);
+    }
+}
+
+/// How far the ledgers have been heard since the last override.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Inquiry {
+    /// That of the last override.
+    epoch: u64,
+    /// The first link in question.
+    first: u64,
+    /// The latest expiry that a bundle which a lost leader saved can have.
+    last_lost_expiry_s: u64,
+    /// The bundles with earlier turns were saved before the override.
+    first_new_turn: u64,
+    /// The ledgers that have not been heard, and those that have parts of such links open, with their ids.
+    ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
+    /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
+    pruned: BTreeMap<Name, u32>,
+    /// The failures that the survivor's last entries gave. One may have been told, so it stands unless the bundle has landed.
+    failures: BTreeMap<BundleId, Failure>,
+    /// The last link at each override, unless its decisions were known to be committed.
+    unconfirmed_links: BTreeSet<u64>,
+}
+
+impl Inquiry {
+    /// Whether `ledger` has yet to say what became of `id` there.
+    fn awaits(&self, ledger: &Name, id: &BundleId) -> bool {
+        self.ledgers.get(ledger).is_some_and(|open| open.as_ref().is_none_or(|open| open.contains(id)))
+    }
+
+    fn may_have_pruned(&self, ledger: &Name, id: &BundleId) -> bool {
+        self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
+    }
+
+    /// Whether a lost leader may have committed it, and some ledger is still to say. Any one of its ledgers can rule that out.
+    pub(super) fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
+        !self.ledgers.is_empty() && {
+            let ledgers = bundle.ledgers();
+            ledgers.iter().all(|it| self.awaits(it, id) || self.may_have_pruned(it, id))
+                && ledgers.iter().any(|it| self.awaits(it, id))
+        }
+    }
+
+    /// The same of a bundle of which only the id is known. It has two ledgers at least.
+    fn doubts_id(&self, id: &BundleId) -> bool {
+        let awaited = self.ledgers.keys().filter(|it| self.awaits(it, id)).count();
+        awaited > 1 || awaited == 1 && self.pruned.keys().any(|it| self.may_have_pruned(it, id))
+    }
+}
+
+impl Queue {
+    /// Shelves the open link as it is. What that leaves undecided is in doubt, like any other pending bundle.
+    pub(super) fn inquire(&mut self, change: &mut Change, epoch: u64, ledgers: Vec<Name>) {
+        if epoch <= self.head.inquiry.epoch {
+            return;
+        }
+        for (_, pending, failure) in std::mem::take(&mut self.head.tail.ended) {
+            self.head.inquiry.failures.extend(failure.map(|failure| (pending.bundle.id, failure)));
+            self.push(pending);
+        }
+        let (last, head) = (self.head.last.0, &mut self.head);
+        let is_last_sure = head.tail.link.take().is_none() && head.open.is_empty();
+        let inquiry = &mut head.inquiry;
+        if inquiry.ledgers.is_empty() {
+            inquiry.first = (last + u64::from(is_last_sure)).max(inquiry.epoch << COUNTER_BITS);
+        }
+        inquiry.unconfirmed_links.extend((!is_last_sure).then_some(last));
+        (inquiry.epoch, inquiry.first_new_turn) = (epoch, head.next_turn);
+        inquiry.ledgers = ledgers.into_iter().map(|ledger| (ledger, None)).collect();
+        inquiry.pruned.clear();
+        inquiry.last_lost_expiry_s =
+            inquiry.last_lost_expiry_s.max(change.time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
+
+        while let Some((number, link)) = head.open.pop_first() {
+            self.decided.put(change.store, number, wire::encode(&link).into());
+        }
+        head.line.values_mut().for_each(|pending| pending.linked = false);
+        self.linked_weight = 0;
+    }
+
+    /// A ledger has applied these bundles, which outweighs any status that they have here.
+    pub(super) fn landed(&mut self, change: &mut Change, number: u64, ids: Vec<BundleId>) {
+        for id in ids {
+            if !self.is_linked(&id) {
+                self.take(&id);
+                self.head.inquiry.failures.remove(&id);
+                change.finish(id, Status::Applied { at: number });
+            }
+        }
+    }
+
+    pub(super) fn heard(
+        &mut self,
+        change: &mut Change,
+        ledger: Name,
+        open: BTreeSet<BundleId>,
+        pruned_s: Option<u32>,
+    ) {
+        let inquiry = &mut self.head.inquiry;
+        if inquiry.ledgers.remove(&ledger).is_none() {
+            return;
+        }
+        inquiry.ledgers.extend((!open.is_empty()).then_some((ledger, Some(open))));
+        inquiry.pruned.extend(pruned_s.map(|expiry_s| (ledger, expiry_s)));
+
+        let ending = |Pending { bundle, .. }: &Pending| {
+            let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));
+            let failure = inquiry.failures.get(&bundle.id).copied().map(Status::Failed);
+            Some((bundle.id, if is_pruned { Status::Pruned } else { failure? }))
+        };
+        let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
+        let cleared = inherited.filter(|it| !it.linked && !inquiry.doubts(&it.bundle));
+        for (id, status) in cleared.filter_map(ending).collect::<Vec<_>>() {
+            self.take(&id);
+            self.head.inquiry.failures.remove(&id);
+            change.finish(id, status);
+        }
+    }
+
+    /// Whether the status of `id`, which `is_final` here or not, may be other than a lost leader has told.
+    pub(super) fn is_in_doubt(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
+        let inquiry = &self.head.inquiry;
+        inquiry.epoch < epoch
+            || !inquiry.ledgers.is_empty()
+                && match self.turns.get(id) {
+                    Some(turn) => inquiry.doubts(&self.head.line[turn].bundle),
+                    None => !is_final && inquiry.doubts_id(id),
+                }
+    }
+
+    /// Its [head](sb_service::Core::head), without what only an override needs.
+    pub fn head_without_tail(&self) -> impl Serialize {
+        Head { tail: Tail::default(), ..self.head.clone() }
+    }
+
+    /// Whether a link with this `number` could only have been opened before `epoch` began.
+    pub(crate) fn is_before(number: u64, epoch: u64) -> bool {
+        number >> COUNTER_BITS < epoch
+    }
+
+    /// The epoch of the last override that the log has been told of.
+    pub(crate) fn epoch(&self) -> u64 {
+        self.head.inquiry.epoch
+    }
+
+    /// The numbers of the links that the last override has left in question, until all of them are settled.
+    pub(crate) fn in_question(&self) -> Option<Range<u64>> {
+        let Inquiry { epoch, first, ref ledgers, .. } = self.head.inquiry;
+        (!ledgers.is_empty()).then_some(first..epoch << COUNTER_BITS)
+    }
+
+    /// Whether a lost leader may have saved `id`.
+    pub(crate) fn may_have_lost(&self, id: &BundleId) -> bool {
+        u64::from(id.expiry_s()) <= self.head.inquiry.last_lost_expiry_s
+    }
+
+    /// The ledgers that may have parts of those links open.
+    pub(crate) fn inquired(&self) -> impl Iterator<Item = Name> {
+        self.head.inquiry.ledgers.keys().copied()
+    }
+
+    /// The links whose record an override has left incomplete, or perhaps false.
+    pub(crate) fn unconfirmed_links(&self) -> &BTreeSet<u64> {
+        &self.head.inquiry.unconfirmed_links
+    }
+}

@@ -1,0 +1,59 @@
+# After an override of a builder group, a payment landed without its ticket
+
+## How it showed
+
+A builder group was overridden on a replica that was behind. Purchases were then paid with no ticket, *applied* though void, or *failed* though landed.
+The ledgers knew the truth each time. 100 random stories gave 379 half applied bundles and 332 false failures.
+
+## The cause
+
+The survivor took its own log for the truth. It closed its open link by a timeout and voided the links that it lacked, without asking the ledgers. Its log could also end in entries
+that a deposed leader had never committed.
+
+## The fix
+
+1. The first leader after an override logs an **inquiry**, and each ledger shows its sections of the links in question.
+2. What a certificate signed by the group commits is applied, whatever status the bundle has here and however long ago it expired. So is all that it is chained to.
+   The rest of a link is void once its ledgers are heard. They sign the lost votes again, so certificates are checked as ever.
+3. Until one of its ledgers has ruled it out, a bundle is not linked, failed, expired or cancelled, and **has no status**.
+4. Each housekeeping entry says how many outcomes its leader has seen committed. The queue keeps the later ones, and an override puts them back in line.
+   Such a failure stands unless the bundle has landed.
+5. With a retention, a ledger keeps each certificate until the group says that all the link's ledgers have settled. What nobody can tell any more is *pruned*, not *expired*.
+6. A ledger that has been asked takes no certificate from the retired replicas.
+7. The gateway makes a recovered bundle's receipt from the first ledger's certificate.
+
+## Attempts that failed
+
+| attempt | what broke it |
+| --- | --- |
+| Offer the last link again | One later link on a ledger, or a log that ends in a close, still split a purchase. One down ledger stopped all bundles. |
+| Steps 1 to 3 alone, with statuses told meanwhile | A deposed leader's last entries gave false statuses. A link that one ledger had pruned was half applied. Landed bundles stayed *unknown*, and had no receipts. |
+| The same, with a lost leader's certificate still on its way | It committed on one ledger what the survivor had voided on the other. |
+| Call the link lost when a certificate is refused | A ledger that would not vouch split bundles that did not touch it. It is now searched again, and nothing is voided. |
+| Believe what a ledger lists as lenders | It could have any id called *applied*. A part now lands only if its other ledgers say the same of it. |
+| Take back the unconfirmed commits of every link, and ask only about the last | A bundle of the link before was failed as *expired* (`OVERRIDE_SEEDS=105..106`). A new link now confirms the last. |
+
+## Tests
+
+    cargo test -p sb-sim --test stories -- lost_links _decisions random_overrides
+
+Each row but the first has a story in `lost_links`, which was run on that attempt and failed. `random_overrides` has four ledgers, chains, one or two builder groups, lost messages,
+a ledger's failover and a second override during the inquiry. It checks parts, statuses and receipts. Its seeds 0 to 399 were run (`OVERRIDE_SEEDS=0..400`).
+
+Two stories in `lost_decisions` demanded the split. They now demand a whole bundle, and keep their other checks. A certificate that disowns another is still tested in `crates/ledger/tests`.
+
+## What it cost
+
+- The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
+- A builder holds each bundle for up to a second longer. With a retention, a ledger holds about 10 s of certificates in memory, at most a million ids for each group, and logs one more entry every 5 s. Neither was timed.
+- After an override, a silent ledger keeps its lost links held on the others, and their bundles have no status. While two are silent, nor has any unknown id, or any that has left memory.
+
+## What is left
+
+- **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists, so no fix is possible.
+  For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
+- **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
+  The only other choice is to hold those parts, and their block, for ever. The group logs each id.
+- By reading: a landed bundle that the survivor never had is *unknown* if its ledgers have pruned it. A ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
+
+The first two have expected failures in `lost_links`.
