@@ -22,7 +22,8 @@ pub trait Disk: Send + Sync {
     /// Cuts the file to `length`.
     fn truncate(&self, file: &str, length: u64) -> io::Result<()>;
 
-    /// Makes the file's contents durable.
+    /// Makes the file's contents durable. If it fails, what it covered can still be read, even by the next
+    /// process, but is durable only once it has been written again and synced.
     fn sync(&self, file: &str) -> io::Result<()>;
 
     /// Gives `from` the name `to` in one step, replacing any file of that name.

@@ -12,7 +12,8 @@ const SECTOR_BYTES: usize = 128;
 /// A [`Disk`] for tests and the simulator.
 ///
 /// It is as harsh as the trait allows: syncing a file does not make its name durable, and a power
-/// loss may keep any subset of the unsynced changes, so later ones can survive earlier ones.
+/// loss may keep any subset of the unsynced changes, so later ones can survive earlier ones. As on
+/// Linux, what a failed sync covered can be read until the next power loss, but no later sync writes it.
 #[derive(Debug, Default)]
 pub struct MemoryDisk(Mutex<State>);
 
@@ -36,6 +37,8 @@ struct File {
     bytes: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// How many of the first of those a failed sync has covered.
+    failed: usize,
     /// The numbers of the sectors that cannot be read.
     unreadable: BTreeSet<usize>,
 }
@@ -87,7 +90,8 @@ impl MemoryDisk {
         }
         state.names = state.durable_names.clone();
         state.forget_nameless_files();
-        for file in state.files.values_mut().filter(|file| !file.unsynced.is_empty()) {
+        for file in state.files.values_mut() {
+            file.failed = 0;
             for change in file.unsynced.drain(..) {
                 if random() % 8 < kept_in_8 {
                     change.apply(&mut file.durable);
@@ -210,9 +214,16 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self, file: &str) -> io::Result<()> {
-        let mut state = self.state_to_change()?;
+        let mut state = self.state_to_change().inspect_err(|_| {
+            if let Ok(file) = self.state().file(file) {
+                file.failed = file.unsynced.len();
+            }
+        })?;
         let file = state.file(file)?;
-        file.unsynced.drain(..).for_each(|change| change.apply(&mut file.durable));
+        let failed = std::mem::take(&mut file.failed);
+        for (place, change) in file.unsynced.drain(..).enumerate() {
+            if place < failed { change.without_data() } else { change }.apply(&mut file.durable);
+        }
         Ok(())
     }
 
@@ -307,6 +318,14 @@ impl Change {
                 file[*offset..end].copy_from_slice(bytes);
             }
             Self::Truncate { length } => file.resize(*length, 0),
+        }
+    }
+
+    /// A file's length is kept apart from its pages, so a write whose data is lost still lengthens it.
+    fn without_data(self) -> Self {
+        match self {
+            Self::Write { offset, bytes } => Self::Write { offset: offset + bytes.len(), bytes: Vec::new() },
+            truncation => truncation,
         }
     }
 

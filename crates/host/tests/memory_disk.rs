@@ -57,3 +57,20 @@ fn a_renaming_happens_whole_or_not_at_all() {
     disk.rename("new", "old").unwrap();
     assert_eq!(outcomes(&disk, "old"), [Some(b"old".to_vec()), Some(b"new".to_vec())].into());
 }
+
+#[test]
+fn what_a_failed_sync_covered_can_be_read_but_is_safe_only_once_it_is_written_again() {
+    let disk = MemoryDisk::new();
+    disk.write("file", 0, b"ab").unwrap();
+    disk.sync_directory().unwrap();
+    disk.fail_after(0);
+    assert!(disk.sync("file").is_err());
+    disk.stop_failing();
+    disk.sync("file").unwrap();
+    let mut bytes = [0; 2];
+    disk.read("file", 0, &mut bytes).unwrap();
+    assert_eq!((&bytes, outcomes(&disk, "file")), (b"ab", [Some(vec![0, 0])].into()));
+    disk.write("file", 0, b"ab").unwrap();
+    disk.sync("file").unwrap();
+    assert_eq!(outcomes(&disk, "file"), [Some(b"ab".to_vec())].into());
+}

@@ -14,7 +14,7 @@
 //! only what it lacks of [`Manifest::live_state`], opens a [`Gap`](crate::Gap) before step 4, and mends
 //! that afterwards.
 //!
-//! To mend a range while the store is open: steps 2 and 3, then [`sync`].
+//! To mend a range while the store is open: steps 2 and 3.
 
 use std::{collections::BTreeSet, io};
 
@@ -83,21 +83,49 @@ pub fn serve(disk: &dyn Disk, range: FrameRange) -> Result<Bytes, StoreError> {
     Ok(frames.into())
 }
 
-/// Writes, unsynced, what a peer served for `range`. Returns the part that is still missing.
-pub fn accept(disk: &dyn Disk, range: FrameRange, frames: &[u8]) -> io::Result<Option<FrameRange>> {
-    let end = range.damage_in(frames).first().map_or(range.end, |damage| damage.first);
-    if end > range.first {
-        let intact = FrameRange { end, ..range };
-        intact.write(disk, &frames[..intact.bytes()])?;
+/// Makes durable what peers have served for these ranges. Returns the parts that are still missing.
+///
+/// Frames whose fsync failed can still be read, and would pass for fetched. So each range is noted, in the
+/// name of an empty file, until its fsync has returned. A note need not outlast a power loss, which
+/// leaves no such frames.
+pub fn accept(
+    disk: &dyn Disk,
+    answers: impl IntoIterator<Item = (FrameRange, Bytes)>,
+) -> io::Result<Vec<FrameRange>> {
+    let (mut written, mut missing) = (Vec::new(), Vec::new());
+    for (range, frames) in answers {
+        let end = range.damage_in(&frames).first().map_or(range.end, |damage| damage.first);
+        if end > range.first {
+            let intact = FrameRange { end, ..range };
+            disk.write(&intact.note(), 0, &[])?;
+            intact.write(disk, &frames[..intact.bytes()])?;
+            written.push(intact);
+        }
+        missing.extend((end < range.end).then_some(FrameRange { first: end, ..range }));
     }
-    Ok((end < range.end).then_some(FrameRange { first: end, ..range }))
+    sync_noted(disk, &written)?;
+    Ok(missing)
 }
 
-/// Makes ranges that were accepted durable.
-pub fn sync(disk: &dyn Disk, ranges: impl IntoIterator<Item = FrameRange>) -> io::Result<()> {
-    let files: BTreeSet<_> = ranges.into_iter().map(|range| range.file()).collect();
-    files.iter().try_for_each(|file| sync_if_there(disk, file))?;
+/// Writes again whatever an earlier process accepted and did not live to see synced. Call it at each start.
+pub fn recover(disk: &dyn Disk) -> io::Result<()> {
+    let noted: Vec<_> = disk.list()?.iter().filter_map(|(file, _)| FrameRange::from_note(file)).collect();
+    for range in &noted {
+        range.write(disk, &range.read(disk)?)?;
+    }
+    sync_noted(disk, &noted)
+}
+
+fn sync_noted(disk: &dyn Disk, ranges: &[FrameRange]) -> io::Result<()> {
+    sync(disk, ranges.iter().copied())?;
+    ranges.iter().try_for_each(|range| disk.remove(&range.note()))?;
     disk.sync_directory()
+}
+
+/// Syncs the files that hold `ranges`, but not their names.
+pub(crate) fn sync(disk: &dyn Disk, ranges: impl IntoIterator<Item = FrameRange>) -> io::Result<()> {
+    let files: BTreeSet<_> = ranges.into_iter().map(|range| range.file()).collect();
+    files.iter().try_for_each(|file| sync_if_there(disk, file))
 }
 
 /// Makes `manifest`, none of which is missing any more, the disk's checkpoint.

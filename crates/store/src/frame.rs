@@ -10,6 +10,8 @@ use crate::{StoreError, StreamId};
 
 const CHECKSUM_BYTES: usize = 4;
 
+const NOTE_PREFIX: &str = "store-unsynced-";
+
 /// The most that is read or written in one call, and so held in memory for it.
 const MAX_PIECE_BYTES: u32 = 1 << 20;
 
@@ -141,6 +143,20 @@ impl FrameRange {
 
     pub(crate) fn file(self) -> String {
         segment_name(self.stream, self.layout.segment_of(self.first))
+    }
+
+    /// The name of the empty file which says that it is being fetched.
+    pub(crate) fn note(self) -> String {
+        let Self { layout: Layout { frame_bytes, segment_frames }, stream, first, end } = self;
+        format!("{NOTE_PREFIX}{frame_bytes}-{segment_frames}-{}-{first}-{end}", stream.0)
+    }
+
+    pub(crate) fn from_note(file: &str) -> Option<Self> {
+        let numbers = file.strip_prefix(NOTE_PREFIX)?.split('-').map(|number| number.parse().ok());
+        let [frame_bytes, segment_frames, stream, first, end]: [u64; 5] =
+            numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        let layout = (frame_bytes.try_into().ok()?, segment_frames.try_into().ok()?).try_into().ok()?;
+        (layout, StreamId(stream.try_into().ok()?), first, end).try_into().ok()
     }
 
     /// Reads as many of the frames as the file has, unchecked.

@@ -52,6 +52,7 @@ impl Gap {
     pub fn close(&self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<()> {
         // Frames that were found to be there may have been left unsynced by a process that died.
         fetch::sync(disk, self.ranges(manifest))?;
+        disk.sync_directory()?;
         disk.remove(FILE)?;
         disk.sync_directory()
     }

@@ -37,6 +37,7 @@
 //! | --- | --- |
 //! | `store-manifest-a`, `store-manifest-b` | two copies of the manifest, which also carries the format's version |
 //! | `store-gap` | where the history begins that is still to be fetched, if any is |
+//! | `store-unsynced-RANGE` | nothing: it says that these frames were fetched, and may not be durable |
 //! | `store-STREAM-SEGMENT` | consecutive frames, each followed by a CRC-32 of its place and its bytes |
 //!
 //! Whatever is said to *block* belongs in a job.

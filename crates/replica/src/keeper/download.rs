@@ -159,14 +159,7 @@ impl Download {
         }
         let (disk, arrived) = (disk.clone(), mem::take(&mut self.arrived));
         self.writing = arrived.keys().copied().collect();
-        spawn(host, Lane::Store, move || {
-            let mut unserved = Vec::new();
-            for (&range, frames) in &arrived {
-                unserved.extend(fetch::accept(&*disk, range, frames)?);
-            }
-            fetch::sync(&*disk, arrived.into_keys())?;
-            Ok(StoreNews::Accepted(unserved))
-        });
+        spawn(host, Lane::Store, move || Ok(StoreNews::Accepted(fetch::accept(&*disk, arrived)?)));
     }
 
     /// Notes that the write is done, and that the answers left out `unserved`.

@@ -81,7 +81,7 @@ fn a_good_frame_in_the_wrong_place_is_not_accepted() {
     let frames = fetch::serve(&*replica.disk, ranges[0]).unwrap();
     let disk = MemoryDisk::new();
     for range in &ranges[1..] {
-        assert_eq!(fetch::accept(&disk, *range, &frames).unwrap(), Some(*range));
+        assert_eq!(fetch::accept(&disk, [(*range, frames.clone())]).unwrap(), [*range]);
     }
     assert_eq!(disk.list().unwrap(), []);
 }

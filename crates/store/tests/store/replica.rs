@@ -122,7 +122,7 @@ pub(crate) fn fetch_range(
     peers: &[&MemoryDisk],
 ) -> std::io::Result<bool> {
     while let Some(frames) = peers.iter().find_map(|peer| fetch::serve(*peer, range).ok()) {
-        match fetch::accept(disk, range, &frames)? {
+        match fetch::accept(disk, [(range, frames)])?.pop() {
             Some(rest) => range = rest,
             None => return Ok(true),
         }
@@ -137,6 +137,7 @@ pub(crate) fn fetch_checkpoint(
     trusted: Option<&Manifest>,
     peers: &[&MemoryDisk],
 ) -> std::io::Result<usize> {
+    fetch::recover(disk)?;
     let missing = fetch::missing(disk, manifest, trusted)?;
     for range in &missing {
         assert!(fetch_range(disk, *range, peers)?, "no peer has {range}");
