@@ -1,0 +1,17 @@
+# A damaged checkpoint under the longest log stopped a group
+
+**How it showed.** Replica 2 was behind and kept running, 1 lost its disk, and 0 had the whole log and one flipped byte of state. Nothing
+committed in ten minutes, and `status` offered an override, though every byte had a copy. Restarting the sound replica brought everything back.
+
+**Cause.** Replica 0 cannot lead without a state, and votes for no shorter log. Only a replica that has restarted fetches entries without a leader.
+
+**Fix.** A replica with a state does what a restart would, once it has had no leader for 2 s while every peer answers and one that is
+fetching has a newer log. It takes a new incarnation, probes again, and so fetches that log.
+
+**A first attempt** probed again in the same incarnation. A replica may not give up entries that it has acknowledged in its present incarnation,
+since a leader may still count them. So the group still stopped if the running replica's own last entries had been replaced, as a deposed leader's are.
+
+**Tests.** `cargo test -p sb-replica --test group checkpoint_is_damaged`. `a_running_replica_takes_…` is the case above, and
+`a_running_replica_gives_up_its_own_last_entries_…` fails on the first attempt.
+
+**Cost.** Such a group is down for 2 s. For one round trip the replica has no floor, so a peer that dies just then is waited for.
