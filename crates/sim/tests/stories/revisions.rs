@@ -39,6 +39,8 @@ fn a_builder_replica_that_missed_a_new_ledger_keeps_its_link_and_settles_it() {
     let mut story = revised_without(LATE_BUILDER, Some(30), add_ledger);
     let (first, sale) = (story.leader(BUILDER), seats_paid_on_the_new_ledger(&mut story));
     story.kill_at(Point::AfterDecide);
+    // The third replica falls behind, so that the late one wins the election.
+    story.lose(move |_, from, to, _| from == first && to.group == BUILDER && to != LATE_BUILDER);
     let id = story.send(&sale).unwrap();
     story.wait_for("the leader to die", |story| story.replica(first).is_none());
     assert_eq!(story.leader(BUILDER), LATE_BUILDER);

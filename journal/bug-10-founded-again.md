@@ -1,0 +1,26 @@
+# One replica founded again and one empty lost data in silence
+
+**How it showed.** Two of three replicas lost their disks while the third was behind. One was started empty, and one with `--found`.
+The group went on without 100 acknowledged commands.
+
+**Cause.** A founder's blank disk counted as a loss only if half of the voters had one. Empty disks were counted apart.
+
+**A first attempt** counted both together. It had two flaws.
+
+- A group could stop for good in its first moments, with one disk lost: two founders had elected a leader before the third had noted
+  on its disk that it had begun. That looks exactly like the case above. Random faults on one group met it in 5 seeds of 6,000.
+- A replica that was founded again stopped counting as blank once it had heard its peers, before it had caught up. One more lost disk then passed unnoticed.
+
+**Fix.** Nobody campaigns in a new group until every founder has said that its disk shows it has begun. A blank founder in a group that has
+been led is then always a loss. It counts as an empty disk, and notes that on its own disk until it has caught up.
+
+**Tests.** In `crates/replica/tests/group/intact_copies.rs`: `one_replica_founded_again_and_one_empty_stop_a_group_of_three`,
+`a_group_gets_over_the_loss_of_a_disk_in_its_first_moments` and `a_replica_that_is_founded_again_counts_as_empty_until_it_has_caught_up`.
+The last two fail on the first attempt.
+
+The later first election changed who wins in `a_builder_replica_that_missed_a_new_ledger_…`, which had relied on luck for that. It now cuts
+the third replica off from the leader that is to die. Its assertions are the same.
+
+**Cost.** A group's first election comes one fsync and up to 200 ms later, and needs all founders alive until then. They all had to answer before, too.
+
+**Left.** A group whose replicas are *all* founded again looks new, and does not wait for a witness. It stops once it hears one that holds a mark.
