@@ -50,6 +50,13 @@ impl Lineage {
         earlier.mark(0).is_none_or(|mark| self.accounts_for(&mark, 0))
     }
 
+    /// Whether `mark` is of another history in the same epoch. Of two committed logs one begins with the
+    /// other, so only the longer can tell.
+    pub(crate) fn rules_out(&self, mark: &Mark, epoch: u64) -> bool {
+        let reaches = |&(_, last): &(u64, Position)| last.index >= mark.progress.position.index;
+        mark.progress.epoch == epoch && self.0.back().is_some_and(reaches) && !self.accounts_for(mark, epoch)
+    }
+
     /// Whether `mark` is of this log's past, or was given up by an override, or is too old to tell.
     pub(crate) fn accounts_for(&self, mark: &Mark, epoch: u64) -> bool {
         mark.progress.epoch < epoch

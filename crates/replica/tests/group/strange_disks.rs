@@ -94,20 +94,27 @@ fn a_disk_from_before_an_override_is_taken_if_the_override_kept_all_of_it() {
     });
 }
 
-/// No witness saw the group go back, so there was no override.
+/// The override came so late that no index tells the two histories apart.
 #[test]
 fn a_store_of_another_history_is_not_mixed_with_a_peers() {
     for_seeds(0..4, |seed| {
         let (mut world, later) = restored(seed);
         world.run(30_000);
+        rest(&mut world);
+        (1..3).for_each(|number| world.kill(number));
+        world.run(1_000);
+        world.operate(0, Operation::Override).unwrap();
+        world.run(1_000);
+        grow(&mut world);
+        grow(&mut world);
         // So that nobody remembers a digest that is as old as that disk.
-        restart_all(&mut world);
+        [0, 3, 4].into_iter().for_each(|number| world.kill(number));
+        [0, 3, 4].into_iter().for_each(|number| world.start(number));
         world.assert_recovers();
-        let follower = (0..3).find(|&number| world.leader() != Some(number)).unwrap();
-        swap_disk(&mut world, follower, &later[usize::from(follower)]);
+        swap_disk(&mut world, 0, &later[0]);
         world.run(5_000);
-        assert_eq!(world.status(follower).standing, Standing::Diverged);
-        world.operate(follower, Operation::Rebuild).unwrap();
+        assert_eq!(world.status(0).standing, Standing::Diverged);
+        world.operate(0, Operation::Rebuild).unwrap();
         world.assert_recovers();
     });
 }
