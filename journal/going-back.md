@@ -35,8 +35,9 @@ For outsiders, three kinds of evidence were weighed.
 A witness gives a mark up only when a leader has checked that very mark, or the fork would talk over it. A leader believes a strange mark only after a read
 barrier, since it may be its successor's. Groups log the marks that they hold once a second, so that restoring one group while everything is off is caught too.
 
-**Nobody waits for a witness**, because a ledger may not wait for a builder. So a group can sign blocks before it is shown the mark. I first promised that it
-would then go on by itself once all its true disks were back. The test failed, because the peers remembered the fork's progress, and the test was right: going
+**At first nobody waited for a witness**, because a ledger may not wait for a builder. So a group could sign blocks before it was shown the mark, and a balance was
+spent twice. Now [one witness must vouch](bug-05-old-disks.md), at a cost to promise 5, and a fork takes a wrong word from that witness or from the operator. I first promised that a group which had forked
+would go on by itself once all its true disks were back. The test failed, because the peers remembered the fork's progress, and the test was right: going
 back to the true disks loses what the fork acknowledged. After a fork only an override goes on.
 
 **An override begins an epoch**, and marks of earlier epochs no longer count. A builder group that was overridden may have lost a link that ledgers hold open,
@@ -71,6 +72,8 @@ Three other counterexamples were the model's own mistakes: a fetched checkpoint 
 and a minority was counted by the new members before any survivor knew of them.
 
 ## The simulator (measured)
+
+These runs, like the model, are from before a witness had to vouch.
 
 300 seeds with `--disaster`, each after its own faults and changes: in 81 the group lost nothing and went on by itself, in 130 it stopped and went on when its disks came
 back, in 62 it was overridden, and in 16 it was overridden after a fork. In 11 it went on without its last moments, which nothing could have shown. None failed.
