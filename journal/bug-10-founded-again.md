@@ -16,7 +16,7 @@ been led is then always a loss. It counts as an empty disk, and notes that on it
 
 **Tests.** In `crates/replica/tests/group/intact_copies.rs`: `one_replica_founded_again_and_one_empty_stop_a_group_of_three`,
 `a_group_gets_over_the_loss_of_a_disk_in_its_first_moments` and `a_replica_that_is_founded_again_counts_as_empty_until_it_has_caught_up`.
-The last two fail on the first attempt.
+The last two fail on the first attempt. Three of those five seeds were recorded, and pass now, as do about 5,300 more.
 
 The later first election changed who wins in `a_builder_replica_that_missed_a_new_ledger_…`, which had relied on luck for that. It now cuts
 the third replica off from the leader that is to die. Its assertions are the same.
