@@ -84,4 +84,4 @@ seed 703 then kept every safety promise, and still found five transactions pendi
 - The check of a record dates a hold by its ledger's time. One that was settled after that time went back (seed 70002319) is recognised if it is dated before its own seal.
   After a step shorter than the hold, a true `held` may still be called false.
 - A group that is founded on clocks ahead has no earlier time to doubt them by. If it takes transactions meanwhile, their seconds are closed when the true time gets there.
-- A builder group that is added later may become the home of ids that were saved in a wrong future. The ledgers still refuse to land them twice, but their statuses are no longer found.
+- A builder group that was added later could become the home of ids that were saved in a wrong future. That was [fixed later](bug-07-second-home.md).
