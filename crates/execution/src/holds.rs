@@ -146,8 +146,8 @@ impl Holds {
     pub fn over_counter(&self, key: &Key, settled: Range) -> Range {
         let Some(hold) = self.counters.get(key) else { return settled };
         let high = settled.high + hold.credits;
-        // Only a deliberate bug can hold more than there is.
         let low = if Bug::SpendOpenCredit.is_planted() { high } else { settled.low };
+        // A single may have taken what only the exact `Fates` show to be there.
         Range { low: low.saturating_sub(hold.debits), high }
     }
 

@@ -149,7 +149,12 @@ impl Judge<'_> {
     }
 
     /// Tries the newest first, since what has run out mostly stays so, and only where one of `keys` changes.
-    fn at_some_point(&self, window: &Window, keys: &[Key], holds_at: impl Fn(u64) -> bool) -> bool {
+    pub(super) fn at_some_point(
+        &self,
+        window: &Window,
+        keys: &[Key],
+        holds_at: impl Fn(u64) -> bool,
+    ) -> bool {
         let earlier = |&position: &u64| {
             let versions = keys.iter().filter_map(|key| self.traces[window.place].version(key, position));
             versions.map(|&(since, _)| since - 1).max().filter(|earlier| window.positions.contains(earlier))
@@ -157,21 +162,15 @@ impl Judge<'_> {
         std::iter::successors(Some(*window.positions.end()), earlier).any(holds_at)
     }
 
-    /// Whether a part may have been open in the window that touches one of its keys on the blamed ledger,
-    /// or that could decide whether there is room for a single.
+    /// Whether it depended on a part that may have been open in the window, on the blamed ledger.
     fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
         let blamed = failure.ledger.filter(|_| self.may_fail_as_held(known, bundle));
         let Some(ledger) = bundle.only_ledger().or(blamed) else { return Some(false) };
         let window = self.window(known, ledger)?;
-        let trace = &self.traces[window.place];
-        let was_open = |&at: &usize| {
-            let block = &trace.blocks[at];
-            block.own_end <= *window.positions.end() && block.may_be_open_after(window.sealed_height)
+        let found = match bundle.only_ledger() {
+            Some(_) => self.depended(&window, bundle),
+            None => self.shared_a_key(&window, bundle, ledger),
         };
-        let is_held = |key: Key| trace.holds.get(&key).is_some_and(|blocks| blocks.iter().any(was_open));
-        let mut keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step));
-        let found = keys.any(|(key, _)| is_held(key))
-            || bundle.only_ledger().is_some() && self.was_room_in_doubt(&window, bundle);
         (found || !self.audit.setting.allowances.other_clients).then_some(found)
     }
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod crowds;
 mod failures;
+mod holds;
 mod outcomes;
 mod reads;
 mod room;

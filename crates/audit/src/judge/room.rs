@@ -2,7 +2,7 @@
 
 use sb_protocol::Bundle;
 
-use super::{Judge, failures::Window};
+use super::{Judge, failures::Window, holds::Cut};
 use crate::{
     Map,
     model::{self, Key, Run, Value},
@@ -27,23 +27,27 @@ impl Bounds {
 }
 
 impl Judge<'_> {
-    /// Whether, during some cut in the window, the single's steps succeed and grow the state, and it
-    /// fits or not depending on the parts that may have been open then.
-    pub(super) fn was_room_in_doubt(&self, window: &Window, single: &Bundle) -> bool {
-        let trace = &self.traces[window.place];
-        let cuts = trace.blocks.windows(2).filter(|pair| pair[0].height >= window.sealed_height);
-        cuts.take_while(|pair| pair[0].end <= *window.positions.end()).any(|pair| {
-            let (sealed, cut) = (&pair[0], &pair[1]);
-            let open = trace.other_fates.iter().filter(|(at, _)| {
-                trace.blocks[*at].height < cut.height && trace.blocks[*at].may_be_open_after(sealed.height)
-            });
-            let open: Vec<_> = open.flat_map(|(_, fates)| fates).collect();
-            let mut positions = (sealed.end..=cut.own_end).filter(|it| window.positions.contains(it));
-            !open.is_empty()
-                && positions.any(|position| {
-                    is_room_in_doubt(self, single, &open, |key| self.value(window.place, key, position))
-                })
-        })
+    /// Whether, during the `cut`, the single's steps succeed and grow the state, and it fits or not depending on
+    /// the parts that may have been open then. If it `shares_a_key` with one, its growth is only bounded.
+    pub(super) fn was_room_in_doubt(
+        &self,
+        window: &Window,
+        cut: &Cut,
+        single: &Bundle,
+        shares_a_key: bool,
+    ) -> bool {
+        let open = self.traces[window.place].other_fates.iter().filter(|(at, _)| cut.may_be_open(*at));
+        let open: Vec<_> = open.flat_map(|(_, fates)| fates).collect();
+        let most_added: u64 = single.steps.iter().map(|step| model::most_added(single, step)).sum();
+        !open.is_empty()
+            && cut.positions.clone().any(|position| {
+                let state = |key: &Key| self.value(window.place, key, position);
+                if !shares_a_key {
+                    return is_room_in_doubt(self, single, &open, state);
+                }
+                let (size, cap) = size_and_cap(&open, &state);
+                size.high + most_added as i64 > cap.low
+            })
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use form::{defect, is_built_in};
 pub(crate) use opening::Opening;
-pub(crate) use rules::{Run, Use, keys};
+pub(crate) use rules::{Run, Use, keys, sets};
 use sb_protocol::{Address, Name};
 pub(crate) use size::{bytes, most_added};
 

@@ -58,6 +58,16 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
     keys
 }
 
+/// Whether `step` may write the cell `key`.
+pub(crate) fn sets(bundle: &Bundle, step: &Step, key: &Key) -> bool {
+    let is_set = |usage| match key {
+        Key::Seat(..) | Key::Item(_) => true,
+        Key::Event(_) => creates(step),
+        _ => usage == Use::Fills,
+    };
+    keys(bundle, step).into_iter().any(|(own, usage)| own == *key && is_set(usage))
+}
+
 fn creates(step: &Step) -> bool {
     [CREATE_EVENT, CREATE_NUMBERED_EVENT, CREATE_ITEM, RUN_PROGRAMME].contains(&step.action)
 }

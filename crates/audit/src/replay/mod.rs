@@ -10,7 +10,7 @@ use sales::Sales;
 use sb_protocol::{
     AsOf, Block, Bundle, BundleId, CheckedBundle, Header, LedgerInfo, LinkedSection, Name, Reason, SealedLink,
 };
-pub(crate) use trace::{Mark, OtherFate, Trace};
+pub(crate) use trace::{Claim, Mark, OtherFate, Trace};
 
 use crate::{
     Chains, Map, Promise, Sighting,
@@ -250,15 +250,31 @@ impl<'a> Replay<'a> {
     }
 
     fn note_hold(&mut self, bundle: &Bundle, is_committed: bool) {
-        if self.watch.room {
-            self.trace.other_fates.push((self.trace.blocks.len(), self.other_fates(bundle, is_committed)));
-        }
-        let keys = bundle.part(self.ledger.name).flat_map(|(_, step)| model::keys(bundle, step));
-        for (key, _) in keys.filter(|(key, _)| self.watch.keys.contains_key(key)) {
-            let blocks = self.trace.holds.entry(key).or_default();
-            if blocks.last() != Some(&self.trace.blocks.len()) {
-                blocks.push(self.trace.blocks.len());
+        let steps = || bundle.part(self.ledger.name).map(|(_, step)| step);
+        let mut keys = Vec::new();
+        for (key, _) in steps().flat_map(|step| model::keys(bundle, step)) {
+            if self.watch.keys.contains_key(&key) && !keys.contains(&key) {
+                keys.push(key);
             }
+        }
+        if keys.is_empty() && !self.watch.room {
+            return;
+        }
+        let (at, fates) = (self.trace.blocks.len(), self.other_fates(bundle, is_committed));
+        for key in keys {
+            let added = fates.iter().find_map(|fate| match *fate {
+                OtherFate::Adds(counter, swing) if counter == key => Some(Claim::Adds(swing)),
+                _ => None,
+            });
+            let is_set = key.is_counter() || steps().any(|step| model::sets(bundle, step, &key));
+            let claim = added.unwrap_or(if is_set { Claim::Sets } else { Claim::Reads });
+            let holds = self.trace.holds.entry(key).or_default();
+            if added.is_some() || holds.last() != Some(&(at, claim)) {
+                holds.push((at, claim));
+            }
+        }
+        if self.watch.room {
+            self.trace.other_fates.push((at, fates));
         }
     }
 

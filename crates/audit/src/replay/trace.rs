@@ -49,6 +49,16 @@ pub(crate) enum OtherFate {
     Leaves(Key, Value),
 }
 
+/// What a sealed part has to do with one key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Claim {
+    Reads,
+    /// It writes a cell, or changes a counter by an amount that is not known.
+    Sets,
+    /// The counter would differ by this much from the replay, if the part had gone the other way.
+    Adds(i64),
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Trace {
     pub(crate) ledger: Name,
@@ -59,8 +69,8 @@ pub(crate) struct Trace {
     pub(crate) is_replayed: bool,
     /// Each watched key's values, with the positions from which they hold.
     pub(crate) versions: Map<Key, Vec<(u64, Value)>>,
-    /// For each watched key, the places in `blocks` of those that sealed a part touching it.
-    pub(crate) holds: Map<Key, Vec<usize>>,
+    /// For each watched key, the claims of sealed parts on it, each with its place in `blocks`.
+    pub(crate) holds: Map<Key, Vec<(usize, Claim)>>,
     /// With a place in `blocks`, the other fate of a part that it sealed. Kept only if the cap is in reach.
     pub(crate) other_fates: Vec<(usize, Vec<OtherFate>)>,
     /// The position before each transaction that was sent later than all before it, and that time.

@@ -166,3 +166,24 @@ fn a_single_is_held_near_the_cap_only_if_an_open_part_decides_whether_it_fits() 
     assert!(!may_be_held(1, pay(Ann, Shop, 1), pay(Cat, Issuer, 101)), "it fails anyway");
     assert!(!may_be_held(1000, set_cap(1 << 20), new_account()), "it fits under either cap");
 }
+
+#[test]
+fn a_single_is_held_on_a_counter_only_if_the_open_parts_decide_whether_it_is_covered() {
+    // Each has 100. The open parts are void in the end, and the second row's are a chain.
+    let rows = [
+        (vec![pay(Bob, Cat, 60)], [(40, false), (41, true), (100, true), (101, false)]),
+        (vec![pay(Ann, Bob, 100), pay(Bob, Cat, 150)], [(50, false), (51, true), (200, true), (201, false)]),
+    ];
+    for (open, singles) in rows {
+        for (amount, is_believed) in singles {
+            let mut story = Story::new();
+            for step in open.clone() {
+                let elsewhere = Step::transfer(POINTS, step.from, Shop.address(), 1);
+                let bundle = story.send(3500, vec![step, elsewhere], Answer::Unknown);
+                story.place(bundle, 4, Some(5500));
+            }
+            story.fails(5, vec![pay(Bob, Issuer, amount)], held());
+            assert_eq!(keeps(Promise::HonestFailure, &story.verdict()), is_believed, "{amount}");
+        }
+    }
+}

@@ -1,12 +1,12 @@
 //! The cut: fixes and runs a block's own section.
 
-use std::mem;
+use std::{cell::OnceCell, mem};
 
-use sb_execution::{Halt, State, Verdict, run, size::Room};
+use sb_execution::{Fates, Halt, State, Verdict, run, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
-use super::{Chain, MAX_OWN_WEIGHT, Unsealed, WARM_BATCH};
+use super::{Chain, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
 
 impl Chain {
     /// Returns how many singles failed as `held`.
@@ -28,7 +28,7 @@ impl Chain {
         let start_ms = slot * self.slot_ms;
         let singles = mem::take(&mut self.head.singles);
         let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
-        let mut room = Room::for_singles(&self.state);
+        let (mut room, fates) = (Room::for_singles(&self.state), OnceCell::new());
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
@@ -39,7 +39,7 @@ impl Chain {
             // One that has expired only by a step of the time waits, since the step may be taken back.
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
-            match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room)) {
+            match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room, &fates)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
                     own.push(&*single.bundle);
@@ -65,18 +65,49 @@ impl Chain {
         held
     }
 
-    fn run_single(&self, single: &CheckedBundle, is_expired: bool, room: &mut Room) -> Verdict {
+    fn run_single(
+        &self,
+        single: &CheckedBundle,
+        is_expired: bool,
+        room: &mut Room,
+        fates: &OnceCell<Option<Fates>>,
+    ) -> Verdict {
         if is_expired {
             return Verdict::No(Failure::whole(Reason::Expired));
         }
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
-        let verdict = run(&*self.rules, &single.bundle, self.ledger, state);
+        let run_on = |state: &dyn State| run(&*self.rules, &single.bundle, self.ledger, state);
+        let mut verdict = run_on(state);
+        if let Verdict::Depends(_) = verdict
+            && let Some(fates) = fates.get_or_init(|| self.fates())
+        {
+            verdict = run_on(&fates.narrow(&self.state.values, state));
+        }
         let Verdict::Yes(effects) = &verdict else { return verdict };
         match room.take(&self.state, effects) {
             Ok(()) => verdict,
             Err(Halt::No(reason)) => Verdict::No(Failure::at(1, self.ledger, reason)),
             Err(Halt::Depends) => Verdict::Depends(1),
         }
+    }
+
+    /// The ways in which the open parts can go, if any of them is chained. Otherwise the holds are exact.
+    fn fates(&self) -> Option<Fates> {
+        let sections = || self.head.unsettled.values().flatten();
+        sections().find_map(|section| section.open_borrowers().next())?;
+        let mut fates = Fates::default();
+        for Section { parts, .. } in sections() {
+            // Each part's number among the fates, if it is open and can still land.
+            let mut numbers = Vec::<Option<u32>>::with_capacity(parts.len());
+            for part in parts {
+                let lenders = part.loans.iter().map(|loan| loan.lender as usize);
+                let awaited = lenders.filter(|&at| parts[at].decision != Decision::Committed);
+                let lenders: Option<Vec<_>> = awaited.map(|at| numbers[at]).collect();
+                let lenders = lenders.filter(|_| part.decision == Decision::Open);
+                numbers.push(lenders.map(|lenders| fates.add(&part.effects, lenders)));
+            }
+        }
+        Some(fates)
     }
 }
