@@ -56,7 +56,11 @@ fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
     net.decide(&link, &[Committed]);
     assert_eq!(net.owns(&ALICE), (70, 1));
     assert_eq!(net.block(CASH, link.at(CASH).height).unwrap().linked[0].accepted(), [sale.id]);
-    net.next_slot();
+    net.wait_ms(u64::from(RETENTION_S) * 1000 - 2000);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Included { height: link.at(CASH).height }));
+    let proof = net.ask(gateway(), CASH, Request::PartProof(sale.id));
+    assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
+    net.wait_ms(4000);
     assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
 }
 
