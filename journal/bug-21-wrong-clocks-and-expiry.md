@@ -7,7 +7,7 @@
 
 **Fix.** Gateways and leaders tell the groups that they witness their time (`crates/service/src/outside_time.rs`). A leader logs what most of them say with each cut and each
 housekeeping, and `RunningTime::bounds` makes an earliest and a latest time of it. Nothing is saved or lands that expired before the earliest, and nothing fails as `expired`
-that expires after the latest. Slots and blocks never follow the witnesses. A simulation goes by the time of the bundle's ledgers.
+that expires after the latest. A group never takes their time for its own. A simulation goes by the time of the bundle's ledgers.
 
 Most gateways must agree, counted among all that the network has, and a second source with them: the group's own past, or most witness groups. So a minority changes nothing,
 a builder outage leaves the protection against a step back in place, and no witness can stop the singles of a ledger whose own time has not stepped.

@@ -2,7 +2,7 @@
 //!
 //! A group most of whose clocks are wrong cannot tell that by itself. So gateways, and the leaders of its witness
 //! groups, tell all its replicas their time. Only what a majority of all gateways says counts, or a majority of
-//! all witness groups. The group's time never follows them: they only bear on expiry.
+//! all witness groups. That bears on expiry, and on which of two clocks in the middle the group keeps to.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ use crate::{Message, witness::witness_groups};
 const TELL_EVERY_MS: u64 = 500;
 /// A witness that has not been heard for this long is silent.
 const STALE_MS: u64 = 3000;
+/// Gateways and witness groups that are closer than this agree.
+const AGREEMENT_MS: u64 = 300;
 
 /// One witness's word on the time.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -37,6 +39,15 @@ pub struct OutsideTime {
     pub groups_from_ms: Option<u64>,
     /// Most witness groups have not passed this one.
     pub groups_until_ms: Option<u64>,
+}
+
+impl OutsideTime {
+    /// The time, if most gateways and most witness groups agree on it.
+    pub(crate) fn agreed_ms(&self) -> Option<u64> {
+        let (gateways_ms, groups_ms) = self.gateways_until_ms.zip(self.groups_until_ms)?;
+        // Each was on its way for a while, so the later is nearer the truth.
+        (gateways_ms.abs_diff(groups_ms) < AGREEMENT_MS).then_some(gateways_ms.max(groups_ms))
+    }
 }
 
 /// Tells the time to the groups that a gateway, or a group's leader, is a witness of.

@@ -105,7 +105,6 @@ fn one_slow_clock_of_two_does_not_stop_a_ledger_whose_replicas_restart_together(
     assert_a_single_lands(&mut story);
 }
 
-/// With one of the two put right, the group would see just what it sees in the test above, and must stay.
 #[test]
 fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
     let mut story = start();

@@ -1,0 +1,19 @@
+# One wrong clock of two stopped a ledger's bundles
+
+**How it showed.** A ledger has two voters while a replica is being replaced. If one's clock was set by 0.7 or 1.5 s, the group followed it in 8 of 40 cases, and every bundle expired.
+The same happened when both restarted and one was a minute slow.
+
+**Cause.** Of two clocks the group took the one nearer to the time that it had. A clock that is set leans at 5%, and that time went along with it, so it stayed the nearer.
+After a restart the group went by the distance from its log's time, which favours a slow clock.
+
+**Fix.** If the two are over 300 ms apart, and most gateways and most witness groups [agree on the time](bug-21-wrong-clocks-and-expiry.md), the group takes the one nearer to that.
+Otherwise it prefers one that is not leaning, and after a restart one that is not before its log. Witnesses only choose between the group's own clocks.
+
+Those two preferences alone were tried first. They miss a clock that drifts away slowly, and an outage that is longer than the error.
+
+**Tests.** `cargo test -p sb-sim --test stories two_voters`: the two cases that first showed it, those two others, and one wrong clock beside wrong gateways.
+
+**Cost.** One more field in a replica's pong.
+
+**What is left.** While the witnesses are silent or disagree, the group has two clocks and no third, and may keep to one that drifts or that booted slow.
+Its singles go on, and its bundles wait until the witnesses are back or the clock is mended.
