@@ -1,0 +1,28 @@
+# Steps of the clocks made blocks come too fast, or twice in a slot
+
+## Too fast
+
+**How it showed.** Under a staircase of steps forward, a ledger made 242 blocks in 205 s.
+
+**Cause.** Each step forward began a slot, and so a block, at once. That came on top of the 5% by which clocks lean.
+
+**Fix.** A leader budgets its cuts by uptime, at 105% of real time with two to spare, and lets a slot that comes much too soon go by (`crates/ledger/src/leader/slot.rs`).
+Merely delaying the cut was tried first. A block that is cut late takes no bundles, so they starved for up to 138 s.
+
+**Tests.** `cargo test -p sb-sim --test staircase`, which also lands bundles throughout, and `a_staircase_of_small_steps_…` in `admitted.rs`.
+
+**Cost.** During a staircase only, an independent check saw singles take up to 1,560 ms, and bundles 1,854 ms. The budget begins anew with each leader.
+
+## Twice in a slot: open
+
+After a step back of 5 s, four slot numbers have two blocks each. The blocks are still half a slot to one and a half apart, and have heights of their own.
+Expected failure: `no_ledger_has_two_blocks_for_one_slot`.
+
+A slot is the time divided by its length, and ledgers take bundles only while they agree on it. A ledger whose time is 5 s, or three hours, ahead of where it must be has four choices.
+
+| choice | what it breaks |
+| --- | --- |
+| Cut no slot twice | Tried: that test then passes, and the ledger makes no block for as long as the step was. A single was still pending when the ledger should have been normal (`a_ledger_that_boots_on_a_wrong_clock_is_back_…`). Promise 5. |
+| Never step back, and lean at 5% | That was the first design. Three hours took [60 to make up](way-back.md), with no bundles and good singles refused. |
+| Add an offset to the numbers, shared by all ledgers | That was the second. It let [one ledger renumber all others](no-shared-numbers.md). |
+| Let the numbers come again | Kept. Nothing is stored or signed under a slot's number alone. |
