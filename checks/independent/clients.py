@@ -278,6 +278,8 @@ class Clients:
         last, deadline = self.record["last"], time.time() + 30
         await asyncio.sleep(3)
         self.record["network"] = (await self.insist("sb_getNetwork"))["network"]
+        if not all(await asyncio.gather(*(self.insist("sb_getHead", ledger=ledger) for ledger in self.ledgers))):
+            raise SystemExit("safety FAILED: a ledger has stopped for good, so its chain cannot be judged")
         while (open_ids := [id for id in self.ids if last.get(id, {"status": 100})["status"] == 100]) and time.time() < deadline:
             for start in range(0, len(open_ids), 1000):
                 answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []

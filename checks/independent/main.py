@@ -48,6 +48,17 @@ async def watch_machine(samples):
         samples.append({"time": due, "late_s": time.time() - due, "load": os.getloadavg()[0]})
 
 
+async def watch_disk(path, record):
+    """Notes the slowest fsync of a file of its own, since every acknowledgement waits for one."""
+    with open(path, "wb", buffering=0) as file:
+        while True:
+            start = time.time()
+            file.write(b".")
+            await asyncio.to_thread(os.fdatasync, file.fileno())
+            record["slowest_fsync_s"] = max(record.get("slowest_fsync_s", 0), time.time() - start)
+            await asyncio.sleep(0.2)
+
+
 async def experiment(options, record):
     trial, connections = TRIALS[options.only], []
     if hasattr(trial, "prepare"):
@@ -69,12 +80,13 @@ async def experiment(options, record):
                                for followed in (ledger, None, None, None)], options.seed, record)
             clients.connect = connect
             await clients.open()
-            watcher = asyncio.create_task(watch_machine(record["machine"]))
+            watchers = [asyncio.create_task(watch_machine(record["machine"])), asyncio.create_task(watch_disk(options.out / "fsync-probe", record))]
             faults = asyncio.create_task(trial.harm(Nemesis(network, clients.health, record["faults"]), clients, options))
             extras = asyncio.gather(*trial.extra_traffic(clients, network, connect, faults))
             await clients.load(options.rate * trial.SHARE_OF_RATE, faults)
             await asyncio.gather(faults, extras)
-            watcher.cancel()
+            for watcher in watchers:
+                watcher.cancel()
             await clients.close()
             record["sizes"] = {ledger: await (await successor(network.groups[ledger])).metric("state_bytes") for ledger in clients.ledgers}
             if hasattr(trial, "afterwards"):

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 import mutations
 import promises
+import simulations
 from cables import both_ways
 from clients import MONEY, TICKETS
 from overrides import kill, strand_a_link
@@ -39,7 +40,7 @@ async def harm(nemesis, clients, options):
         await asyncio.sleep(WATCHED_S)
 
 
-def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults)]
+def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), simulations.ask(clients, faults)]
 def in_an_outage(history, start, end): return any(fault["start"] < end and start < fault["end"] + LIMIT_S for fault in history.faults)
 
 
@@ -94,6 +95,6 @@ def silent_about_one(history):
         call["result"] = [report for report in call["result"] if report["id"] != id]
 
 
-SAFETY, TIMING = [subscribers_hear], [nothing_healthy_is_refused, final_soon_after_its_expiry]
+SAFETY, TIMING = [subscribers_hear, simulations.simulations_are_true], [nothing_healthy_is_refused, final_soon_after_its_expiry]
 LIES = [(subscribers_hear, silent_about_one), (nothing_healthy_is_refused, a_single_is_refused), (final_soon_after_its_expiry, pending_for_long),
-        (promises.never_half, mutations.never_half), (promises.no_reader_sees_half, mutations.no_reader_sees_half)]
+        (simulations.simulations_are_true, simulations.a_failure_is_hidden), (promises.never_half, mutations.never_half), (promises.no_reader_sees_half, mutations.no_reader_sees_half)]

@@ -56,7 +56,7 @@ def report(record, trial):
     safe = judge(SAFETY + trial.SAFETY, trial.LIES, history, record)
     loads = [sample["load"] for sample in history.machine]
     print(f"timing, at a load average of {min(loads):.0f} to {max(loads):.0f} on {os.cpu_count()} cores, with the client itself "
-          f"up to {max(sample['late_s'] for sample in history.machine):.2f} s late:")
+          f"up to {max(sample['late_s'] for sample in history.machine):.2f} s late and its fsyncs up to {record.get('slowest_fsync_s', 0):.2f} s:")
     kinds = [(f"singles, {state}", waits) for state, waits in sorted(single_waits(history).items())]
     for kind, waits in kinds + [(f"swaps, {count} failovers", waits) for count, waits in sorted(swap_waits(history).items())]:
         waits_s = sorted(wait[0] for wait in waits)

@@ -1,0 +1,39 @@
+"""Asks `sb_simulate` about bundles that are never sent, and judges its answers by the replay."""
+import asyncio
+
+from model import run_steps
+from wire import ledgers_of
+
+LONG_EXPIRED_S = -60
+
+
+async def ask(clients, faults):
+    """Nobody sends these, so `only_what_was_signed` shows that a simulation saves nothing."""
+    while not faults.done():
+        id = clients.make(clients.steps(), LONG_EXPIRED_S if clients.dice.random() < 0.1 else clients.life_s)
+        clients.ids.pop()
+        clients.spawn(simulate(clients, id))
+        await asyncio.sleep(0.05)
+
+
+async def simulate(clients, id):
+    await clients.call("sb_simulate", bundle=clients.signed(id)["bundle"])
+    clients.record["last"][id] = (await clients.call("sb_getStatus", id=id)).get("result", {"id": id, "status": 0})
+
+
+def simulations_are_true(history):
+    for call in history.answered["sb_simulate"]:
+        bundle, failure, points = call["params"]["bundle"], call["result"].get("failure"), call["result"]["asOf"]
+        said, failures = failure and (failure.get("step"), failure["reason"]), []
+        if bundle["expiresAt"] < call["start"] + LONG_EXPIRED_S / 2:
+            failures.append((None, "expired"))
+        for ledger in (ledger for ledger in ledgers_of(bundle) if ledger in points):
+            replay = history.replays[ledger]
+            position = replay.positions[points[ledger]["height"], points[ledger]["sealed"]]
+            failures += filter(None, [run_steps(bundle, ledger, lambda key: replay.read(key, position), history.issuer)[1]])
+        if said not in (failures or [None]) or not said and set(points) != set(ledgers_of(bundle)):
+            yield f"it would end with {failures or 'success'}: {call}"
+
+
+def a_failure_is_hidden(history):
+    next(call for call in history.answered["sb_simulate"] if call["result"].get("failure"))["result"]["failure"] = None
