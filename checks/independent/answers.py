@@ -1,6 +1,7 @@
 """The trial of what `superbuilder send` and the SDK conclude when a relay in front of the gateways loses, delays or replaces their sends' answers."""
 import asyncio
 import json
+import logging
 import random
 import re
 import subprocess
@@ -120,7 +121,7 @@ async def run_sdk(cases):
 async def harm(nemesis, clients, options):
     dice, relay, application = random.Random(f"{options.seed}/answers"), Relay(clients), web.Application()
     application.router.add_route("*", "/{case}/{gateway}", relay.serve)
-    await (runner := web.AppRunner(application, shutdown_timeout=1)).setup()
+    await (runner := web.AppRunner(application, shutdown_timeout=1, logger=logging.Logger("callers that hang up", logging.CRITICAL))).setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
     for caller, first, later in ((caller, first, later) for caller in CALLERS for first in FIRST for later in LATER):
         payer, payee, number = dice.choice(sorted(RICH)), hexed(dice.randbytes(20)), len(relay.cases)

@@ -7,6 +7,7 @@ import time
 import disks
 import mutations
 import promises
+from cables import both_ways
 from clients import MONEY, TICKETS
 from overrides import grow_back, kill, leader_first, override_when_allowed
 from splits import ids, without
@@ -48,6 +49,17 @@ async def late_witnesses(nemesis, clients, group, dice, late_s):
     nemesis.faults.append(fault | {"what": f"{fault['what']}, witnesses {late_s} s late", "group": group, "start": began, "end": time.time()})
 
 
+async def relayed_leader(nemesis, group, dice):
+    """The witnesses keep running, but hear the leader only through its followers. Then every disk of the group is old."""
+    network, began = nemesis.network, time.time()
+    nodes = await leader_first(network.groups[group], dice)
+    await network.cables.cut(ways := both_ways(nodes[:1], without(network.nodes, nodes)))
+    await asyncio.sleep(2)
+    fault = await disks.lose(network, nodes, dice, "old", True, lambda: network.cables.mend(ways, reset=True))
+    await network.recovered(nodes)
+    nemesis.faults.append(fault | {"what": f"{fault['what']}, after a relayed leader", "group": group, "start": began, "end": time.time()})
+
+
 async def restored_machine(nemesis, _clients, group, dice):
     """The survivor of an override is backed up with its gateway, the group grows again, and the power fails. That machine is restored, and boots first."""
     network, began = nemesis.network, time.time()
@@ -86,6 +98,9 @@ async def harm(nemesis, clients, options):
         await late_witnesses(nemesis, clients, group, dice, late_s)
         if nemesis.network.troubles:
             return
+    for group in groups:
+        await asyncio.sleep(4)
+        await relayed_leader(nemesis, group, dice)
     for group in (dice.choice([*MONEY, TICKETS]), dice.choice(nemesis.builders())):
         await asyncio.sleep(4)
         await restored_machine(nemesis, clients, group, dice)

@@ -138,7 +138,14 @@ async def harm(nemesis, clients, options):
             return
 
 
-def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults)]
+async def look_back(clients, faults):
+    """Keeps asking about the bundles of the last few seconds, which a survivor may never have had."""
+    while not faults.done():
+        clients.spawn(clients.call("sb_getStatus", id=clients.dice.choice(clients.ids[-1500:])))
+        await asyncio.sleep(0.02)
+
+
+def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), look_back(clients, faults)]
 
 
 def forget_what_has_no_copy(record):
