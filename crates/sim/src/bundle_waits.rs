@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use sb_ledger::BlockSize;
-use sb_protocol::{BundleId, Name, Network, NodeId};
+use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::{
     Check, Waits,
@@ -38,8 +38,6 @@ pub(crate) struct BundleWaits {
     conditions: BTreeMap<NodeId, (Conditions, bool)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
-    /// When each probe last belonged to a builder group that was only announced.
-    homeless_ms: BTreeMap<BundleId, u64>,
 }
 
 impl BundleWaits {
@@ -54,9 +52,6 @@ impl BundleWaits {
                 sent_ms,
                 id,
             };
-            if is_for_announced_group(world, id) {
-                self.homeless_ms.insert(id, world.now_ms);
-            }
             let is_timed = self.is_timed(world, monitor, id, probe);
             if is_timed
                 && slot_ms == 1000
@@ -92,7 +87,7 @@ impl BundleWaits {
 
     fn quiet_since_ms(&self, world: &World, id: BundleId, probe: &Transaction) -> u64 {
         let changes_ms = groups(world, id, probe).filter_map(|group| self.changed_ms.get(&group).copied());
-        changes_ms.chain(self.homeless_ms.get(&id).copied()).fold(probe.sent_ms, u64::max)
+        changes_ms.fold(probe.sent_ms, u64::max)
     }
 
     fn is_timed(&self, world: &World, monitor: &Monitor, id: BundleId, probe: &Transaction) -> bool {
@@ -100,15 +95,6 @@ impl BundleWaits {
         groups(world, id, probe)
             .all(|group| !was_excused(group) && monitor.is_healthy_for(world, group, probe))
     }
-}
-
-/// Whether a builder group that does not run yet would change the home of `id`. Nobody saves such a bundle.
-fn is_for_announced_group(world: &World, id: BundleId) -> bool {
-    world.announced.as_ref().is_some_and(|announced| {
-        let mut network = Network::clone(&world.network);
-        network.builders.push(announced.clone());
-        network.home(&id) != world.network.home(&id)
-    })
 }
 
 /// Its ledgers and its builder group.

@@ -192,7 +192,7 @@ impl Faults {
             FaultKind::Pause => Ailment::Paused,
             FaultKind::Stall => Ailment::Stalled { one_in: dice.pick(&[5, 30, 200]) },
             FaultKind::FullDisk => {
-                nodes.retain(|id| !id.is_gateway() && !world.spared.contains(&id.group));
+                nodes.retain(|&id| !id.is_gateway() && world.only_copy != Some(id));
                 Ailment::FailingDisk
             }
             FaultKind::Cut => {
@@ -255,7 +255,7 @@ impl Faults {
     }
 
     fn stop(&mut self, world: &mut World, mut nodes: Vec<NodeId>, loses_power: bool) {
-        nodes.retain(|id| !world.spared.contains(&id.group));
+        nodes.retain(|&id| world.only_copy != Some(id));
         for &id in &nodes {
             world.stop(id);
             if loses_power {

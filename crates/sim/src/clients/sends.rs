@@ -5,7 +5,7 @@ use sb_client::{
     ApiError, Report,
     api::{Cancel, Reply, Request, SendBundle, SendBundles, WaitForOutcome},
 };
-use sb_protocol::{BundleId, LedgerInfo, Network, NodeId, Refusal, SignedBundle, Status};
+use sb_protocol::{BundleId, LedgerInfo, Name, Network, NodeId, Refusal, SignedBundle, Status};
 
 use super::{
     Clients, Errand, OpenCall, RETRY_MS,
@@ -167,7 +167,7 @@ impl Clients {
                 Answer::Refused(refusal)
             }
             Err(ApiError::Refused(Refusal::UnknownLedger { ledger, .. }))
-                if world.network.ledger(ledger).is_some() && call.known.ledger(ledger).is_none() =>
+                if may_lack(world, call, ledger) =>
             {
                 return self.go_on(world, call, (id, Errand::Send { id, notify }), RETRY_MS);
             }
@@ -252,6 +252,12 @@ impl Clients {
             self.look_for_halves(world, id);
         }
     }
+}
+
+/// Whether the gateway or some group had yet to hear of a new `ledger`. Rule 11 says to send again.
+fn may_lack(world: &World, call: &OpenCall, ledger: Name) -> bool {
+    let is_early = |&added_ms: &u64| call.asked_ms <= added_ms || call.known.ledger(ledger).is_none();
+    world.ledgers_added_ms.get(&ledger).is_some_and(is_early)
 }
 
 /// Clients learn of a new ledger from a gateway, and then use any. That may be one that has missed it.
