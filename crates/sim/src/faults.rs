@@ -68,6 +68,8 @@ pub enum FaultKind {
     Unreadable,
     /// The process is frozen in the middle of a turn, between two calls on its host.
     Stall,
+    /// Some or nearly all of what a node is sent is lost, while all that it sends arrives.
+    HardOfHearing,
 }
 
 /// What a fault does to its nodes for as long as it lasts.
@@ -91,6 +93,9 @@ enum Ailment {
         repeat_percent: u64,
         delay_ms: u64,
         jitter_ms: u64,
+    },
+    HardOfHearing {
+        loss_percent: u64,
     },
     SlowDisk {
         ms: u64,
@@ -218,6 +223,7 @@ impl Faults {
                 let (delay_ms, jitter_ms) = (maybe(22).pow(2), maybe(30).pow(2));
                 Ailment::Link { loss_percent, repeat_percent, delay_ms, jitter_ms }
             }
+            FaultKind::HardOfHearing => Ailment::HardOfHearing { loss_percent: dice.within(5..=95) },
             FaultKind::SlowDisk => Ailment::SlowDisk { ms: dice.mostly_small(600) },
             FaultKind::SlowChecks => Ailment::SlowChecks { ms: dice.mostly_small(600) },
             FaultKind::ClockJump => {
@@ -342,6 +348,7 @@ impl Fault {
                 (conditions.loss_percent, conditions.repeat_percent) = (loss_percent, repeat_percent);
                 (conditions.delay_ms, conditions.jitter_ms) = (delay_ms, jitter_ms);
             }
+            Ailment::HardOfHearing { loss_percent } => conditions.inward_loss_percent = loss_percent,
             Ailment::SlowDisk { ms } => conditions.slow_disk_ms = ms,
             Ailment::SlowChecks { ms } => conditions.slow_checks_ms = ms,
             Ailment::Skew { ms } => conditions.skew_ms = ms,

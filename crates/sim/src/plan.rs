@@ -153,7 +153,7 @@ impl Plan {
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
             traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
-            faults: dice.some_of(kinds.copied().filter(|&kind| kind != FaultKind::Stall), share_of_faults),
+            faults: dice.some_of(kinds.copied().take(FaultKind::Stall as usize), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
             episode: None,
@@ -165,6 +165,7 @@ impl Plan {
                 .collect(),
         }
         .with_stalls(focus)
+        .with_inward_loss(focus)
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
@@ -206,6 +207,15 @@ impl Plan {
             }
         }
         Self { short_stalls_one_in: focus.stall_one_in.map(u64::from).or(self.short_stalls_one_in), ..self }
+    }
+
+    /// So has this.
+    fn with_inward_loss(mut self, focus: &Focus) -> Self {
+        let kind = FaultKind::HardOfHearing;
+        if focus.fault_kinds.is_none_or(|kinds| kinds > kind as usize) && !self.faults.is_empty() {
+            self.faults.extend(Dice::new(self.seed, "inward loss").some_of([kind], 40));
+        }
+        self
     }
 
     /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.

@@ -25,6 +25,8 @@ pub(crate) struct Conditions {
     /// The nodes to which all that it sends is lost.
     pub(crate) cut_from: BTreeSet<NodeId>,
     pub(crate) loss_percent: u64,
+    /// Of what it is sent.
+    pub(crate) inward_loss_percent: u64,
     pub(crate) repeat_percent: u64,
     pub(crate) delay_ms: u64,
     /// The most extra delay of any one message.
