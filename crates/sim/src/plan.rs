@@ -60,6 +60,9 @@ pub struct Focus {
     /// Keep those clocks wrong for so many seconds, instead of the time that a seed draws.
     #[arg(long, requires = "wrong_clocks")]
     pub wrong_for_s: Option<u64>,
+    /// Have those clocks go wrong by a staircase of small steps, as one episode in ten does anyway.
+    #[arg(long, requires = "wrong_clocks", conflicts_with = "wrong_for_s")]
+    pub staircase: bool,
     /// Have one such group lie in every seed. The default is drawn, or nobody if the faults are narrowed.
     #[arg(long)]
     pub liar: Option<LiarRole>,
@@ -223,8 +226,9 @@ impl Plan {
         let dice = &mut Dice::new(self.seed, "wrong clocks");
         let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && self.changes.is_empty();
         if dice.percent(7) && is_free || focus.wrong_clocks {
-            self.episode = Some(Episode::draw(dice, self.storm_ms, focus.wrong_for_s));
-            self.changes.clear();
+            let episode = Episode::draw(dice, self.storm_ms, focus.wrong_for_s);
+            self.episode = Some(episode.or_staircase(self.seed, focus));
+            self.changes = focus.changes.clone().unwrap_or_default();
             let retention_s = dice.pick(&[None, Some(4), Some(20), Some(7 * 86_400)]);
             self.network = Arc::new(Network { retention_s, ..Network::clone(&self.network) });
         }

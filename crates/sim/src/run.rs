@@ -16,7 +16,7 @@ use crate::{
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
-    wrong_clocks::{Episode, NORMAL_WITHIN_MS, WrongClocks},
+    wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
     wrong_times::wrong_times,
 };
 
@@ -85,8 +85,7 @@ impl Run {
             bundle_waits.look(world, clients, monitor);
         }
         // What will be pruned must be fetched as it comes, and so must a chain too long to fetch at the end.
-        let is_long =
-            matches!(world.plan.episode, Some(Episode::Wrong { for_ms, .. }) if for_ms > PATIENCE_MS);
+        let is_long = world.plan.episode.is_some_and(|episode| episode.lasts_ms() > PATIENCE_MS);
         if (world.network.retention_s.is_some() || is_long)
             && world.now_ms.is_multiple_of(world.network.slot_ms)
         {
@@ -231,9 +230,10 @@ impl Run {
 
     /// Ticks until nothing is `awaited`, and says whether that came in time.
     fn wait(&mut self, tick: fn(&mut Self), awaited: impl Fn(&Self) -> Option<String>) -> bool {
-        let deadline_ms = self.world.now_ms + PATIENCE_MS;
+        let running_ms = |run: &Self| run.world.now_ms - run.clocks.skipped_ms;
+        let deadline_ms = running_ms(self) + PATIENCE_MS;
         while let Some(awaited) = awaited(self) {
-            if self.world.now_ms >= deadline_ms {
+            if running_ms(self) >= deadline_ms {
                 self.world.breach(Check::Recovery, format!("still waiting for {awaited}"));
                 return false;
             }

@@ -5,7 +5,7 @@
 
 use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::{dice::Dice, world::World};
+use crate::{Focus, dice::Dice, world::World};
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
@@ -15,6 +15,10 @@ const DAY_MS: i64 = 24 * HOUR_MS;
 const WEEK_MS: u64 = 7 * DAY_MS as u64;
 const ERRORS_MS: [i64; 10] =
     [700, 2500, 9000, 14_000, 45_000, 300_000, 3 * HOUR_MS, 8 * DAY_MS, 365 * DAY_MS, 50 * 365 * DAY_MS];
+
+/// The steps of a staircase. Each is left for just long enough to be believed (rule 8).
+const STAIRS: u64 = 8;
+const STAIR_MS: u64 = 21_000;
 
 /// What a seed draws.
 #[derive(Debug, Clone, Copy)]
@@ -31,6 +35,11 @@ pub(crate) enum Episode {
         /// Whether some wallets are as wrong.
         wallets_too: bool,
     },
+    /// Clocks take several small steps forward, and are then put right.
+    Staircase {
+        from_ms: u64,
+        step_ms: i64,
+    },
 }
 
 impl Episode {
@@ -46,6 +55,23 @@ impl Episode {
             error_ms: dice.pick(&ERRORS_MS) * dice.pick(&[-1, 1, 1]),
             reboots: (from_ms == 0 || dice.percent(60), dice.percent(25)),
             wallets_too: dice.percent(30),
+        }
+    }
+
+    /// That has dice of its own, so that the other seeds keep their episodes.
+    pub(crate) fn or_staircase(self, seed: u64, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(seed, "staircase");
+        let staircase =
+            Self::Staircase { from_ms: dice.within(1..=10_000), step_ms: dice.within(700..=9500) as i64 };
+        if focus.staircase || focus.wrong_for_s.is_none() && dice.percent(10) { staircase } else { self }
+    }
+
+    /// For how long the clocks are wrong while the machines run.
+    pub(crate) fn lasts_ms(self) -> u64 {
+        match self {
+            Self::WeekOff => 0,
+            Self::Wrong { for_ms, .. } => for_ms,
+            Self::Staircase { .. } => STAIRS * STAIR_MS,
         }
     }
 }
@@ -104,6 +130,20 @@ impl WrongClocks {
             {
                 (self.wallets_ahead_ms, self.ended_ms) = (0, Some(world.now_ms));
                 self.move_clocks(world, -error_ms, reboots.1);
+            }
+            Some(Episode::Staircase { from_ms, step_ms }) if world.now_ms % STAIR_MS == from_ms => {
+                match world.now_ms / STAIR_MS {
+                    0 => {
+                        self.strike(world, draw_nodes(world));
+                        self.move_clocks(world, step_ms, false);
+                    }
+                    1..STAIRS => self.move_clocks(world, step_ms, false),
+                    STAIRS => {
+                        self.ended_ms = Some(world.now_ms);
+                        self.move_clocks(world, -step_ms * STAIRS as i64, false);
+                    }
+                    _ => {}
+                }
             }
             _ => {}
         }
