@@ -36,10 +36,7 @@ pub(crate) enum Episode {
         wallets_too: bool,
     },
     /// Clocks take several small steps forward, and are then put right.
-    Staircase {
-        from_ms: u64,
-        step_ms: i64,
-    },
+    Staircase { from_ms: u64, step_ms: i64 },
 }
 
 impl Episode {
