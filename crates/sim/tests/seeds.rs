@@ -1,8 +1,8 @@
 //! The simulator's seeds, as every change must pass them.
 
-use std::thread;
+use std::{collections::BTreeMap, fmt::Debug, thread};
 
-use clap::ValueEnum;
+use clap::{Args, Command, FromArgMatches, ValueEnum};
 use sb_host::Point;
 use sb_protocol::Reason;
 use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, Tally, run, run_many};
@@ -18,23 +18,36 @@ fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
     tally
 }
 
+/// Runs the first `count` seeds, and then more for as long as something is `unreached`. Any change to the nodes
+/// redraws the seeds, so no path may hang on the few that reach it today. All of them must pass.
+fn pass_and_reach(count: u64, focus: &Focus, unreached: impl Fn(&Tally) -> Vec<String>) -> Tally {
+    let mut tally = pass(0..count, focus);
+    while !unreached(&tally).is_empty() && tally.seeds < 5 * count {
+        tally.add(pass(tally.seeds..tally.seeds + count / 4, focus));
+    }
+    assert_eq!(unreached(&tally), [""; 0], "never reached: {tally}");
+    tally
+}
+
+/// Those of `all` that were never counted, but for any `excused`.
+fn lacking<K: Ord + Debug>(all: &[K], excused: &[K], counts: &BTreeMap<K, u64>) -> Vec<String> {
+    let lacking = all.iter().filter(|it| !excused.contains(it) && !counts.contains_key(it));
+    lacking.map(|it| format!("{it:?}")).collect()
+}
+
 #[test]
 fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
-    let tally = pass(0..400, &Focus::default());
-    // Too few of these seeds lose a link. The test of disasters requires it.
-    for point in Point::ALL.iter().filter(|&&point| point != Point::LostLink) {
-        assert!(tally.points.contains_key(point), "{point:?} was never reached");
-    }
-    // Only a ledger's own rules can be broken.
-    for reason in Reason::ALL.iter().filter(|&&reason| reason != Reason::RuleBroken) {
-        assert!(tally.failures.contains_key(reason), "nothing failed as {reason:?}");
-    }
-    for change in Change::value_variants() {
-        assert!(tally.changes.contains_key(change), "{change:?} was never made");
-    }
-    for lie in Lie::value_variants() {
-        assert!(tally.lies.contains_key(lie), "{lie:?} was never told");
-    }
+    let tally = pass_and_reach(400, &Focus::default(), |tally| {
+        [
+            // Too few of these seeds lose a link. The test of disasters requires it.
+            lacking(Point::ALL, &[Point::LostLink], &tally.points),
+            // Only a ledger's own rules can be broken.
+            lacking(Reason::ALL, &[Reason::RuleBroken], &tally.failures),
+            lacking(Change::value_variants(), &[], &tally.changes),
+            lacking(Lie::value_variants(), &[], &tally.lies),
+        ]
+        .concat()
+    });
     assert_eq!(tally.actions.len(), 15, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
@@ -44,15 +57,44 @@ fn seeds_pass_when_peers_see_a_process_end() {
     pass(400..500, &Focus { hang_ups: true, ..Focus::default() });
 }
 
+/// The seeds of each line of `failed-seeds.txt`, and the options with which they were found.
+fn failed_seeds() -> impl Iterator<Item = (Vec<u64>, Vec<&'static str>)> {
+    include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#')).map(|line| {
+        let (seeds, options) = line.split_at(line.find("--").unwrap_or(line.len()));
+        let seeds = seeds.split_whitespace().map(|seed| seed.parse().expect("a seed"));
+        (seeds.collect(), options.split_whitespace().collect())
+    })
+}
+
 #[test]
 fn the_seeds_that_ever_failed_pass() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed"));
+    let seeds: Vec<_> = failed_seeds().filter(|it| it.1.is_empty()).flat_map(|it| it.0).collect();
     // Each new kind of fault shifts what a seed draws after it, so each is also run as it was found.
-    for fault_kinds in FaultKind::CutLeader as usize..=FaultKind::value_variants().len() {
-        pass(seeds.clone(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
+    for fault_kinds in FaultKind::CutLeader as usize..FaultKind::value_variants().len() {
+        pass(seeds.iter().copied(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
     }
-    pass(seeds, &Focus::default());
+    pass(seeds.into_iter(), &Focus::default());
+}
+
+#[test]
+fn the_seeds_that_ever_failed_with_options_pass() {
+    for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
+        let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
+        pass(seeds.into_iter(), &Focus::from_arg_matches(&matches).expect("they have been parsed"));
+    }
+}
+
+#[test]
+fn no_group_is_stopped_by_restarts_while_its_machines_are_replaced() {
+    let faults = Some(vec![FaultKind::Kill, FaultKind::PowerLoss, FaultKind::CrashAtPoint]);
+    pass(0..24, &Focus { faults, changes: Some(vec![Change::ReplaceMachine; 2]), ..Focus::default() });
+}
+
+#[test]
+fn changes_are_made_under_wrong_clocks() {
+    let changes = Some(vec![Change::ReplaceMachine, Change::AddLedger]);
+    let tally = pass(0..8, &Focus { wrong_clocks: true, changes, ..Focus::default() });
+    assert_eq!(tally.changes, [(Change::ReplaceMachine, 8), (Change::AddLedger, 8)].into());
 }
 
 #[test]
@@ -76,11 +118,10 @@ fn a_disk_from_just_after_an_override_does_not_split_its_group() {
 fn a_group_that_loses_most_of_its_disks_never_goes_back_in_silence() {
     let focus =
         Focus { faults: Some(Vec::new()), changes: Some(Vec::new()), disaster: true, ..Focus::default() };
-    let tally = pass(0..100, &focus);
-    assert!(tally.points.contains_key(&Point::LostLink), "{tally}");
-    for ending in Ending::value_variants().iter().filter(|&&ending| ending != Ending::Unknowable) {
-        assert!(tally.disasters.contains_key(ending), "no disaster ended as {ending:?}: {tally}");
-    }
+    pass_and_reach(100, &focus, |tally| {
+        let endings = lacking(Ending::value_variants(), &[Ending::Unknowable], &tally.disasters);
+        [lacking(&[Point::LostLink], &[], &tally.points), endings].concat()
+    });
 }
 
 #[test]
