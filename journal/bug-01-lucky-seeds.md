@@ -17,3 +17,8 @@ Later fixes hid two rows, and the checks were mended, not the planted bugs:
 a bundle. It is as it was again, and breaks two other promises. The two faults together are `release-by-own-file`.
 
 **Cost.** Nothing shows any more that random seeds reach those two stories. A seed whose liar inflates takes about a second longer.
+
+## Rare paths
+
+`seeds.rs` requires its seeds to reach every rare path. Of 400 seeds, 10 met a bad certificate. Of 45 disasters, 2 were overridden after a fork, so its 100 could miss that about once in a hundred changes.
+It now runs further seeds for as long as a path is unreached, up to five times as many, and all of them must pass.

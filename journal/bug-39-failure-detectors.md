@@ -1,0 +1,34 @@
+# Singles were late when a link flapped, lost much or turned slow
+
+**How it showed.** In the simulator, with a sound majority and sound gateways, a single took up to 30 s: when its leader heard for 10 ms in every 100, or when the way from the gateways
+to the leader took 1.1 s. A cut that healed and struck again cost 2.2 s. Over real TCP, which turns such faults into silence, five hosts in namespaces showed none of it.
+
+**Cause.** Three failure detectors began anew at any one message: the followers', the gateway's, and the caller's choice of a way to the leader.
+
+**Fix.**
+
+- A follower doubts a leader that it still hears 100 ms after a ping that went unanswered (`fitness.rs`). Raft's messages say for how long their sender has not read, so a busy leader is not doubted.
+- A gateway that misses one pong pings every member until it has missed none for 500 ms (`caller.rs`, `reach.rs`).
+- A pong repeats its ping's time. A way that is late or loses calls is left, and the next is kept for 3 s.
+
+**What the first form of the fix broke.** Each was reproduced, and has a test that fails without its mend.
+
+| what | cause | test |
+| --- | --- | --- |
+| Needless elections under load | A busy leader sends without reading its pings | `sb-replica`: `a_leader_keeps_the_lead_through_…` |
+| At 50 ms each way a gateway went from relay to relay for seconds after a cut had healed, and sent its calls twice. Refusals then read as *outcome unknown* | Pongs that came the short way overtook calls on the long one, which passed for lost | `a_gateway_goes_back_to_the_direct_way_…` |
+| A gateway that was further off than `delayMs` says kept to a cut way for the whole cut | Only a prompt pong could change the way | `a_way_that_is_late_is_better_than_one_that_is_cut` |
+| A gateway that was held up twice for 200 ms failed its clients' waits on healthy groups | Its own pause counted as the group's silence | `a_gateway_that_is_held_up_twice_…` |
+
+The other tests are in `crates/sim/tests/lossy_leader.rs` too, and the cut that strikes again is in `stories/partitions.rs`.
+
+**Cost.** One more field in Raft's messages, and more pings for 500 ms after a stall. By reading: a cut of a leader of about 150 ms can now cost an election; with a follower down, a leader that stalls twice
+for 150 ms has its gateways fail their calls; and a gateway that is 50 ms further off than `delayMs` pings every member all the time.
+
+**What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
+
+- A gateway whose own machine is heard for 30 ms in every 150 gets its pongs and no answers, and its client waits for up to 30 s. Loss of 70% or more costs up to 2.3 s.
+  Failing calls whenever every way is lossy was set aside: in bad weather every gateway would, and nothing would get through.
+- With `--faults cut-leader --changes --delay-ms 50`, 4 seeds of 144 fail. In three, two cuts struck within one single's wait. In the fourth a bundle was late while several leaders were cut. With a new cut every 250 ms, bundles took up to 12 slots.
+- From 65 ms each way, no bundle of a ledger lands while both its leader and the builder's are reached through followers. The grace is at its cap of 85% of the slot, so longer deadlines
+  cannot help. The lead would have to move, which [was set aside](relaying.md).
