@@ -8,7 +8,7 @@
 | `restart` restarted nothing | Any error counted as "does not run" | Only a group that is still being added, and whose ports are closed, is excused | `a_restart_that_every_node_turns_away…`, `a_restart_that_reaches_no_node…` |
 | `add-ledger` succeeded after another command had withdrawn the ledger | It had nothing left to wait for | It fails | `add_ledger_is_not_called_done…` |
 
-**Cost.** Scripts now see status 1 in these cases. A node that names a higher revision can veto `restart` and `reload`.
+**Cost.** Scripts now see status 1 in these cases.
 
 **What failed.** Excusing every group whose ports are closed: a firewall, or a folder with other addresses, looks the same.
 Asking for revisions before `lead` too: one stolen gateway could veto it.

@@ -157,6 +157,7 @@ impl<P: Hosted> Core<P> {
             run: self.run,
             time_ms,
             revision: self.file.network.revision,
+            file: self.file.revision(),
             vector_signatures: self.host.signature_code().is_vector(),
             kinds: self.kinds.clone(),
             role,

@@ -51,7 +51,7 @@ pub use files::SetupError;
 pub use host::FileDisk;
 pub use network_file::{Announcement, Endpoint, NetworkFile, Revision};
 pub use node::{Node, Stop};
-pub use operator::{HostFolder, OperatorFolder};
+pub use operator::{HostFolder, OperatorFolder, Sealer};
 pub use policy::{PolicyMaker, standard_policy};
 pub use roles::Extensions;
 pub use switches::{Peers, Strike, Switches};

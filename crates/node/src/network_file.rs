@@ -20,6 +20,9 @@ const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
 pub struct NetworkFile {
     /// The hash of the ledgers' opening state, so that no replica can start from another.
     pub genesis: Hash,
+    /// Shows the operator that its own commands saved this revision. Nodes only pass it on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Hash>,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -53,6 +56,8 @@ pub struct Revision {
     pub number: u64,
     /// Covers all of it but the addresses. Those of new replicas count, since they say which machine has a number.
     pub digest: Hash,
+    /// The file's `seal`, which the digest does not cover.
+    pub seal: Option<Hash>,
 }
 
 /// Where one node listens.
@@ -83,6 +88,7 @@ impl NetworkFile {
     pub fn new(network: Network, genesis: &Genesis) -> Self {
         Self {
             genesis: genesis_hash(&wire::encode(genesis)),
+            seal: None,
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
@@ -178,6 +184,7 @@ impl NetworkFile {
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
+            seal: self.seal,
         }
     }
 

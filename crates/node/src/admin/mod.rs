@@ -86,6 +86,8 @@ pub struct NodeStatus {
     pub run: u64,
     /// The revision of its host's network file, when the node last read that.
     pub revision: u64,
+    /// Which file that is.
+    pub file: Revision,
     /// Its group's time since 1970 as it knows it, or its machine's if that is later.
     pub time_ms: u64,
     /// Whether the vector code checks users' signatures: its config asks for that, and its processor can.
