@@ -14,7 +14,5 @@ restored machine can vouch for the rest of it. That also covers a group that was
 
 **Cost.** As there.
 
-**Left.** An independent check found that the restored replica does not learn of its peers. Its old file does not let them in, so if
-they have restarted too, they wait for it until `superbuilder admin finish` gives it the newest file. Nothing is lost. Its message named only an
-override, of the old disk; it now names `finish` first. Taking the file from a witness was rejected: files are not signed, so one stolen node of any other
-group could then list its own machines in this one. `a_machine_that_is_restored_with_its_network_file_learns_of_its_peers` is the expected failure.
+An independent check then found that the restored replica did not learn of its peers, and waited for `admin finish`. It now
+[asks other groups](bug-25-missed-replacement.md), and `a_machine_that_is_restored_with_its_network_file_learns_of_its_peers` tests that.

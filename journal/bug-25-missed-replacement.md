@@ -8,9 +8,12 @@ elect nobody. A replaced machine that came back could lead such replicas, and th
 **Fix.** A replica that has had no leader for a second tells its peers its revision, and they answer with a later committed one. It takes from that answer only the addresses
 of replicas of its own group with higher numbers than it knows, lets those in, and learns the rest from the log. The old machine is [removed first](bug-22-revoked-before-removed.md), so it cannot lead.
 
-**Tests.** `operations`: `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`. `sb-sim`: `replaced_leader` and `revoked`.
+An independent check then restored a machine, with its file, to just after an override. It knew none of its present peers, they waited for it, and it advised an override
+of its own old disk. So a replica that has stopped for a loss also asks the replicas of other groups, one a second in turn.
 
-**Cost.** Two more messages on the wire. A peer's word can get a replica of the same group let in, which still needs a certificate of the network.
+**Tests.** `operations`: `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`. `sb-sim`: `replaced_leader`, `revoked`, and the story `a_machine_that_is_restored_with_its_network_file_learns_of_its_peers`.
+
+**Cost.** Two more messages on the wire. Another node's word can get a replica of the same group let in, which still needs a certificate of the network, and a number that is not known to be retired.
 
 **What failed.**
 - Letting gateways hear an unlisted leader through a listed follower: a revoked machine was then believed about a payment.

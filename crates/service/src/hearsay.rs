@@ -13,17 +13,16 @@ use crate::Configuration;
 /// Replicas of a node's own group that it knows of only from a peer.
 #[derive(Debug)]
 pub struct Hearsay {
-    /// Numbers only rise, so none of these is a replica that the node knows to be revoked.
+    /// None of these is a replica that the node knows to be revoked.
     pub newcomers: BTreeSet<NodeId>,
     /// The peer's file, which should have their addresses. Nobody has checked it.
     pub file: Bytes,
 }
 
 impl Hearsay {
-    /// What `told` adds to the replicas of `group` that are `known`, if anything.
-    pub(crate) fn new(group: Name, known: &Configuration, told: &Configuration) -> Option<Self> {
-        let highest = *known.network.members(group)?.iter().max()?;
-        let numbers = told.network.members(group)?.iter().filter(|&&number| number > highest);
+    /// The replicas of `group` that `told` has and that `may_be_new`, if any.
+    pub(crate) fn new(group: Name, told: &Configuration, may_be_new: impl Fn(u16) -> bool) -> Option<Self> {
+        let numbers = told.network.members(group)?.iter().filter(|&&number| may_be_new(number));
         let newcomers: BTreeSet<_> = numbers.map(|&number| NodeId { group, number }).collect();
         (!newcomers.is_empty()).then(|| Self { newcomers, file: told.file.clone() })
     }
