@@ -21,6 +21,9 @@ The last two fail on the first attempt. Three of those five seeds were recorded,
 The later first election changed who wins in `a_builder_replica_that_missed_a_new_ledger_…`, which had relied on luck for that. It now cuts
 the third replica off from the leader that is to die. Its assertions are the same.
 
+At first this hid the deliberate bug `vote-on-old-disk`: its replicas take a floor without a vote, so they looked blank for ever and no group began.
+A founder with a floor is now never blank, and 15 seeds of 96 catch that bug.
+
 **Cost.** A group's first election comes one fsync and up to 200 ms later, and needs all founders alive until then. They all had to answer before, too.
 
 **Left.** A group whose replicas are *all* founded again looks new, and does not wait for a witness. It stops once it hears one that holds a mark.
