@@ -2,19 +2,23 @@
 import asyncio
 import random
 import time
+from functools import partial
+from itertools import permutations
 
 import mutations
 import promises
 from cables import both_ways, one_way
 from clients import MONEY, TICKETS
-from crashes import bad_moment
+from crashes import bad_moment, crash
 from history import History
 from network import ADDRESSES
 from splits import ids, successor, without
+from wire import links_in
 
 SHARE_OF_RATE = 0.5
 LAYOUT = {"gateways": 2}
 BEHIND_S, ON_ITS_WAY_S, ATTEMPTS = 3, 0.5, 25
+NUMBERS = 50  # More than any group gives out in a run.
 
 
 def host_of(node): return f"h{ADDRESSES.index(node.ports['address'])}"
@@ -59,7 +63,7 @@ async def strand_a_link(network, clients, nodes, ledger):
         delay_s *= clients.dice.uniform(1.1, 1.4) if others else clients.dice.uniform(0.5, 0.9) if delay_s > 0.004 else 20
 
 
-async def builder_story(network, clients, nodes, dice, who):
+async def builder_story(who, meanwhile, network, clients, nodes, dice):
     """The survivor is the leader, a follower, a follower that was cut off for some links, or a leader that was deposed."""
     survivor, ledger = nodes[0] if who in ("leader", "deposed leader") else nodes[-1], dice.choice([*MONEY, TICKETS])
     others, apart = without(nodes, [survivor]), []
@@ -74,12 +78,39 @@ async def builder_story(network, clients, nodes, dice, who):
     await kill(others)
     lost = [last_heard - ON_ITS_WAY_S, time.time() + ON_ITS_WAY_S]
     await network.cables.mend(apart + ways, reset=True)
-    late = dice.choice([[], network.groups[ledger], network.groups[dice.choice(without([*MONEY, TICKETS], [ledger]))]])
-    await network.cables.cut(ways := both_ways([survivor], late))
+    late = [node for name in dice.choice([[ledger], without([*MONEY, TICKETS], [ledger]), [*MONEY, TICKETS]]) for node in network.groups[name]]
+    ways = [way for number in range(NUMBERS) for node in late for way in permutations([f"{survivor.group}/{number}", node.id])]
+    await network.cables.cut(ways)
     await override_when_allowed(network, survivor)
     await asyncio.sleep(dice.uniform(1, 3))
+    survivor = await meanwhile(network, survivor, dice)
     await network.cables.mend(ways, reset=True)
-    return survivor, {"what": f"override of a builder group's {who}", "stranded": stranded} | ({"lost": lost} if who != "leader" else {})
+    what = f"override of a builder group's {who}; {meanwhile.__name__.replace('_', ' ')}"
+    return survivor, {"what": what, "stranded": stranded} | ({"lost": lost} if who != "leader" else {})
+
+
+async def ledgers_answer_late(_network, survivor, _dice): return survivor
+
+
+async def it_restarts_before_they_answer(network, survivor, dice):
+    await crash([survivor], dice)
+    await network.recovered([survivor])
+    return survivor
+
+
+async def another_leads_before_they_answer(network, survivor, dice):
+    await grow_back(network, survivor)
+    await network.make_leader(heir := dice.choice(without(network.groups[survivor.group], [survivor])))
+    return heir
+
+
+async def it_is_overridden_again_before_they_answer(network, survivor, dice):
+    heir = await another_leads_before_they_answer(network, survivor, dice)
+    await asyncio.sleep(1)
+    heir, *others = await leader_first(network.groups[heir.group], dice)
+    await kill(others)
+    await override_when_allowed(network, heir)
+    return heir
 
 
 async def ledgers_leader(network, _clients, nodes, dice):
@@ -119,8 +150,9 @@ async def after_a_power_cut(network, _clients, nodes, dice):
 
 async def harm(nemesis, clients, options):
     network, dice = nemesis.network, random.Random(f"{options.seed}/overrides")
-    builders = [(dice.choice(nemesis.builders()), lambda *arguments, who=who: builder_story(*arguments, who))
-                for who in ("leader", "follower", "follower that is behind", "follower that is behind", "deposed leader")]
+    meanwhiles = [ledgers_answer_late, it_restarts_before_they_answer, another_leads_before_they_answer, it_is_overridden_again_before_they_answer]
+    survivors = ["leader", "follower"] + ["follower that is behind", "deposed leader"] * 2
+    builders = [(dice.choice(nemesis.builders()), partial(builder_story, who, meanwhile)) for who, meanwhile in zip(survivors, dice.sample(meanwhiles, 4) * 2)]
     stories = builders + [(dice.choice(nemesis.builders()), after_a_power_cut), (dice.choice(MONEY), after_a_power_cut), (TICKETS, ledgers_leader)]
     for group, story in dice.sample(stories, len(stories)):
         await asyncio.sleep(3)
@@ -129,7 +161,8 @@ async def harm(nemesis, clients, options):
         survivor, fault = await story(network, clients, nodes, dice)
         await network.recovered([survivor])
         await asyncio.sleep(2)
-        await grow_back(network, survivor)
+        if len(network.groups[group]) == 1:
+            await grow_back(network, survivor)
         await asyncio.sleep(2)
         pulses = [entry.get("pulse") or {"open": []} for entry in (await clients.health()).values()]
         nemesis.faults.append(fault | {"group": group, "nodes": ids(nodes), "start": start, "end": time.time(), "stops_bundles": True,
@@ -150,10 +183,17 @@ def extra_traffic(clients, _network, _connect, faults): return [clients.probe(fa
 
 def forget_what_has_no_copy(record):
     """Strikes from the record the answers that only the lost disks could keep: what a builder group said after its survivor had last
-    heard it, and no ledger has settled. All that it said before, and all that any ledger knows, is judged like any other answer."""
-    history, record["forgotten"] = History(record), 0
-    settled = {place.link[:2] for replay in history.replays.values() for places in replay.places.values() for place in places if place.link}
-    for fault in (fault for fault in history.faults if "lost" in fault):
+    heard it, and no ledger has settled; and its own copies of those links' certificates, which the ledgers still serve. All that it said
+    before, and all that any ledger knows, is judged like any other answer."""
+    record["forgotten"] = 0
+    for fault in (fault for fault in record["faults"] if "lost" in fault):
+        history = History(record)
+        settled = {place.link[:2] for replay in history.replays.values() for places in replay.places.values() for place in places if place.link}
+        links = [link for chain in history.chains.values() for block in chain for link in links_in(block["seal"]["header"]).values()
+                 if link["group"] == fault["group"] and fault["lost"][0] - 1 < link["slot"] < fault["lost"][1]]
+        record["troubles"] = [trouble for trouble in record["troubles"] if not trouble.startswith(f"sb_getCertificate {{'group': '{fault['group']}'")
+                              or not any(f"'link': {link['number']}}}" in trouble for link in links)]
+
         def is_lost(report):
             return "status" in report and history.home(report["id"]) == fault["group"] and (fault["group"], report.get("link")) not in settled and (
                 said_first(history, report) > fault["lost"][0])
