@@ -8,6 +8,7 @@ the revoked replica, with every disk intact. Commands that ran at once, or a typ
 **Fix.** The log decides first. A replica that is being replaced is noted as `leaving` in `deployment.toml`, and *stays in the network file* until a majority
 of the remaining voters know of its removal. So every saved file is safe to give to any node. Gateways are revoked at once.
 An override now asks a leaving replica for its log, and may choose it, also if its log ends with its own uncommitted removal.
+An override must revoke first. If it is cut short and the others come back, `finish` now has the group remove them in turn, where it used to stop the group again.
 
 **Tests.** `operations`: all of `leaving`, and `a_group_outlasts_a_restart_while_a_running_replica_is_being_replaced`.
 `group`: `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.
