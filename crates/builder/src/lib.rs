@@ -15,7 +15,7 @@
 //! # What is persisted
 //!
 //! Decided links, on a shelf; and in each checkpoint's head the pending bundles, the open link,
-//! and the bundles that have ended since the last housekeeping.
+//! the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
 
 mod leader;
 mod link;

@@ -1,10 +1,10 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
 mod inquiry;
+mod unreleased;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::Arc,
 };
 
@@ -16,7 +16,10 @@ use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
-use self::inquiry::{Inquiry, Tail};
+use self::{
+    inquiry::{Inquiry, Tail},
+    unreleased::{Aside, Unreleased},
+};
 use crate::{CheckedVote, Link, link::Fate};
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
@@ -53,6 +56,8 @@ pub enum QueueCommand {
     Fail(Vec<(BundleId, Failure)>),
     /// Each of these ledgers lacks no certificate on a link below that number.
     Release(Vec<(Name, u64)>),
+    /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
+    SetAside { ledger: Name, links: Vec<Arc<Link>>, below: u64 },
     /// The group was overridden into this `epoch`, and must hear from these `ledgers` what it has lost.
     Inquire { epoch: u64, ledgers: Vec<Name> },
     /// A lost leader committed these `ids` in the link with this `number`.
@@ -87,13 +92,6 @@ struct Pending {
     void_lenders: u8,
 }
 
-/// The links on which one ledger may still lack a certificate.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Unreleased {
-    first: u64,
-    last: LinkAt,
-}
-
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
@@ -105,6 +103,7 @@ struct Head {
     /// The number and the slot of the last link.
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
+    aside: Aside,
     tail: Tail,
     inquiry: Inquiry,
 }
@@ -190,8 +189,7 @@ impl Core for Queue {
             self.head.tail.note_end(pending, Some(failure));
             change.finish(id, Status::Failed(failure));
         }
-        let needed = self.head.open.keys().chain(self.head.unreleased.values().map(|it| &it.first));
-        self.decided.prune_below(change.store, needed.copied().fold(prune_before, u64::min));
+        self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
 
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
@@ -214,12 +212,8 @@ impl Core for Queue {
                     }
                 }
             }
-            QueueCommand::Release(ledgers) => {
-                for (ledger, below) in ledgers {
-                    self.head.unreleased.entry(ledger).and_modify(|it| it.first = it.first.max(below));
-                }
-                self.head.unreleased.retain(|_, it| it.first <= it.last.number);
-            }
+            QueueCommand::Release(ledgers) => self.release(ledgers),
+            QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other
     }
@@ -270,9 +264,7 @@ impl Queue {
             let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
-            for (ledger, last) in link.ledgers() {
-                self.head.unreleased.entry(ledger).or_insert(Unreleased { first: number, last }).last = last;
-            }
+            self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
@@ -393,29 +385,9 @@ impl Queue {
         self.head.last.1
     }
 
-    /// The last link of each ledger that may still lack a certificate.
-    pub(crate) fn unreleased(&self) -> impl Iterator<Item = (Name, LinkAt)> {
-        self.head.unreleased.iter().map(|(&ledger, it)| (ledger, it.last))
-    }
-
-    /// The numbers of the links that some ledger may not have settled, in order.
-    pub(crate) fn needed(&self) -> Vec<Range<u64>> {
-        let first = self.head.unreleased.values().map(|it| it.first).fold(self.head.last.0 + 1, u64::min);
-        let mut needed: Vec<_> = self.in_question().into_iter().chain(Some(first..u64::MAX)).collect();
-        needed.sort_by_key(|it| it.start);
-        needed.dedup_by(|next, before| {
-            let overlaps = next.start <= before.end;
-            if overlaps {
-                before.end = before.end.max(next.end);
-            }
-            overlaps
-        });
-        needed
-    }
-
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
-        Archive(self.decided.reader(store), self.read_lately.clone())
+        Archive(self.decided.reader(store), self.read_lately.clone(), self.head.aside.clone())
     }
 }
 
@@ -434,12 +406,15 @@ impl Pending {
 }
 
 /// The decided links as of one moment.
-pub struct Archive(ShelfReader, Cache<u64, Link>);
+pub struct Archive(ShelfReader, Cache<u64, Link>, Aside);
 
 impl Archive {
     /// The link with this `number`. This may read the disk.
     pub fn get(&self, number: u64) -> Result<Found<Arc<Link>>, StoreError> {
-        let Self(shelf, cache) = self;
+        let Self(shelf, cache, aside) = self;
+        if let Some(link) = aside.get(&number) {
+            return Ok(Found::Present(link.clone()));
+        }
         if let Some(link) = cache.get(&number).filter(|_| !shelf.is_pruned(number)) {
             return Ok(Found::Present(link));
         }

@@ -68,3 +68,23 @@ fn a_link_is_kept_for_a_ledger_that_went_down_before_it_showed_that_block() {
     stage.wait_ms(LONG_MS);
     assert!(!is_kept(&mut stage, link));
 }
+
+#[test]
+fn a_ledger_that_is_down_keeps_only_its_own_links_from_being_pruned() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_retention());
+    stage.wait_until(500);
+    stage.save([c, b]).unwrap();
+    stage.wait_until(100);
+    let own = stage.ledger(c).certificates[0].link;
+    stage.ledger(c).is_up = false;
+    stage.wait_ms(2000);
+    let other = link(&mut stage);
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(LONG_MS);
+    assert_eq!([own, other].map(|link| is_kept(&mut stage, link)), [true, false]);
+
+    stage.ledger(c).elect();
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, own));
+}
