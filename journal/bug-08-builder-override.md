@@ -18,7 +18,7 @@ that a deposed leader had never committed.
 3. Until one of its ledgers has ruled it out, a bundle is not linked, failed, expired or cancelled, and **has no status**.
 4. Each housekeeping entry says how many outcomes its leader has seen committed. The queue keeps the later ones, and an override puts them back in line.
    Such a failure stands unless the bundle has landed.
-5. With a retention, a ledger keeps each certificate until the group says that all the link's ledgers have settled. What nobody can tell any more is *pruned*, not *expired*.
+5. With a retention, a ledger keeps each certificate until the group says that all the link's ledgers have settled, and its bundles have expired. What nobody can tell any more is *pruned*, not *expired*.
 6. A ledger that has been asked takes no certificate from the retired replicas.
 7. The gateway makes a recovered bundle's receipt from the first ledger's certificate.
 
@@ -32,6 +32,7 @@ that a deposed leader had never committed.
 | Call the link lost when a certificate is refused | A ledger that would not vouch split bundles that did not touch it. It is now searched again, and nothing is voided. |
 | Believe what a ledger lists as lenders | It could have any id called *applied*. A part now lands only if its other ledgers say the same of it. |
 | Take back the unconfirmed commits of every link, and ask only about the last | A bundle of the link before was failed as *expired* (`OVERRIDE_SEEDS=105..106`). A new link now confirms the last. |
+| Let a certificate go as soon as all ledgers have settled | With a retention shorter than a lifetime, a landed bundle that was sent again failed as `seat_taken`. Expired ones read *unknown*. |
 
 ## Tests
 
@@ -45,7 +46,7 @@ Two stories in `lost_decisions` demanded the split. They now demand a whole bund
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
-- A builder holds each bundle for up to a second longer. With a retention, a ledger holds about 10 s of certificates in memory, at most a million ids for each group, and logs one more entry every 5 s. Neither was timed.
+- A builder holds each bundle for up to a second longer. With a retention, a ledger holds about 10 s of certificates in memory (a lifetime of them, if the retention is shorter than that), at most a million ids for each group, and logs one more entry every 5 s. Neither was timed.
 - After an override, a silent ledger keeps its lost links held on the others, and their bundles have no status. While two are silent, nor has any unknown id, or any that has left memory.
 
 ## What is left
@@ -54,6 +55,6 @@ Two stories in `lost_decisions` demanded the split. They now demand a whole bund
   For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
 - **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
   The only other choice is to hold those parts, and their block, for ever. The group logs each id.
-- By reading: a landed bundle that the survivor never had is *unknown* if its ledgers have pruned it. A ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
+- By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
 
 The first two have expected failures in `lost_links`.

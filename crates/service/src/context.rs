@@ -74,6 +74,11 @@ pub trait Leader: Sized {
         false
     }
 
+    /// Whether those who could tell of such an `id` have pruned it.
+    fn is_pruned_elsewhere(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::Core) -> Pulse;
 

@@ -306,7 +306,11 @@ impl<L: Leader> Lead<L> {
                     cx.office.desk.watch(call.from, *id);
                 }
             } else if cx.is_home(id) {
-                known.push(cx.statuses().in_memory(id));
+                known.push(
+                    cx.statuses()
+                        .in_memory(id)
+                        .map(|it| if it == Status::Unknown { untraced(cx, id) } else { it }),
+                );
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
@@ -323,13 +327,14 @@ impl<L: Leader> Lead<L> {
         }
         let reader = cx.statuses().reader(cx.store());
         let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id);
-        let ruled_out: Vec<_> = ids.iter().map(is_ruled_out).collect();
+        let if_absent: Vec<_> =
+            ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
         cx.answer_from_disk(call, move || {
-            let read = |((id, known), is_ruled_out)| match reader.get(id, known) {
-                Ok(Status::Unknown) if is_ruled_out => Ok(Status::Never),
+            let read = |((id, known), if_absent)| match reader.get(id, known) {
+                Ok(Status::Unknown) => Ok(if_absent),
                 status => status,
             };
-            ids.iter().zip(known).zip(ruled_out).map(read).collect::<Result<_, _>>().map(respond)
+            ids.iter().zip(known).zip(if_absent).map(read).collect::<Result<_, _>>().map(respond)
         });
     }
 
@@ -397,4 +402,9 @@ impl<L: Leader> Lead<L> {
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
+}
+
+/// The status of an id of which the group has no trace.
+fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
+    if L::is_pruned_elsewhere(cx, id) { Status::Pruned } else { Status::Unknown }
 }

@@ -116,7 +116,6 @@ impl Queue {
         inquiry.unconfirmed_links.extend((!is_last_sure).then_some(last));
         (inquiry.epoch, inquiry.first_new_turn) = (epoch, head.next_turn);
         inquiry.ledgers = ledgers.into_iter().map(|ledger| (ledger, None)).collect();
-        inquiry.pruned.clear();
         inquiry.last_lost_expiry_s =
             inquiry.last_lost_expiry_s.max(change.time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
 
@@ -201,6 +200,12 @@ impl Queue {
     /// Whether a lost leader may have saved `id`.
     pub(crate) fn may_have_lost(&self, id: &BundleId) -> bool {
         u64::from(id.expiry_s()) <= self.head.inquiry.last_lost_expiry_s
+    }
+
+    /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked.
+    pub(crate) fn is_pruned_on_ledgers(&self, id: &BundleId) -> bool {
+        let inquiry = &self.head.inquiry;
+        inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count() > 1
     }
 
     /// The ledgers that may have parts of those links open.

@@ -14,7 +14,7 @@ use std::{
 use sb_execution::Rulebook;
 use sb_host::Point;
 use sb_protocol::{
-    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, Name, NodeId, Refusal, WaitingFor,
+    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
 };
 use sb_replica::Ticket;
 use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
@@ -214,7 +214,9 @@ impl LedgerLeader {
 
     fn release(&mut self, cx: &mut Context, call: Call, needed: &[Range<u64>]) {
         let group = call.from.group;
-        let heights = cx.core().unreleased(group).unneeded(needed);
+        let (now_s, retention_s) = (cx.time_ms() / 1000, cx.network.retention_s.unwrap_or(u32::MAX));
+        let pruned_at_s = |link: LinkAt| now_s.max(cx.start_ms(link.slot) / 1000 + u64::from(retention_s));
+        let heights = cx.core().unreleased(group).unneeded(needed, pruned_at_s);
         if !heights.is_empty() {
             self.releasing
                 .entry(group)
