@@ -146,6 +146,27 @@ fn a_huge_second_is_retired_in_pieces_across_restarts() {
 }
 
 #[test]
+fn a_later_mark_replaces_an_earlier_one_while_its_second_is_being_retired_and_afterwards() {
+    let (_disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut registry = Registry::open(&mut store, STREAM).unwrap();
+    let ids: Vec<Id> = (0..100_000).map(|_| id(10, random)).collect();
+    ids.iter().for_each(|id| registry.insert(&mut store, *id, [1; 8]));
+    registry.retire_below(&mut store, 10);
+    for replaced in &ids[..2] {
+        registry.retire_below(&mut store, 11);
+        registry.insert(&mut store, *replaced, [2; 8]);
+        (0..2).for_each(|_| registry.retire_below(&mut store, 11));
+    }
+    checkpoint(&mut store);
+    let reader = registry.reader(&store);
+    assert_eq!(
+        [0, 1, 2].map(|place| reader.get(&ids[place]).unwrap()),
+        [2, 2, 1].map(|it| Found::Present([it; 8]))
+    );
+}
+
+#[test]
 fn ids_that_are_not_evenly_spread_are_found_too() {
     let (_, mut store) = create(StoreConfig::STANDARD);
     let mut registry = Registry::open(&mut store, STREAM).unwrap();
