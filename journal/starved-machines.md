@@ -48,4 +48,4 @@ but it failed where plain normal priority passed, and it adds a third pool. Norm
 
 `builder-outage` had gaps of up to 1,546 ms between blocks, and **refused 7,253 singles of healthy ledgers**. The refusals that the outage of bundles does not account for fall in the five seconds after the builder came back.
 Reasoned: the bundles that had piled up are then staged all at once, and a ledger checks staged bundles in the same queue as singles, whose delay makes it shed singles. A quiet machine gets through that queue in time.
-**This is open.**
+[That has since been fixed](bug-36-refused-after-an-outage.md).

@@ -37,6 +37,8 @@ pub enum Lane {
     Read,
     /// Signature checks: in any order, on many cores, at low priority.
     Compute,
+    /// The same for singles alone, so that no backlog of bundles is ahead of them.
+    Singles,
 }
 
 /// The two conversations that a node has.

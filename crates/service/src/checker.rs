@@ -24,6 +24,9 @@ const FEW_BUNDLES: usize = 4 * JOB_BUNDLES;
 /// ...but if they wait for this long, every follower is given a copy, and the first answer counts.
 const HEDGE_AFTER_MS: u64 = 60;
 
+/// A job's number says which queue it is of, so that a follower keeps the two apart as well.
+const FIRST_SINGLES_JOB: u64 = 1 << 63;
+
 /// What checking came to, for each bundle of a batch in order.
 pub type Verdicts = Vec<Result<Arc<CheckedBundle>, Refusal>>;
 
@@ -48,7 +51,7 @@ pub(crate) fn check_here(
         let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Arc::new)).collect();
         Box::new(CheckedHere { job, verdicts, asked_by }) as _
     };
-    host.spawn(Lane::Compute, Box::new(work));
+    host.spawn(if is_of_singles(job) { Lane::Singles } else { Lane::Compute }, Box::new(work));
 }
 
 struct Batch<T> {
@@ -69,6 +72,32 @@ struct Shared {
     bundles: Arc<[SignedBundle]>,
 }
 
+/// A leader's two queues of checks. Singles have their own, so that nothing else delays them or gets them refused.
+pub(crate) struct Checkers<T> {
+    singles: Checker<T>,
+    pub(crate) bundles: Checker<T>,
+}
+
+impl<T> Checkers<T> {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        // Numbers start at random, so that no job of an earlier lead fits.
+        let first_job = host.random() >> 2;
+        Self { singles: Checker::new(first_job + FIRST_SINGLES_JOB), bundles: Checker::new(first_job) }
+    }
+
+    pub(crate) fn of(&mut self, are_singles: bool) -> &mut Checker<T> {
+        if are_singles { &mut self.singles } else { &mut self.bundles }
+    }
+
+    pub(crate) fn of_job(&mut self, job: u64) -> &mut Checker<T> {
+        self.of(is_of_singles(job))
+    }
+}
+
+fn is_of_singles(job: u64) -> bool {
+    job >= FIRST_SINGLES_JOB
+}
+
 /// Checks batches of bundles, each with a tag of type `T`.
 pub(crate) struct Checker<T> {
     next_job: u64,
@@ -85,9 +114,7 @@ pub(crate) struct Checker<T> {
 }
 
 impl<T> Checker<T> {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
-        // Numbers start at random, so that no job of an earlier lead fits.
-        let next_job = host.random() >> 2;
+    fn new(next_job: u64) -> Self {
         Self {
             next_job,
             batches: BTreeMap::new(),

@@ -12,7 +12,7 @@ use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checker, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
+    checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
     reads::DiskReads,
 };
 
@@ -103,7 +103,7 @@ pub(crate) struct ReadDone {
 /// The parts of a lead that the role may reach.
 pub(crate) struct Office {
     pub(crate) desk: Desk,
-    pub(crate) checker: Checker<Checking>,
+    pub(crate) checkers: Checkers<Checking>,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
 }
@@ -220,18 +220,29 @@ impl<L: Leader> Context<'_, L> {
     /// The weight that [`Context::check`] is still checking for the calls of `group`.
     pub fn checking_for(&self, group: Name) -> usize {
         self.office
-            .checker
+            .checkers
+            .bundles
             .backlog_of(|purpose| matches!(purpose, Checking::ForRole(call) if call.from.group == group))
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
+        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave { .. });
         let followers = || followers(self.group, self.replica);
-        self.office.checker.submit(self.host, self.network, followers, (purpose, bundles));
+        self.office.checkers.of(are_singles).submit(self.host, self.network, followers, (purpose, bundles));
+    }
+
+    /// Whether this group is a ledger.
+    pub(crate) fn saves_singles(&self) -> bool {
+        self.network.ledger(self.group).is_some()
     }
 
     /// Returns when to be called again.
     pub(crate) fn advance_checks(&mut self) -> u64 {
-        self.office.checker.advance(self.host, self.network, || followers(self.group, self.replica))
+        let followers = || followers(self.group, self.replica);
+        let [singles_ms, bundles_ms] = [true, false].map(|are_singles| {
+            self.office.checkers.of(are_singles).advance(self.host, self.network, followers)
+        });
+        singles_ms.min(bundles_ms)
     }
 }
 

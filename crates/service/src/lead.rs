@@ -124,12 +124,11 @@ impl<L: Leader> Lead<L> {
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
     fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
         let now_ms = cx.host.uptime_ms();
-        let delay_ms = cx
-            .office
-            .checker
-            .behind_ms(cx.host)
-            .max(like_delay_ms(self.role.fullness_percent(cx, self.saving)));
-        let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED_WEIGHT;
+        let (fullness_percent, are_singles) =
+            (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
+        let checker = cx.office.checkers.of(are_singles);
+        let delay_ms = checker.behind_ms(cx.host).max(like_delay_ms(fullness_percent));
+        let full = cx.replica.is_congested() || checker.backlog() >= MAX_UNCHECKED_WEIGHT;
         self.senders.advance(now_ms, delay_ms);
         let mut refused = Vec::with_capacity(bundles.len());
         let mut taken = bundles;

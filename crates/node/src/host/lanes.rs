@@ -27,6 +27,8 @@ pub(super) struct Lanes {
     store: Arc<Pool>,
     read: Arc<Pool>,
     compute: Compute,
+    /// Never in spare time: a job that has begun there can be kept from running for seconds.
+    singles: Arc<Pool>,
 }
 
 impl Lanes {
@@ -43,6 +45,7 @@ impl Lanes {
                 is_heavy: false,
                 distrust: None,
             },
+            singles: Pool::new("singles", threads, Priority::Low, done),
         }
     }
 
@@ -52,6 +55,7 @@ impl Lanes {
             Lane::Store => self.store.spawn(job),
             Lane::Read => self.read.spawn(job),
             Lane::Compute => self.compute.pool().spawn(job),
+            Lane::Singles => self.singles.spawn(job),
         }
     }
 }

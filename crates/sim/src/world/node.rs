@@ -102,7 +102,7 @@ impl Node {
     pub(super) fn finish_ms(&mut self, lane: Lane, now_ms: u64, disk_ms: u64, dice: &mut Dice) -> u64 {
         let Conditions { slow_disk_ms, slow_checks_ms, .. } = self.conditions;
         let work_ms = match lane {
-            Lane::Compute => return now_ms + dice.below(2) + slow_checks_ms,
+            Lane::Compute | Lane::Singles => return now_ms + dice.below(2) + slow_checks_ms,
             Lane::Read => return now_ms + dice.within(0..=disk_ms),
             Lane::Log => dice.within(0..=disk_ms) + slow_disk_ms,
             Lane::Store => dice.mostly_small(10 * disk_ms) + slow_disk_ms,
