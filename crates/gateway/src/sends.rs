@@ -29,8 +29,10 @@ const MAX_UNDECIDED: usize = 1 << 20;
 /// A single must be saved for a cut that begins within this time. With the cut itself and the way back,
 /// on busy machines, that makes the promised 2 s.
 const CUT_WITHIN_MS: u64 = 1_700;
+/// So with slots of a second, it may wait for this long whenever it comes. In longer slots it may too.
+const SINGLE_SLACK_MS: u64 = 700;
 /// The bounds on the wait for an acknowledgement that this comes to.
-const SINGLE_WAIT_MS: RangeInclusive<u64> = 700..=900;
+const SINGLE_WAIT_MS: RangeInclusive<u64> = SINGLE_SLACK_MS..=900;
 /// Bundles have no such promise, and their builder bounds its own line.
 const BUNDLE_WAIT_MS: u64 = 1_100;
 /// Heavy senders get only this much of each of these bounds.
@@ -43,17 +45,19 @@ pub(crate) const CROWDED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 pub(crate) struct Sending {
     call: CallId,
     is_array: bool,
+    /// For how long it waited for the gateway's thread.
+    queued_ms: u64,
     items: Vec<Item<BundleId>>,
     missing: usize,
 }
 
 impl Sending {
-    pub(crate) fn one(call: CallId) -> Self {
-        Self { call, is_array: false, items: Vec::new(), missing: 0 }
+    pub(crate) fn one(call: CallId, queued_ms: u64) -> Self {
+        Self { call, is_array: false, queued_ms, items: Vec::new(), missing: 0 }
     }
 
-    pub(crate) fn many(call: CallId) -> Self {
-        Self { is_array: true, ..Self::one(call) }
+    pub(crate) fn many(call: CallId, queued_ms: u64) -> Self {
+        Self { is_array: true, ..Self::one(call, queued_ms) }
     }
 
     fn into_answer(mut self) -> Result<Reply, ApiError> {
@@ -71,6 +75,7 @@ pub(crate) struct Slip {
     pub(crate) origin: Origin,
     feed: Option<FeedId>,
     pub(crate) arrived_ms: u64,
+    queued_ms: u64,
     pub(crate) weight: usize,
     pass: Pass,
 }
@@ -95,10 +100,9 @@ impl Gateway {
         feed: Option<FeedId>,
     ) {
         sending.items.reserve_exact(submissions.len());
-        let arrived_ms = host.uptime_ms();
+        let (call, queued_ms, arrived_ms) = (sending.call, sending.queued_ms, host.uptime_ms());
         for (index, submission) in submissions.into_iter().enumerate() {
-            let slip =
-                Slip { call: sending.call, index, origin, feed, arrived_ms, weight: 0, pass: Pass::Paid };
+            let slip = Slip { call, index, origin, feed, arrived_ms, queued_ms, weight: 0, pass: Pass::Paid };
             let error = match self.enqueue(host, submission, slip) {
                 Ok(()) => {
                     sending.missing += 1;
@@ -219,8 +223,21 @@ impl Gateway {
         let next = Batch { last_sent_ms: host.uptime_ms(), ..Batch::default() };
         let Batch { bundles, slips, .. } = std::mem::replace(&mut self.group(home).batch, next);
         host.observe("batch_bundles", bundles.len() as u64);
+        let are_singles = self.config.network.ledger(home).is_some();
+        let singles = slips.iter().filter(|_| are_singles);
+        let within_ms = singles.map(|slip| self.cut_within_ms(home, slip, host.uptime_ms())).collect();
         // Every bundle is watched, because its outcome tells on its sender.
-        self.ask(host, home, Request::Save { bundles, watch: true }, Purpose::Save(slips));
+        self.ask(host, home, Request::Save { bundles, watch: true, within_ms }, Purpose::Save(slips));
+    }
+
+    /// How soon a single's cut must come, after all that it has waited here. In an overload less is left for it,
+    /// since there are waits that no node can time: in sockets, and for an earlier attempt at another gateway.
+    fn cut_within_ms(&self, home: Name, slip: &Slip, now_ms: u64) -> u32 {
+        let (network, saving) = (&self.config.network, &self.groups[&home].saving);
+        let slot_ms = network.slot_ms.max(CUT_WITHIN_MS - SINGLE_SLACK_MS);
+        let allowed_ms = slot_ms + saving.shorten(SINGLE_SLACK_MS) + 8 * network.delay_ms;
+        let waited_ms = slip.queued_ms + saving.waited_ms(slip.arrived_ms, now_ms);
+        allowed_ms.saturating_sub(waited_ms).try_into().unwrap_or(u32::MAX)
     }
 
     /// Takes the answer to a batch. `unsure` says that some other attempt may have saved it.

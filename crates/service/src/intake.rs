@@ -96,6 +96,9 @@ pub(crate) struct Gathered {
     pub(crate) bundles: Vec<Arc<CheckedBundle>>,
     pub(crate) weight: usize,
     pub(crate) calls: Vec<Saving>,
+    /// The uptime of the cut that the first of them was taken for. A leader that is busy across that moment
+    /// must still log them ahead of the cut, or they would wait for a whole slot more.
+    pub(crate) by_ms: Option<u64>,
 }
 
 impl Gathered {

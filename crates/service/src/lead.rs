@@ -34,11 +34,12 @@ const MAX_CLOSED_AT_ONCE: usize = 256;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
-    /// For a call to save; `refused` has a place for each of its bundles, and the others weigh `taken`.
+    /// For a call to save; `last_cuts_ms` has a place for each of its bundles. It holds the refusal, or the
+    /// uptime by which a single's cut must come. Those that are not refused weigh `taken`.
     ToSave {
         call: Call,
         watch: bool,
-        refused: Vec<Option<Refusal>>,
+        last_cuts_ms: Vec<Result<u64, Refusal>>,
         taken: usize,
     },
     ForRole(Call),
@@ -94,7 +95,9 @@ impl<L: Leader> Lead<L> {
         }
         self.role.heard(cx, call.from);
         match request {
-            Request::Save { bundles, watch } => self.take_in(cx, call, bundles, watch),
+            Request::Save { bundles, watch, within_ms } => {
+                self.take_in(cx, call, (bundles, within_ms), watch)
+            }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
@@ -122,7 +125,13 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
-    fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
+    fn take_in(
+        &mut self,
+        cx: &mut Context<L>,
+        call: Call,
+        (bundles, within_ms): (Vec<SignedBundle>, Vec<u32>),
+        watch: bool,
+    ) {
         let now_ms = cx.host.uptime_ms();
         let (fullness_percent, are_singles) =
             (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
@@ -130,38 +139,42 @@ impl<L: Leader> Lead<L> {
         let delay_ms = checker.behind_ms(cx.host).max(like_delay_ms(fullness_percent));
         let full = cx.replica.is_congested() || checker.backlog() >= MAX_UNCHECKED_WEIGHT;
         self.senders.advance(now_ms, delay_ms);
-        let mut refused = Vec::with_capacity(bundles.len());
+        let (mut last_cuts_ms, next_cut_ms) = (Vec::with_capacity(bundles.len()), next_cut_ms(cx));
         let mut taken = bundles;
         taken.retain(|SignedBundle { bundle, .. }| {
+            let last_cut_ms =
+                within_ms.get(last_cuts_ms.len()).map_or(u64::MAX, |&ms| now_ms + u64::from(ms));
             let refusal = if self.role.has_room(cx, bundle) {
-                (full || !self.senders.admits(bundle)).then_some(OVERLOADED)
+                (full || next_cut_ms > last_cut_ms || !self.senders.admits(bundle)).then_some(OVERLOADED)
             } else {
                 Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
             };
             let fits = refusal.is_none();
-            refused.push(refusal);
+            last_cuts_ms.push(refusal.map_or(Ok(last_cut_ms), Err));
             fits
         });
-        if taken.len() < refused.len() {
+        if taken.len() < last_cuts_ms.len() {
             cx.host.reach(Point::Overloaded);
         }
         if taken.is_empty() {
-            return cx.answer(call, Response::Saved(refused.into_iter().flatten().map(Err).collect()));
+            let refusals = last_cuts_ms.into_iter().filter_map(Result::err);
+            return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
         let weight = taken.iter().map(|signed| signed.bundle.weight()).sum();
         self.saving += weight;
-        cx.check_for(Checking::ToSave { call, watch, refused, taken: weight }, taken);
+        cx.check_for(Checking::ToSave { call, watch, last_cuts_ms, taken: weight }, taken);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
-        let (call, watch, refused, taken) = match purpose {
-            Checking::ToSave { call, watch, refused, taken } => (call, watch, refused, taken),
+        let (call, watch, last_cuts_ms, taken) = match purpose {
+            Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
         let (earliest_ms, latest_expiry_s) = (cx.earliest_ms(), cx.latest_expiry_s());
+        let next_cut_ms = next_cut_ms(cx);
         let mut checked = verdicts.into_iter();
-        let mut judge = |refusal: Option<Refusal>| {
-            let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
+        let mut judge = |last_cut_ms: Result<u64, Refusal>| {
+            let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
@@ -176,6 +189,10 @@ impl<L: Leader> Lead<L> {
             if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
                 return Err(Refusal::Expired);
             }
+            // Rule 10: its check has taken so long that it would not be final in time.
+            if next_cut_ms > last_cut_ms && cx.is_new(&bundle.id) {
+                return Err(OVERLOADED);
+            }
             self.role.admit(cx, &bundle)?;
             let id = bundle.id;
             if self.senders.is_counting() && cx.is_new(&id) {
@@ -185,7 +202,8 @@ impl<L: Leader> Lead<L> {
             self.gathered.bundles.push(bundle);
             Ok(id)
         };
-        let verdicts = refused.into_iter().map(&mut judge).collect();
+        let verdicts = last_cuts_ms.into_iter().map(&mut judge).collect();
+        self.gathered.by_ms.get_or_insert(next_cut_ms);
         self.gathered.calls.push(Saving { call, watch, taken, verdicts });
         if self.gathered.is_full() {
             self.flush(cx);
@@ -366,6 +384,7 @@ impl<L: Leader> Lead<L> {
         // What must still cross the network before the slot ends has to start that much earlier.
         let until_slot_ms = (slot_ms - cx.slot_time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
         let due_ms = self.flushed_ms + gather_ms(cx.network, until_slot_ms);
+        let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
             return due_ms;
         }
@@ -406,4 +425,9 @@ impl<L: Leader> Lead<L> {
 /// The status of an id of which the group has no trace.
 fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
     if L::is_pruned_elsewhere(cx, id) { Status::Pruned } else { Status::Unknown }
+}
+
+/// The uptime at which the next slot begins.
+fn next_cut_ms<L: Leader>(cx: &Context<L>) -> u64 {
+    cx.uptime_at(cx.slot() + 1, 0)
 }

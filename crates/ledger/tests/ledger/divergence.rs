@@ -96,7 +96,7 @@ fn a_follower_with_another_rule_never_tells_its_outcome() {
     let expires_at = (START_MS / 1000) as u32 + 20;
     let overdraft = Bundle { network: NETWORK, steps: pay(&ALICE, 777), expires_at, salt: Salt::default() };
     let poll = Message::Poll { ids: vec![overdraft.id(&network()).unwrap()] };
-    let request = Request::Save { bundles: vec![ALICE.sign(overdraft)], watch: false };
+    let request = Request::Save { bundles: vec![ALICE.sign(overdraft)], watch: false, within_ms: Vec::new() };
     let save = Message::Call { serial: 1, request: request.into() };
 
     let mut told = BTreeMap::new();

@@ -175,7 +175,11 @@ impl Net {
 
     /// Sends a single to the payments ledger.
     pub(crate) fn save(&mut self, single: &CheckedBundle) -> Result<Status, Refusal> {
-        match self.ask(gateway(), CASH, Request::Save { bundles: vec![single.to_signed()], watch: false }) {
+        match self.ask(
+            gateway(),
+            CASH,
+            Request::Save { bundles: vec![single.to_signed()], watch: false, within_ms: Vec::new() },
+        ) {
             Response::Saved(mut verdicts) => verdicts.remove(0).map(|(_, status)| status),
             other => panic!("{other:?}"),
         }

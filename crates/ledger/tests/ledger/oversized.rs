@@ -34,7 +34,11 @@ fn a_request_that_repeats_a_key_or_an_id_a_million_times_is_turned_down() {
 fn a_batch_of_few_but_heavy_bundles_is_turned_down() {
     let mut net = Net::start();
     let bundles = vec![net.sign(&ALICE, gifts_of_seats()).to_signed(); 100];
-    assert!(is_turned_down(&mut net, gateway(), Request::Save { bundles: bundles.clone(), watch: false }));
+    assert!(is_turned_down(
+        &mut net,
+        gateway(),
+        Request::Save { bundles: bundles.clone(), watch: false, within_ms: Vec::new() }
+    ));
     assert!(is_turned_down(&mut net, BUILDER, Request::Stage { bundles, forget: Vec::new() }));
 }
 
@@ -50,7 +54,13 @@ fn heavy_singles_get_a_small_share_of_a_block_and_leave_the_rest_to_ordinary_one
     let heavy: Vec<_> = (0..60).map(|_| net.sign(&ALICE, gifts_of_seats()).to_signed()).collect();
     let asked: Vec<_> = heavy
         .chunks(20)
-        .map(|batch| net.send(gateway(), TICKETS, Request::Save { bundles: batch.to_vec(), watch: false }))
+        .map(|batch| {
+            net.send(
+                gateway(),
+                TICKETS,
+                Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new() },
+            )
+        })
         .collect();
     let verdicts = asked.into_iter().flat_map(|asked| match net.await_answer(asked) {
         Response::Saved(verdicts) => verdicts,
@@ -61,6 +71,7 @@ fn heavy_singles_get_a_small_share_of_a_block_and_leave_the_rest_to_ordinary_one
 
     let gift = Step { from: BOB.address(), seat: 0, amount: 1, ..gifts_of_seats().remove(0) };
     let bundles = vec![net.sign(&BOB, vec![gift]).to_signed()];
-    let response = net.ask(gateway(), TICKETS, Request::Save { bundles, watch: false });
+    let response =
+        net.ask(gateway(), TICKETS, Request::Save { bundles, watch: false, within_ms: Vec::new() });
     assert!(matches!(response, Response::Saved(verdicts) if verdicts[0].is_ok()));
 }

@@ -82,7 +82,7 @@ fn repeats_of_a_single_take_no_room_in_the_block() {
     net.next_slot();
 
     let bundles = [&landed, &pending, &pending].map(CheckedBundle::to_signed).into();
-    net.ask(gateway(), CASH, Request::Save { bundles, watch: false });
+    net.ask(gateway(), CASH, Request::Save { bundles, watch: false, within_ms: Vec::new() });
     assert!(net.save(&pending).is_ok());
     assert!(net.save(&last).is_ok());
 }
