@@ -17,7 +17,7 @@ use sb_protocol::{
     Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
 };
 use sb_replica::Ticket;
-use sb_service::{Call, Gauge, Leader, Pulse, Request, Response, Trouble, Verdicts};
+use sb_service::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Trouble, Verdicts};
 
 use self::{
     readers::Readers,
@@ -51,6 +51,7 @@ pub struct LedgerLeader {
     retired: BTreeMap<Name, (u64, BTreeSet<u16>)>,
     /// The release of each builder group that is on its way through the log.
     releasing: BTreeMap<Name, Option<Ticket>>,
+    refused_certificates: LogLimit,
 }
 
 impl Leader for LedgerLeader {
@@ -66,6 +67,7 @@ impl Leader for LedgerLeader {
             settling: Vec::new(),
             retired: BTreeMap::new(),
             releasing: BTreeMap::new(),
+            refused_certificates: LogLimit::default(),
         }
     }
 
@@ -236,7 +238,9 @@ impl LedgerLeader {
                     .extend(first.or_else(|| cx.propose(command)).map(|ticket| (ticket, digest, call)));
             }
             Err(BadCertificate) => {
-                tracing::error!(from = %call.from, slot = certificate.link.slot, "refused a certificate");
+                if self.refused_certificates.allows(cx.host.uptime_ms()) {
+                    tracing::error!(from = %call.from, slot = certificate.link.slot, "refused a certificate");
+                }
                 cx.host.reach(Point::BadCertificate);
                 cx.answer(call, Response::Trouble(Trouble::Rejected));
             }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{
-    Range, View,
+    Range, Rulebook, View,
     kinds::{Money, Ticketing},
 };
 use sb_ledger::{Chain, StandardPolicy};
@@ -47,8 +47,12 @@ pub(crate) struct Net {
 impl Net {
     /// Ledgers that have made a few blocks, at the start of a slot. The ticketing ledger is a block behind.
     pub(crate) fn start() -> Self {
+        Self::start_with(&Rulebook::standard())
+    }
+
+    pub(crate) fn start_with(rulebook: &Rulebook) -> Self {
         let network = Arc::new(network());
-        let nodes = LEDGERS.map(|name| (name, Node::found(&network, name))).into();
+        let nodes = LEDGERS.map(|name| (name, Node::found_with(&network, name, rulebook.clone()))).into();
         let mut net = Self { network, builder_pings: true, chained: 0, nodes, uptime_ms: 0, serial: 0 };
         let late = net.nodes.remove(&TICKETS).unwrap();
         net.wait_ms(1000);

@@ -1,0 +1,23 @@
+# One faulty builder replica could stop a ledger
+
+**How it showed.** On real processes, with one builder replica's keys. Each test is in `crates/ledger/tests/costly_builder.rs`.
+
+| the replica | before | cause | fix | rerun: longest single |
+| --- | --- | --- | --- | --- |
+| never settles its links | 4.5 GB, and the ledger stayed stopped once the replica was gone | Nothing bounded open links. | A group with four open has all its parts put off. | 1.08 s in 40 s, and 1.1 GB |
+| offers one heavy bundle 262,144 times | 50 of 87 singles over 2 s | Keys were fetched before any weight was charged. | No more is fetched than could be run. | 1.03 s |
+| says in each slot that it has lost a link | 1.8 GiB of log in 40 s | One line for each part. | Twenty, and their count. | 1.04 s, and 223 KiB in 15 s |
+| lists one part ten million times in a vote | a second of the leader's thread | The list was hashed before its order was checked. | The order comes first. | 1.00 s |
+
+The reruns were of a development build, on a busy machine.
+
+**Trying to break it.** A bad certificate, or bytes that are no message, still wrote a line each. Now each kind writes one a second.
+The bound on open links does not stop an honest group for good: every pulse of the ledger lists them, the group answers with the certificates, and the next
+link after that is taken (`a_group_that_has_left_four_links_open_is_served_again_once_it_settles_one`).
+
+Two of the tests compared real durations. They now count the keys that are hashed, and the bytes that are allocated.
+
+**Cost.** While four links of a group are open on a ledger, that group lands nothing there. By reading, an honest one gets that far only if its offers
+arrive and its certificates do not. The node's log names only 20 bundles of a lost link.
+
+**Left.** Nothing limits how many messages a peer sends.
