@@ -7,10 +7,11 @@
 //!
 //! One that is surplus again fails as `held`, but only once its ledger has shown that it is (rule 7).
 //! The simulation is no proof of that: it counts parts as open that the ledger may never seal.
+//! If the ledger does not show it, the bundle is surplus a third time, and is then *stuck* on that ledger.
 
 use std::{collections::BTreeMap, hash::Hash, mem};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use sb_protocol::{Address, BundleId, Load, Name};
 
 /// The most that the bundles which are tried again in one slot may weigh.
@@ -30,8 +31,8 @@ pub(super) struct Held {
     /// Those within the bound, each with its weight.
     retried: HashMap<BundleId, usize>,
     weight: usize,
-    /// The pending bundles that have been surplus in any slot.
-    surplus: HashSet<BundleId>,
+    /// The pending bundles that have been surplus in any slot: in how many, and on which ledger in the last.
+    surplus: HashMap<BundleId, (u8, Name)>,
     /// Those that are surplus again, by the ledger on which they were blocked.
     out_of_tries: BTreeMap<Name, Vec<BundleId>>,
     /// All of them, by the ledger on which they were blocked, until that has voted.
@@ -54,15 +55,24 @@ impl Held {
                 retried.insert(weight);
                 self.retried.insert(id, weight);
                 self.weight += weight;
-            } else if !self.surplus.insert(id) {
-                self.out_of_tries.entry(ledger).or_default().push(id);
+            } else {
+                let slots = self.surplus.get(&id).map_or(1, |(slots, _)| slots.saturating_add(1));
+                self.surplus.insert(id, (slots, ledger));
+                if slots > 1 {
+                    self.out_of_tries.entry(ledger).or_default().push(id);
+                }
             }
             self.unjudged.entry(ledger).or_default().push(id);
         }
     }
 
     pub(super) fn contains(&self, id: &BundleId) -> bool {
-        self.is_retried(id) || self.surplus.contains(id)
+        self.is_retried(id) || self.surplus.contains_key(id)
+    }
+
+    /// The ledger that keeps the bundle waiting, and has not shown that it is held.
+    pub(super) fn stuck_on(&self, id: &BundleId) -> Option<Name> {
+        self.surplus.get(id).filter(|(slots, _)| *slots > 2).map(|&(_, ledger)| ledger)
     }
 
     /// Whether it is within the bound, and so needs no room in the next link.

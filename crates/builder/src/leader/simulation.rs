@@ -8,7 +8,7 @@ use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
 use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
-use super::{Context, draft::Drafted, held::Blocked};
+use super::{Context, draft::Drafted, held::Blocked, reprieve::Short};
 use crate::QueueCommand;
 
 /// One ledger's base, as far as the slot's bundles touch it.
@@ -21,7 +21,7 @@ pub(super) struct LedgerCopy {
 
 /// What became of one slot's bundles.
 #[derive(Default)]
-pub(super) struct Simulated {
+pub(super) struct Simulated<'a> {
     /// The turns of those that surely succeed.
     pub(super) linked: Vec<u64>,
     /// The turns of those that succeed if earlier ones land, in the order in which they do.
@@ -32,6 +32,8 @@ pub(super) struct Simulated {
     pub(super) failed: Vec<(BundleId, Failure)>,
     /// Those that depend on another, and could not be chained.
     pub(super) blocked: Vec<Blocked>,
+    /// Those of the last two kinds that a credit could help.
+    pub(super) short: Vec<Short<'a>>,
 }
 
 /// Trying bundles again may take this many times the runs of the first pass.
@@ -42,12 +44,12 @@ const RETRY_FACTOR: usize = 2;
 ///
 /// Those that did not fit are then tried again at the link's end, as if its credits land, for as long as
 /// that lets more of them in. What is left fails if its first try did, and is otherwise blocked where it last stopped.
-pub(super) fn simulate(
-    bundles: &[Drafted],
+pub(super) fn simulate<'a>(
+    bundles: &'a [Drafted],
     copies: &mut [Option<LedgerCopy>],
     may_link: impl Fn(&BundleId) -> bool,
     may_chain: impl Fn(&BundleId) -> bool,
-) -> Simulated {
+) -> Simulated<'a> {
     let mut simulation =
         Simulation { is_used: vec![false; copies.len()], copies, result: Simulated::default() };
     let mut waiting: Vec<_> = bundles.iter().filter_map(|it| simulation.run(it, &may_link)).collect();
@@ -60,8 +62,17 @@ pub(super) fn simulate(
             break;
         }
     }
-    let Simulation { copies, is_used, mut result } = simulation;
-    for Waiting { drafted: Drafted { id, bundle, .. }, stopped_at: (place, _), first_try } in waiting {
+    let Simulation { copies, is_used, result } = simulation;
+    let mut result: Simulated<'a> = result;
+    for Waiting { drafted: Drafted { id, bundle, .. }, stopped_at: (place, _), first_try, is_untried } in
+        waiting
+    {
+        let lacks =
+            |failure: &Failure| matches!(failure.reason, Reason::InsufficientFunds | Reason::NotOwned);
+        if let Some(step) = first_try.map_or_else(|failure| failure.step.filter(|_| lacks(&failure)), Some) {
+            let (bundle, step) = (&bundle.bundle, &bundle.bundle.steps[usize::from(step) - 1]);
+            result.short.push(Short { id: *id, bundle, account: (step.ledger, step.from), is_untried });
+        }
         match first_try {
             Err(failure) => result.failed.push((*id, failure)),
             Ok(step) => result.blocked.push(Blocked {
@@ -80,7 +91,7 @@ struct Simulation<'a> {
     copies: &'a mut [Option<LedgerCopy>],
     /// Whether the link has a part on each of those.
     is_used: Vec<bool>,
-    result: Simulated,
+    result: Simulated<'static>,
 }
 
 /// A bundle that rule 2 does not admit.
@@ -90,6 +101,8 @@ struct Waiting<'a> {
     stopped_at: (u16, PartKeys),
     /// The step that depends on an open part, or how it fails on the base.
     first_try: Result<u8, Failure>,
+    /// Whether only the silence of a ledger kept it from being chained.
+    is_untried: bool,
 }
 
 impl Simulation<'_> {
@@ -99,7 +112,8 @@ impl Simulation<'_> {
         let (mut admitted, mut waiting) = (SmallVec::<[Effects; 4]>::new(), None);
         for &(place, keys) in parts {
             let Some(copy) = &self.copies[usize::from(place)] else { continue };
-            let stop = |first_try| Waiting { drafted, stopped_at: (place, keys), first_try };
+            let stop =
+                |first_try| Waiting { drafted, stopped_at: (place, keys), first_try, is_untried: false };
             match copy.state.run(&*copy.rules, &bundle.bundle, copy.ledger, keys) {
                 _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
                 Verdict::Yes(effects) => admitted.push(effects),
@@ -126,7 +140,7 @@ impl Simulation<'_> {
         }
         let mut admitted = SmallVec::<[Chained; 4]>::new();
         for &(place, keys) in parts {
-            let Some(copy) = &self.copies[usize::from(place)] else { return false };
+            let Some(copy) = &self.copies[usize::from(place)] else { continue };
             let Some(chained) = copy.state.run_chained(&*copy.rules, &bundle.bundle, copy.ledger, keys)
             else {
                 waiting.stopped_at = (place, keys);
@@ -134,7 +148,8 @@ impl Simulation<'_> {
             };
             admitted.push(chained);
         }
-        if !may_link(id) {
+        waiting.is_untried = admitted.len() < parts.len();
+        if waiting.is_untried || !may_link(id) {
             return false;
         }
         for (&(place, keys), chained) in parts.iter().zip(&admitted) {

@@ -1,0 +1,71 @@
+//! Keeps a chain whole while a ledger is silent.
+//!
+//! A bundle that touches a silent ledger cannot be linked. Those that are to spend what it brings would then
+//! fail for lack of funds, on ledgers that are well. They wait for it instead, for a few slots.
+//!
+//! Whom a bundle pays is told from its steps alone, so it may never pay. That only puts off a failure.
+
+use hashbrown::{HashMap, HashSet};
+use sb_protocol::{Address, Bundle, BundleId, Name};
+
+/// So a chain outlasts a silence of three slots, wherever in a slot that begins, and the slot of catching up.
+const MAX_REPRIEVES: u8 = 5;
+/// The most weight that waits in this way. Anyone can make a bundle look as if it were about to be paid for.
+const MAX_REPRIEVED_WEIGHT: usize = 8192;
+
+/// An account on a ledger.
+pub(super) type Account = (Name, Address);
+
+/// A bundle that has stopped at a step for which an account may not have enough.
+pub(super) struct Short<'a> {
+    pub(super) id: BundleId,
+    pub(super) bundle: &'a Bundle,
+    pub(super) account: Account,
+    /// Whether the link would have made up for that, had all its ledgers answered.
+    pub(super) is_untried: bool,
+}
+
+/// The accounts to which `bundle` may bring something: whom it pays, and who buys or earns.
+pub(super) fn credited(bundle: &Bundle) -> impl Iterator<Item = Account> {
+    bundle.steps.iter().map(|step| (step.ledger, if step.payment == 0 { step.to } else { step.from }))
+}
+
+#[derive(Default)]
+pub(super) struct Reprieves {
+    /// In how many slots each pending bundle has had one.
+    counts: HashMap<BundleId, u8>,
+    /// Those that have one in this slot.
+    now: HashSet<BundleId>,
+}
+
+impl Reprieves {
+    /// Finds those of `short` that may be paid for by a bundle that was left untried, or by one of each other.
+    /// `awaited` are the accounts that the bundles for silent ledgers credit.
+    pub(super) fn grant<'a>(&mut self, short: &'a [Short<'a>], awaited: &HashSet<Account>) {
+        self.now.clear();
+        let is_first = |it: &&Short| it.is_untried || awaited.contains(&it.account);
+        let mut next: Vec<_> = short.iter().filter(is_first).rev().collect();
+        if next.is_empty() {
+            return;
+        }
+        let mut by_account = HashMap::<Account, Vec<&Short>>::new();
+        short.iter().for_each(|it| by_account.entry(it.account).or_default().push(it));
+        let mut weight = 0;
+        while let Some(Short { id, bundle, .. }) = next.pop().filter(|_| weight < MAX_REPRIEVED_WEIGHT) {
+            let count = self.counts.entry(*id).or_default();
+            if *count < MAX_REPRIEVES && self.now.insert(*id) {
+                (*count, weight) = (*count + 1, weight + bundle.weight());
+                next.extend(credited(bundle).filter_map(|account| by_account.remove(&account)).flatten());
+            }
+        }
+    }
+
+    /// Whether the bundle must not be failed in this slot.
+    pub(super) fn has(&self, id: &BundleId) -> bool {
+        self.now.contains(id)
+    }
+
+    pub(super) fn finished(&mut self, id: &BundleId) {
+        self.counts.remove(id);
+    }
+}

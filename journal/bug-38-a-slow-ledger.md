@@ -1,0 +1,22 @@
+# One slow ledger stalled bundles that do not touch it
+
+The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admitted.rs`, and in the builder's `isolation.rs`. They are also where each case first showed.
+
+| the ledger | what came of it | fix |
+| --- | --- | --- |
+| answers its reads late | The builder waited, and the others sealed before its offers came, in every slot. | When an offer is missed, that slot's late readers are not waited for in the next. |
+| votes late | Its bundles held the last seats in each slot, and other buyers expired. | After two misses in a row its bundles are run last, until four slots after the last miss. |
+| stages nothing | Its backlog filled the others' candidates, and was sent to them again in each slot. | What a ledger has lacked for a slot is passed over, and sent again only to it. |
+| says that all is held, and does not show it | Bundles beyond the bound on those that are tried again counted as new for ever. | After a third such slot they are *stuck* on it, and a draft takes 8,192 of their weight. The rest closes that ledger to new bundles. |
+| votes last, and late | The link was late, so the builder took fewer bundles from everyone: up to 1,004 of 6,000 were refused. | The wait for the last vote does not count, unless that ledger had the largest candidate. |
+| misses one read | 20 of a chain of 30 failed for lack of funds, 19 of them with no part on it. | A bundle that may be paid by one which was left untried is not failed, for up to five slots (`reprieve.rs`). |
+
+**Cost.** A bundle without funds may hear of its failure five slots later, if a bundle for a silent ledger names its account. The bundles of a ledger that keeps missing lose their place in line.
+
+**Tried, and failed.** Running such bundles last until their ledger voted again: with no bundle it never voted, and was still last a minute later.
+
+**Left.**
+
+- A late voter that has the largest candidate still shrinks everyone's quota (`the_busiest_ledger_of_a_link_has_none_of_the_others_refused_by_voting_late`, an expected failure), and by reading so do two late voters.
+  The builder cannot tell that from a hub that is overloaded. A quota for each ledger would cure it, and was not tried.
+- A chain still fails if a ledger answers its reads and misses three links in a row, or is silent for more than five slots. Waiting for longer would be the very stall that this is about.
