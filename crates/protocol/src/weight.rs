@@ -61,6 +61,11 @@ impl<const ORDINARY: usize> Load<ORDINARY> {
         Self { total: count, heavy: 0 }
     }
 
+    /// Whether a transaction of this `weight` is heavy.
+    pub fn is_heavy(weight: usize) -> bool {
+        weight > ORDINARY
+    }
+
     /// All the weight in the queue.
     pub fn total(&self) -> usize {
         self.total

@@ -51,3 +51,61 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
     backlog.iter().for_each(|bundle| staging.keep(&network, bundle, 1, true));
     assert_eq!(sent_to_hub(&staging), share + 1, "once their ledgers are back, each is sent once");
 }
+
+/// One that weighs 16.
+fn heavy_bundle(network: &Network, ledgers: [Name; 2], salt: u64) -> Arc<CheckedBundle> {
+    let mut heavy = CheckedBundle::clone(&bundle(network, ledgers, salt));
+    heavy.bundle.steps = heavy.bundle.steps.iter().cycle().take(16).cloned().collect();
+    Arc::new(heavy)
+}
+
+/// Saves copies of `bundle` under new ids for as long as `ledger` has room for them.
+fn fill(staging: &mut Staging, network: &Network, ledger: Name, bundle: &CheckedBundle) {
+    while staging.has_room(ledger, bundle.bundle.weight(), 0) {
+        let mut copy = bundle.clone();
+        copy.id.0[24..].copy_from_slice(&(staging.tracked.len() as u64).to_be_bytes());
+        staging.track(network, &Arc::new(copy), 0, Way::Send);
+    }
+}
+
+#[test]
+fn heavy_bundles_leave_room_for_ordinary_ones_in_the_backlog_of_a_down_ledger() {
+    let (network, [hub, _, down, _], mut staging) = (network(), LEDGERS, Staging::default());
+    staging.outboxes.entry(hub).or_default().up_since_ms = Some(0);
+    fill(&mut staging, &network, down, &heavy_bundle(&network, [hub, down], 0));
+    assert!(staging.has_room(down, 4, 0));
+}
+
+#[test]
+fn the_backlogs_of_six_down_ledgers_leave_room_in_the_builder_group() {
+    let (network, [hub, ..], mut staging) = (network(), LEDGERS, Staging::default());
+    staging.outboxes.entry(hub).or_default().up_since_ms = Some(0);
+    let mut ordinary = CheckedBundle::clone(&bundle(&network, [hub, LEDGERS[2]], 0));
+    ordinary.bundle.steps.extend(ordinary.bundle.steps.clone());
+    for number in 0..6 {
+        let down = Name::new(&format!("down-{number}"));
+        ordinary
+            .bundle
+            .steps
+            .iter_mut()
+            .filter(|step| step.ledger != hub)
+            .for_each(|step| step.ledger = down);
+        fill(&mut staging, &network, down, &ordinary);
+    }
+    assert!(staging.outboxes[&hub].backlog.total() <= super::super::MAX_PENDING_WEIGHT / 2 + 6 * 4);
+}
+
+#[test]
+fn an_ordinary_bundle_does_not_wait_behind_heavy_ones_for_a_ledger_that_is_back() {
+    let (network, [hub, up, ..], mut staging) = (network(), LEDGERS, Staging::default());
+    for ledger in [hub, up] {
+        staging.outboxes.entry(ledger).or_default().up_since_ms = Some(0);
+    }
+    (1..1000)
+        .for_each(|salt| staging.track(&network, &heavy_bundle(&network, [hub, up], salt), 0, Way::Send));
+    assert_eq!([4, 16].map(|weight| staging.has_room(up, weight, 2000)), [true, false]);
+
+    let ordinary = bundle(&network, [hub, up], 0);
+    staging.track(&network, &ordinary, 2000, Way::Send);
+    assert!(staging.outboxes.get_mut(&up).unwrap().take_batch().0.contains(&ordinary.id));
+}
