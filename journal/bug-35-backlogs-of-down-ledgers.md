@@ -6,12 +6,15 @@
 And a backlog, unlike every other queue, took heavy bundles as readily as ordinary ones.
 
 **Fix.** All down ledgers together get half of the group's bound. Within both bounds, the heavier a bundle is, the sooner they are full for it.
-The tests are in `crates/builder/src/leader/staging_tests.rs`.
+That left one outage at 247 refused. So what is saved beyond an eighth of a backlog's bound is now run once on its ledgers that are up, and fails if it surely fails there.
+Its gateway then also takes the sender for a flood. The tests are in `crates/builder/src/leader/staging_tests.rs`, and `an_empty_key_does_not_fill_the_backlog_of_a_down_ledger`.
 
-**Rerun.** With a development build on a busy machine, six outages refused none, and one outage still 247.
+**Rerun.** With a development build on a busy machine, neither scenario refused a healthy bundle. Six outages were run before the last change only.
+In the other, 15 honest bundles that touch the down ledger were refused, where 573 had been.
 
 **Cost.** With more than three backlogs full, a further ledger that goes down, or only elects, gets none. Heavy bundles for a down ledger are refused sooner.
+In a backlog of over 25,000, a bundle fails for lack of funds even if one ahead of it would have brought them.
 
-**Left.** Ordinary bundles from an empty key still fill one ledger's backlog (`one_sender_does_not_fill_the_backlog_of_a_down_ledger`, an expected failure). Nothing is lost, and no single is touched.
-A share for each account is no cure, since keys are free, and one for each address would refuse a shop's own servers. Running a full backlog on the ledgers that are up,
-and failing what has no funds there, should be one. It was not tried.
+**Left.** Each bundle is run alone, so the money for one is enough to fill a backlog (`a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, an expected failure).
+By reading, none is needed for bundles all of whose ledgers are down. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each
+address would refuse a shop's own servers.
