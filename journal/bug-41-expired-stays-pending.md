@@ -15,6 +15,7 @@ Asking only for the witnesses' present time would be wrong. When all clocks go a
 
 **Tests.** In `crates/sim/tests/admitted.rs`, `what_a_builder_saved_on_slow_clocks_…` and `a_ledger_that_was_founded_on_clocks_ahead_…`, which first showed it.
 In `stories/clocks.rs`, `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back`.
+On real processes, the trial `outages` kept `final_soon_after_its_expiry` through six builder outages of 20 s.
 
 **Cost.** None beyond that of the witnesses' time.
 
@@ -22,6 +23,6 @@ In `stories/clocks.rs`, `what_expired_during_one_groups_outage_fails_as_soon_as_
 
 After an outage of the whole network, or a correction of all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all
 clocks go ahead, where failing the bundle would be a wrong answer; so one of the two must give way. Expected failure: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s`.
-The independent check's `expired_within_30_s` has such an episode, with every node 400 s behind.
+The independent check's `expired_within_30_s` has such an episode, with every node 400 s behind, and still fails there: three transactions with `--seed 70126`.
 
 For a day after an outage of its own, a group vouches only for a time that is behind by that outage.
