@@ -41,6 +41,8 @@ that a deposed leader had never committed.
 Each row but the first has a story in `lost_links`, which was run on that attempt and failed. `random_overrides` has four ledgers, chains, one or two builder groups, lost messages,
 a ledger's failover and a second override during the inquiry. It checks parts, statuses and receipts. Its seeds 0 to 399 were run (`OVERRIDE_SEEDS=0..400`).
 
+On real processes, `checks/independent/run BINARY --seed 2 --only overrides` kept every check of safety. Eight bundles passed its bound of 2 s, by up to 0.73 s, at a load average of up to 336 on 32 cores.
+
 Two stories in `lost_decisions` demanded the split. They now demand a whole bundle, and keep their other checks. A certificate that disowns another is still tested in `crates/ledger/tests`.
 
 ## What it cost
