@@ -9,6 +9,9 @@ One wait for a status that was damaged on every replica did the same to all late
 The first fix kept one more copy of an id each time that a client dropped it and watched it anew, without bound. Now only the last round that asked for an id keeps it.
 
 **Tests.** The first three of `gateway/tests/stuck_watches.rs`, and "a stranger watches one made-up id" in `e2e/edge/outcomes.test.mjs`.
-The damaged status has no test on real processes any more: its set-up had to beat a 5 s expiry and guess where the status lay, and failed on a busy machine.
+The damaged status is "one wait for a status that no replica can read", in the same file. Its first set-up had two races: signing 500 bundles had to beat their 5 s expiry (it took 1.4 s on a busy machine),
+and a checkpoint's file has its length before its replica stops reading from memory. Now it counts what is saved, and goes on until a wait has failed.
 
 **Cost.** Up to a quarter of a read window more in a round, and 8 bytes for each watch.
+
+**An independent attempt to break it** read how lots are halved, dropped and renewed, and found nothing. It brought back the test of the damaged status, which fails on the release before the fix.
