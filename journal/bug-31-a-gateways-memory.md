@@ -40,6 +40,13 @@ Patching the WebSocket library to grow its buffer step by step also passes the f
 Each request is copied once more. A large call can be refused, or its connection closed, while others hold the room; a small one never is. A seat stays taken for up to 30 s after a hang-up.
 A request for a WebSocket that has a body is refused, and one that fails closes its connection.
 
+## An independent attempt to break it
+
+It compared the frame parser with the library's, case by case, and found no way to put them out of step. It found these:
+
+- Handing HTTP over line by line made the library parse all that it had again after each empty line: 600 kB of them took 36 s of a core.
+  Empty lines now go together (`empty_lines_before_a_request_cost_little`).
+
 ## What is left
 
 Answers that a client does not read are bounded for each connection only: `the_unread_answers_of_one_address_are_bounded_together` is expected to fail.

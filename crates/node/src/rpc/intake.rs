@@ -32,6 +32,8 @@ pub(super) struct Intake<S> {
     buffer: BytesMut,
     /// How many more bytes may be passed on before the next line or frame is looked at.
     cleared_bytes: u64,
+    /// How many lines of HTTP have ended since the last text.
+    line_ends: usize,
     had_long_frame: bool,
     charge: Incoming,
 }
@@ -62,7 +64,8 @@ impl Frame {
 impl<S> Intake<S> {
     pub(super) fn new(stream: S, session: Arc<Session>) -> Self {
         let charge = session.incoming();
-        Self { stream, session, buffer: BytesMut::new(), cleared_bytes: 0, had_long_frame: false, charge }
+        let buffer = BytesMut::new();
+        Self { stream, session, buffer, cleared_bytes: 0, line_ends: 0, had_long_frame: false, charge }
     }
 
     fn clear_next(&mut self) -> io::Result<()> {
@@ -74,8 +77,18 @@ impl<S> Intake<S> {
     }
 
     /// HTTP is passed on line by line, so that the library cannot read beyond a request for a WebSocket.
+    /// Only the first of several empty lines can end a request. The rest go together, since the library parses
+    /// all that it has again after each piece that ends in one.
     fn clear_line(&mut self) {
-        let end = self.buffer.iter().position(|&byte| byte == b'\n').map_or(self.buffer.len(), |at| at + 1);
+        let ends_piece = |&byte: &u8| {
+            match byte {
+                b'\n' => self.line_ends += 1,
+                b'\r' => {}
+                _ => self.line_ends = 0,
+            }
+            byte == b'\n' && self.line_ends <= 2
+        };
+        let end = self.buffer.iter().position(ends_piece).map_or(self.buffer.len(), |at| at + 1);
         self.cleared_bytes = end as u64;
         self.session.begun_bytes.fetch_add(end, Relaxed);
     }

@@ -4,7 +4,7 @@ mod port;
 
 use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
 
-use port::{LEDGER, Port, call, frame, http};
+use port::{LEDGER, Port, UPGRADE, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
     api::{self, GetTraffic, WaitForOutcome},
@@ -96,6 +96,24 @@ async fn frames_arrive_however_they_are_split_and_one_that_is_too_long_is_skippe
     let mut heard = Vec::new();
     let count = |heard: &[u8], word| String::from_utf8_lossy(heard).matches(word).count();
     while (count(&heard, "result"), count(&heard, "-32007")) != (22, 1) {
+        assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it has closed");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_has_served_http_can_become_a_websocket_with_no_pause() {
+    let (port, text) = (Port::with_limits(Limits::default()).await, call("sb_getTraffic", json!([])));
+    let post = |body: String| {
+        let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        format!("POST / HTTP/1.1\r\nHost: test\r\n{headers}\r\n\r\n{body}")
+    };
+    let requests = [post(text.clone() + "\n\n\n"), "\r\n\r\n".into(), post(text.clone()), UPGRADE.into()];
+    let mut socket = port.connect().await;
+
+    socket.write_all(&[requests.concat().into_bytes(), frame(&text).repeat(2)].concat()).await.unwrap();
+
+    let mut heard = Vec::new();
+    while String::from_utf8_lossy(&heard).matches("result").count() != 4 {
         assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it has closed");
     }
 }

@@ -21,6 +21,8 @@ use tokio::{
 };
 
 pub(crate) const LEDGER: Name = Name::new("payments-0");
+pub(crate) const UPGRADE: &str = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
 pub(crate) struct Port {
     pub(crate) address: SocketAddr,
@@ -75,9 +77,7 @@ impl Port {
     /// A WebSocket on which a test writes [`frame`]s, and reads or not as it likes.
     pub(crate) async fn bare_websocket(&self) -> TcpStream {
         let mut socket = self.connect().await;
-        let upgrade = "GET / HTTP/1.1\r\nHost: test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
-            Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
-        socket.write_all(upgrade.as_bytes()).await.unwrap();
+        socket.write_all(UPGRADE.as_bytes()).await.unwrap();
         let mut answer = Vec::new();
         while !answer.ends_with(b"\r\n\r\n") {
             answer.push(socket.read_u8().await.unwrap());
