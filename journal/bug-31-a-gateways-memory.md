@@ -46,6 +46,8 @@ It compared the frame parser with the library's, case by case, and found no way 
 
 - Handing HTTP over line by line made the library parse all that it had again after each empty line: 600 kB of them took 36 s of a core.
   Empty lines now go together (`empty_lines_before_a_request_cost_little`).
+- Eight addresses could take all the room for half-sent messages, keep it with a byte a minute, and so have every connection closed that sent over 32 KiB. Half of each room is now only
+  for addresses that hold at most 4 MiB (`strangers_at_60_addresses_…` in `sb-node`), so it takes about 68.
 
 ## What is left
 

@@ -3,7 +3,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use sb_client::api::{GetNetwork, GetStatuses};
+use sb_client::api::{GetNetwork, GetStatuses, MAX_REQUEST_BYTES};
 
 use super::*;
 
@@ -57,4 +57,24 @@ fn one_address_has_only_so_many_subscriptions_to_chains_however_many_connections
     assert!(for_follower([&connections[3], &other_address, &gateway]).is_some());
     drop(held);
     assert!(for_follower([&connections[2], &address, &gateway]).is_some());
+}
+
+#[test]
+fn strangers_at_60_addresses_leave_another_room_for_the_longest_message() {
+    let gateway = Arc::new(Room::of_gateway());
+    let addresses: Vec<_> = (0..=60).map(|_| Arc::new(Room::of_address())).collect();
+    let (honest, strangers) = addresses.split_last().unwrap();
+    let half_send = |address: &Arc<Room>, bytes: u32| {
+        let mut incoming = Incoming::new([address.clone(), gateway.clone()]);
+        incoming.resize(bytes as usize).then_some(incoming)
+    };
+    let (mut half_sent, mut unanswered) = (Vec::new(), Vec::new());
+    for address in strangers {
+        half_sent.extend(std::iter::from_fn(|| half_send(address, 1 << 20)));
+        unanswered.extend(std::iter::from_fn(|| for_bytes([address, &gateway], 1 << 20)));
+    }
+
+    assert!(half_sent.len() <= 512 && unanswered.len() <= 1024);
+    assert!(half_send(honest, MAX_REQUEST_BYTES).is_some());
+    assert!(for_bytes([honest, &gateway], MAX_REQUEST_BYTES).is_some());
 }
