@@ -37,7 +37,7 @@ Patching the WebSocket library to grow its buffer step by step also passes the f
 
 ## What it cost
 
-Each request is copied once more. A large call can be refused, or its connection closed, while others hold the room; a small one never is. A seat stays taken for up to 30 s after a hang-up.
+Each request is copied once more. A large call can be refused, or its connection closed, while others hold the room; a small one is only if it is read together with others. A seat stays taken for up to 30 s after a hang-up.
 A request for a WebSocket that has a body is refused, and one that fails closes its connection.
 
 ## An independent attempt to break it
@@ -49,6 +49,13 @@ It compared the frame parser with the library's, case by case, and found no way 
 - Eight addresses could take all the room for half-sent messages, keep it with a byte a minute, and so have every connection closed that sent over 32 KiB. Half of each room is now only
   for addresses that hold at most 4 MiB (`strangers_at_60_addresses_…` in `sb-node`), so it takes about 68.
 
+## Unread answers
+
+They were bounded for each connection only. Now they are counted for the address and the gateway until their last byte is written. Closing the connection that has no room would
+cut off an honest slow reader, so the count stops what *causes* long answers instead: with 128 MiB unread, an address's long messages and large calls are turned away, and its calls for blocks wait.
+The test is `the_unread_answers_of_one_address_are_bounded_together`. The cost is that clients behind one proxy share that bound.
+
 ## What is left
 
-Answers that a client does not read are bounded for each connection only: `the_unread_answers_of_one_address_are_bounded_together` is expected to fail.
+By reading, the bounds are loose. Small calls are never refused, so those under way are still answered. Of a connection's few queued notifications, only the one being written is counted.
+And each further address can leave one answer unread beyond the gateway's 1 GiB.

@@ -36,7 +36,8 @@ where
     type NotificationResponse = S::NotificationResponse;
 
     fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        self.service.call(request)
+        let (answering, session) = (self.service.call(request), self.session.clone());
+        async move { count_as_unread(&session, answering.await) }
     }
 
     fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
@@ -79,7 +80,7 @@ where
             if answers.is_empty() && has_notification {
                 return MethodResponse::notification();
             }
-            MethodResponse::from_batch(answers.finish())
+            count_as_unread(&session, MethodResponse::from_batch(answers.finish()))
         }
     }
 
@@ -89,4 +90,12 @@ where
     ) -> impl Future<Output = S::NotificationResponse> + Send + 'a {
         self.service.notification(it)
     }
+}
+
+fn count_as_unread(session: &Session, answer: MethodResponse) -> MethodResponse {
+    // A subscription has sent its own.
+    if !answer.is_subscription() {
+        session.unread.change(|bytes| bytes + answer.as_json().get().len());
+    }
+    answer
 }

@@ -4,6 +4,7 @@
 //! nor the HTTP library knows of any bound but that on one message. So this layer, between TLS and
 //! them, passes a frame on only once all of it has come, and charges what has come to the client's
 //! address and to the gateway. A connection for which there is no room is closed.
+//! On the way out, it counts the answers that the client has yet to read.
 
 use std::{
     io,
@@ -36,6 +37,8 @@ pub(super) struct Intake<S> {
     line_ends: usize,
     had_long_frame: bool,
     charge: Incoming,
+    /// How much has gone of the answer that is being written.
+    written_bytes: usize,
 }
 
 /// What the header of a WebSocket frame says (RFC 6455, section 5.2).
@@ -65,7 +68,16 @@ impl<S> Intake<S> {
     pub(super) fn new(stream: S, session: Arc<Session>) -> Self {
         let charge = session.incoming();
         let buffer = BytesMut::new();
-        Self { stream, session, buffer, cleared_bytes: 0, line_ends: 0, had_long_frame: false, charge }
+        Self {
+            stream,
+            session,
+            buffer,
+            cleared_bytes: 0,
+            line_ends: 0,
+            had_long_frame: false,
+            charge,
+            written_bytes: 0,
+        }
     }
 
     fn clear_next(&mut self) -> io::Result<()> {
@@ -121,6 +133,9 @@ impl<S> Intake<S> {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         let bytes = self.buffer.len() + self.session.begun_bytes.load(Relaxed);
+        if bytes > FREE_BYTES && self.session.unread.is_too_much() {
+            return Err(io::Error::other("a long message from an address that does not read its answers"));
+        }
         if !self.charge.resize(bytes.saturating_sub(FREE_BYTES)) {
             return Err(io::Error::other("too many large messages are half sent"));
         }
@@ -156,7 +171,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
+        let written = if let Poll::Ready(Ok(written)) = poll { written } else { 0 };
+        // An answer is kept whole until its last byte has gone.
+        let (whole_bytes, is_done) = (self.written_bytes + bytes.len(), written == bytes.len());
+        self.written_bytes = if is_done { 0 } else { self.written_bytes + written };
+        // Notifications, and answers to what is no call, are seen only here.
+        self.session.unread.change(|unread| unread.max(whole_bytes) - if is_done { whole_bytes } else { 0 });
+        poll
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
