@@ -9,3 +9,6 @@
 **The test.** `e2e/edge/replay.test.mjs`, on two real networks.
 
 **What it cost.** Nothing for a client, which asks `sb_getNetwork` for the name. A network that was already made keeps its name, and two that an operator gives one name still share signatures.
+
+**An independent attempt to break it** made two networks with the name in `deploy/example.toml`, as a rehearsal and the real one would be. That was `tidewell`, so the theft worked again.
+The example now has `init` draw the name, and the same test file shows it.
