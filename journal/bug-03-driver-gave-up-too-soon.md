@@ -11,3 +11,6 @@ An attempt that ended as *unavailable* saved nothing, and no longer counts as un
 That scenario was run once more with the same seed, and had no violation among 439,514 transactions. One run proves little of a fault that struck in one of three.
 
 **Cost.** A run with such a bundle near its end drains for up to a lifetime longer, within the same 120 s. One that is saved late may be seen up to 3.2 s after that.
+
+**An independent attempt to break it** read each place where a gateway gives 2002 for a send, and found none after a bundle has left for a leader. If there were one, the driver would now end a saved bundle as refused,
+and fail the run, so it is no less strict. Nor is the changed test.

@@ -13,3 +13,5 @@ The examples print the signed bundle, to be sent again. The API's two messages n
 **Cost.** A new exit status, and two changed messages. A first fix mended only the lost acknowledgement.
 
 **Left.** A command that is killed prints no id. A program that must survive that should store the signed bundle first, with the SDK.
+
+**An independent attempt to break it** read each exit of `send`, `status` and the examples, and found none that calls a bundle unsaved, or a second run safe, while it may land.

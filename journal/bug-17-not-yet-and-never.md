@@ -22,3 +22,6 @@ time, or its believed time alone: both can step back. Logging each id: strangers
 
 **Left.** The answer can stay "not so far" for longer: by the length of an outage, for a day after it; and for good, for an id first asked about over a day late
 on an idle group, or one that expired before its builder group's override or within 10 minutes after. That is never a wrong answer.
+
+**An independent attempt to break it** read the closing of seconds against steps of the clocks, a save under way, pruning, overrides and a new builder group, and found no *never* of an id that can land.
+A stranger's question closes only seconds that the believed time has run through, as any signed bundle that expired in them would have. A home that lies can say *never*, as it can any status.

@@ -10,3 +10,5 @@ replicas' data by default, and a full disk stops a node. A second way turned up 
 **The tests.** The first two in `e2e/edge/strangers.test.mjs`.
 
 **What it cost.** To see why a client's request is malformed, an operator has to ask: `--log info,jsonrpsee=warn`.
+
+**An independent attempt to break it** sent nine kinds of malformed request to all 44 ports of a network, on 3,168 connections. No node's log grew by more than 491 bytes.

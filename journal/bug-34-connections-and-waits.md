@@ -17,3 +17,5 @@ got an honest subscription to 500 ids refused. One machine with an IPv6 /56 had 
 The waits at a group can take twice the memory. Clients that share a /48 share one address's limits.
 
 **What no design can do.** A client has no name but its address. A stranger with as many addresses as a gateway has seats looks exactly like that many clients. Over 500 can hold each connection to its 128 waits.
+
+**An independent attempt to break it** read who is closed and who gets the kept room, and found nothing beyond the costs above. It found that a few addresses could take [another room](bug-31-a-gateways-memory.md).

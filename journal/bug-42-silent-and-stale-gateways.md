@@ -26,3 +26,6 @@ a gateway that knew it answer 2007 instead, which broke the simulator's seeds.
 **Cost.** A call that is really invalid goes to every gateway. If one of them is frozen, it lasts for the client's whole patience, and a send then ends as *outcome unknown*.
 
 **Left.** An item of `sb_sendBundles` with 1004 is not tried again, like any other item. `send` of that bundle gets past.
+
+**An independent attempt to break it** read the warnings and the clients' turns, and found no warning that ends a watch, and no stale refusal that is believed after an unanswered attempt.
+The rewritten tests demand more than the first ones. `checks/independent` resumes a subscription to blocks at the next height, and looks for gaps across the break too.

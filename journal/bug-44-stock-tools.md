@@ -10,3 +10,5 @@
 ethers were tried by hand as the document says, and a gateway took both signatures.
 
 **Cost.** None: digests are unchanged. A program that gave ethers every type but `Cancel` must now leave out `EIP712Domain` too.
+
+**An independent attempt to break it** only reran the tests, which pass. It did not try the other tools again.

@@ -10,3 +10,5 @@
 
 **Cost.** The last two refuse what used to run: the calls of an HTTP batch after its first 20 s, and a subscription in a batch.
 With `silence_ms` set below 48 s, a single long wait over HTTP can still be cut off.
+
+**An independent attempt to break it** read the two new refusals in a batch. Each comes before its call has run, so neither can hide a saved bundle.
