@@ -21,7 +21,8 @@ rule's clauses fails a story; for the number of each start that is `an_oath_that
 
 - **Promise 5 is broken in one case**: a ledger's majority and every gateway restart while no builder group has a leader or all its replicas. The ledger then waits for
   a builder group or the operator. It hears exactly what it would hear in the double spend, so no rule keeps both promises.
-  `a_ledger_and_all_gateways_restart_while_the_whole_builder_is_down` is the expected failure.
+  `a_ledger_and_all_gateways_restart_while_the_whole_builder_is_down` is the expected failure. A builder group that has itself stopped for lost disks vouches for nobody,
+  so a power cut that costs the only one its disks stops every ledger until then. The independent check's `disks` trial meets that.
 - A majority must each reach a witness directly. Oaths are not relayed.
 - A network whose groups all have one replica needs `vouch` after a full restart. `up` does that itself.
 

@@ -15,3 +15,6 @@ since a leader may still count them. So the group still stopped if the running r
 `a_running_replica_gives_up_its_own_last_entries_…` fails on the first attempt.
 
 **Cost.** Such a group is down for 2 s. For one round trip the replica has no floor, so a peer that dies just then is waited for.
+
+**Random damage** to any number of stores, in about 790 seeds, left four groups stopped with an old checkpoint intact. By their statuses no log still
+reached back to it, so data was really gone. They were not traced further.
