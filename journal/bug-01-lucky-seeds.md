@@ -22,3 +22,7 @@ a bundle. It is as it was again, and breaks two other promises. The two faults t
 
 `seeds.rs` requires its seeds to reach every rare path. Of 400 seeds, 10 met a bad certificate. Of 45 disasters, 2 were overridden after a fork, so its 100 could miss that about once in a hundred changes.
 It now runs further seeds for as long as a path is unreached, up to five times as many, and all of them must pass.
+
+## A planted bug that stopped every founding
+
+Once the first election waited for every founder to begin, no group was founded with `vote-on-old-disk`: its founders skipped that step. The bug is about a replica that restarts, and now leaves founders alone.
