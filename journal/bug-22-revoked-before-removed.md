@@ -12,6 +12,8 @@ An override must revoke first. If it is cut short and the others come back, `fin
 
 **Tests.** `operations`: all of `leaving`, and `a_group_outlasts_a_restart_while_a_running_replica_is_being_replaced`.
 `group`: `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.
+Random commands under load, alone and in pairs, most of them killed at a random moment: 393 with three and five replicas, and 51,790 transactions, with no violation and no group stopped.
+One more run waited for a new machine, because the script had given it a network file from before its nodes were written, and never copied that again.
 
 **Cost.** One more revision for each replacement, and the revocation waits for the removals and any hand-over. A replica whose group has stopped is not revoked
 until that group serves again or is overridden.
