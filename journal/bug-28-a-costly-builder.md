@@ -15,7 +15,7 @@ The reruns were of a development build, on a busy machine.
 The bound on open links does not stop an honest group for good: every pulse of the ledger lists them, the group answers with the certificates, and the next
 link after that is taken (`a_group_that_has_left_four_links_open_is_served_again_once_it_settles_one`).
 
-Two of the tests compared real durations. They now count the keys that are hashed, and the bytes that are allocated.
+Two of the tests compared real durations. They now count the keys that are hashed, and the bytes that are allocated. Without the fixes that is 26 million keys against a bound of 1.1 million, and 1.26 GB against 0.17.
 
 **Cost.** While four links of a group are open on a ledger, that group lands nothing there. By reading, an honest one gets that far only if its offers
 arrive and its certificates do not. The node's log names only 20 bundles of a lost link.

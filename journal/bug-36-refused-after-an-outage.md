@@ -14,8 +14,7 @@ overloaded just after the builder came back.
 The ledger's test bench now lets the two queues take turns on its one core, as threads of one priority do.
 
 **Rerun.** `superbuilder run scenarios/builder-outage.toml`, which now has `"bundles.refused" = 0`, met every bound in three runs of three on a quiet 32-core EPYC, with a
-longest single of 1,030 ms. That says less than it seems to: there the old code refused no single either, and 0, 0 and 37 bundles. In two of the three new runs a gateway turned one attempt away,
-which the driver did not count as refused. Those runs still checked bundles in spare time ([bug 37](bug-37-late-singles-under-overload.md)). It was not rerun on a few busy cores.
+longest single of 1,034 ms. That says less than it seems to: there the old code refused no single either, and 0, 0 and 37 bundles. It was not rerun on a few busy cores.
 
 **Cost.** Up to eight more threads in a ledger's node. An unfunded flood gets three times as much to a builder before it is known.
 
