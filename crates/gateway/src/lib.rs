@@ -41,7 +41,7 @@ mod watches;
 use std::net::{IpAddr, Ipv6Addr};
 
 pub use gateway::{Gateway, GatewayConfig};
-use sb_client::{ApiError, Report, api::Reply};
+use sb_client::{ApiError, Notice, api::Reply};
 pub use status::{Counts, GatewayStatus};
 
 /// Clients choose the keys, so each gateway draws its own seed. The order follows from that seed.
@@ -57,7 +57,7 @@ pub struct CallId(pub u64);
 pub struct Origin {
     /// The host's number for the connection. It must not be used twice.
     pub connection: u64,
-    /// The client's address or, for IPv6, its /64, all of which one client usually holds.
+    /// The client's address or, for IPv6, its /48, all of which one client may hold.
     pub address: IpAddr,
 }
 
@@ -65,7 +65,7 @@ impl Origin {
     /// A connection from `peer`.
     pub fn new(connection: u64, peer: IpAddr) -> Self {
         let address = match peer.to_canonical() {
-            IpAddr::V6(peer) if !peer.is_loopback() => Ipv6Addr::from_bits(peer.to_bits() >> 64 << 64).into(),
+            IpAddr::V6(peer) if !peer.is_loopback() => Ipv6Addr::from_bits(peer.to_bits() >> 80 << 80).into(),
             peer => peer,
         };
         Self { connection, address }
@@ -88,5 +88,5 @@ pub enum Output {
     /// The answer to a call.
     Answer(CallId, Result<Reply, ApiError>),
     /// Watched bundles that are no longer pending.
-    Outcomes(FeedId, Vec<Report>),
+    Outcomes(FeedId, Vec<Notice>),
 }

@@ -76,7 +76,7 @@ impl Builder {
 
 impl Role for Builder {
     fn fingerprint(&self) -> Vec<u8> {
-        wire::encode(&(self.log.core().head(), &self.slots, self.fates()))
+        wire::encode(&(self.log.core().head_without_tail(), &self.slots, self.fates()))
     }
 
     fn fates(&self) -> Vec<Fate> {
@@ -131,7 +131,10 @@ impl Role for Builder {
             Move::Expire => (
                 self.log.with(
                     u64::from(EXPIRY_S) * 1000 + 1,
-                    [Command::Tidy(sb_service::Tidy { ran_ms: u64::from(EXPIRY_S) * 1000 })],
+                    [Command::Tidy(sb_service::Tidy {
+                        ran_ms: u64::from(EXPIRY_S) * 1000,
+                        ..Default::default()
+                    })],
                 ),
                 None,
             ),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, LedgerInfo, Name, Network, NodeId, wire};
-use sb_service::Configuration;
+use sb_service::{Configuration, Hearsay};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -20,12 +20,15 @@ const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
 pub struct NetworkFile {
     /// The hash of the ledgers' opening state, so that no replica can start from another.
     pub genesis: Hash,
+    /// Shows the operator that its own commands saved this revision. Nodes only pass it on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Hash>,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub founding: BTreeSet<Name>,
-    /// New replicas of groups that are in service, which have not been seen to run. They are let in, but
-    /// no group adds them yet, so a replica that restarts need not wait for them.
+    /// New replicas of groups that are in service, which have not yet caught up. They are let in and are sent the
+    /// log, but they are not listed as members and cannot vote, so a replica that restarts need not wait for them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub starting: BTreeSet<NodeId>,
     /// Set while the last builder group is only announced.
@@ -51,8 +54,10 @@ pub struct Announcement {
 pub struct Revision {
     /// Its `network.revision`.
     pub number: u64,
-    /// Covers all of it but the addresses.
+    /// Covers all of it but the addresses. Those of new replicas count, since they say which machine has a number.
     pub digest: Hash,
+    /// The file's `seal`, which the digest does not cover.
+    pub seal: Option<Hash>,
 }
 
 /// Where one node listens.
@@ -83,6 +88,7 @@ impl NetworkFile {
     pub fn new(network: Network, genesis: &Genesis) -> Self {
         Self {
             genesis: genesis_hash(&wire::encode(genesis)),
+            seal: None,
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
@@ -161,12 +167,24 @@ impl NetworkFile {
         serde_json::from_slice(&configuration.file).expect("a replica of this group encoded it")
     }
 
+    /// Adds the addresses of the newcomers. The peer's file may hold anything, so nothing else is taken from it.
+    pub(crate) fn let_in(&mut self, hearsay: &Hearsay) {
+        let Ok(mut told) = serde_json::from_slice::<Self>(&hearsay.file) else { return };
+        for (id, endpoint) in hearsay.newcomers.iter().filter_map(|id| told.nodes.remove_entry(id)) {
+            self.nodes.entry(id).or_insert(endpoint);
+        }
+    }
+
     /// Names this very file.
     pub fn revision(&self) -> Revision {
-        let meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        let mut meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        for endpoint in self.starting.iter().filter_map(|id| self.nodes.get(id)) {
+            meaning.extend(wire::encode(&endpoint.address));
+        }
         Revision {
             number: self.network.revision,
             digest: Hasher::new("network-file").bytes(&meaning).finish(),
+            seal: self.seal,
         }
     }
 
@@ -231,6 +249,19 @@ impl NetworkFile {
         Ok(())
     }
 
+    /// Whether an operator may make `edited` of this file by hand. Members and addresses change only by commands,
+    /// since a replica with another address would be a second machine with the same number.
+    pub(crate) fn allows_edit(&self, edited: &Self) -> Result<(), String> {
+        self.allows(edited)?;
+        let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
+        let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        if *edited == (Self { network, ..self.clone() }) {
+            Ok(())
+        } else {
+            Err("only `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
+        }
+    }
+
     /// Whether a node that runs on this file may change to `next`: ids and votes that have been
     /// given out must keep their meaning.
     pub fn allows(&self, next: &Self) -> Result<(), String> {
@@ -253,4 +284,23 @@ impl NetworkFile {
 
 fn genesis_hash(encoded: &[u8]) -> Hash {
     Hasher::new("genesis").bytes(encoded).finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OperatorFolder;
+    use crate::deploy::Shape;
+
+    #[test]
+    fn a_peers_word_that_is_no_network_file_changes_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::create(directory.path(), Shape::default().name).unwrap();
+        let own = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let mut routed_by = own.clone();
+
+        routed_by.let_in(&Hearsay { newcomers: ["payments-0/9".parse().unwrap()].into(), file: "{".into() });
+
+        assert_eq!(routed_by, own);
+    }
 }

@@ -12,7 +12,8 @@ use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checker, clock::LeaderClock, desk::Desk, lead::Checking, reads::DiskReads,
+    checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
+    reads::DiskReads,
 };
 
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
@@ -68,6 +69,16 @@ pub trait Leader: Sized {
     /// What the pending bundle `id` waits for.
     fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
 
+    /// Whether `id` may have landed though the group has no trace of it, since its log was overridden.
+    fn may_have_lost(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
+    /// Whether those who could tell of such an `id` have pruned it.
+    fn is_pruned_elsewhere(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::Core) -> Pulse;
 
@@ -92,7 +103,7 @@ pub(crate) struct ReadDone {
 /// The parts of a lead that the role may reach.
 pub(crate) struct Office {
     pub(crate) desk: Desk,
-    pub(crate) checker: Checker<Checking>,
+    pub(crate) checkers: Checkers<Checking>,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
 }
@@ -109,6 +120,7 @@ pub struct Context<'a, L: Leader> {
     pub settings: &'a mut L::Settings,
     pub(crate) replica: &'a mut Replica<GroupMachine<L::Core>>,
     pub(crate) office: &'a mut Office,
+    pub(crate) readings: &'a Readings,
 }
 
 impl<L: Leader> Context<'_, L> {
@@ -156,6 +168,16 @@ impl<L: Leader> Context<'_, L> {
         self.replica.epoch()
     }
 
+    /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
+    pub fn doubts(&self, id: &BundleId) -> bool {
+        self.machine().0.doubts(self.epoch(), id)
+    }
+
+    /// The numbers of the replicas that are no longer this group's.
+    pub fn retired_replicas(&self) -> Vec<u16> {
+        self.replica.retired().collect()
+    }
+
     /// The replica's store.
     pub fn store(&self) -> &Store {
         self.machine().1
@@ -198,18 +220,29 @@ impl<L: Leader> Context<'_, L> {
     /// The weight that [`Context::check`] is still checking for the calls of `group`.
     pub fn checking_for(&self, group: Name) -> usize {
         self.office
-            .checker
+            .checkers
+            .bundles
             .backlog_of(|purpose| matches!(purpose, Checking::ForRole(call) if call.from.group == group))
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
+        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave { .. });
         let followers = || followers(self.group, self.replica);
-        self.office.checker.submit(self.host, self.network, followers, (purpose, bundles));
+        self.office.checkers.of(are_singles).submit(self.host, self.network, followers, (purpose, bundles));
+    }
+
+    /// Whether this group is a ledger.
+    pub(crate) fn saves_singles(&self) -> bool {
+        self.network.ledger(self.group).is_some()
     }
 
     /// Returns when to be called again.
     pub(crate) fn advance_checks(&mut self) -> u64 {
-        self.office.checker.advance(self.host, self.network, || followers(self.group, self.replica))
+        let followers = || followers(self.group, self.replica);
+        let [singles_ms, bundles_ms] = [true, false].map(|are_singles| {
+            self.office.checkers.of(are_singles).advance(self.host, self.network, followers)
+        });
+        singles_ms.min(bundles_ms)
     }
 }
 

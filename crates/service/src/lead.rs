@@ -1,6 +1,9 @@
 //! One spell as a group's leader: saving bundles, telling statuses, cancelling and housekeeping.
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+};
 
 use sb_host::Point;
 use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
@@ -26,14 +29,17 @@ const ANNOUNCE_MS: u64 = 60;
 const SETTLE_MS: u64 = 10;
 /// Housekeeping comes this far into each second, when the slot's own work is done.
 const TIDY_OFFSET_MS: u64 = 650;
+/// The most seconds of expiry that one housekeeping closes.
+const MAX_CLOSED_AT_ONCE: usize = 256;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
-    /// For a call to save; `refused` has a place for each of its bundles, and the others weigh `taken`.
+    /// For a call to save; `last_cuts_ms` has a place for each of its bundles. It holds the refusal, or the
+    /// uptime by which a single's cut must come. Those that are not refused weigh `taken`.
     ToSave {
         call: Call,
         watch: bool,
-        refused: Vec<Option<Refusal>>,
+        last_cuts_ms: Vec<Result<u64, Refusal>>,
         taken: usize,
     },
     ForRole(Call),
@@ -60,6 +66,8 @@ pub(crate) struct Lead<L> {
     tidied_second: u64,
     /// The uptime up to which the log has been told of the running time.
     tidied_ms: u64,
+    /// The seconds of expiry that the next housekeeping is to close.
+    to_close: BTreeSet<u32>,
 }
 
 impl<L: Leader> Lead<L> {
@@ -77,6 +85,7 @@ impl<L: Leader> Lead<L> {
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
+            to_close: BTreeSet::new(),
         }
     }
 
@@ -86,7 +95,9 @@ impl<L: Leader> Lead<L> {
         }
         self.role.heard(cx, call.from);
         match request {
-            Request::Save { bundles, watch } => self.take_in(cx, call, bundles, watch),
+            Request::Save { bundles, watch, within_ms } => {
+                self.take_in(cx, call, (bundles, within_ms), watch)
+            }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
@@ -114,53 +125,73 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
-    fn take_in(&mut self, cx: &mut Context<L>, call: Call, bundles: Vec<SignedBundle>, watch: bool) {
+    fn take_in(
+        &mut self,
+        cx: &mut Context<L>,
+        call: Call,
+        (bundles, within_ms): (Vec<SignedBundle>, Vec<u32>),
+        watch: bool,
+    ) {
         let now_ms = cx.host.uptime_ms();
-        let delay_ms = cx
-            .office
-            .checker
-            .behind_ms(cx.host)
-            .max(like_delay_ms(self.role.fullness_percent(cx, self.saving)));
-        let full = cx.replica.is_congested() || cx.office.checker.backlog() >= MAX_UNCHECKED_WEIGHT;
+        let (fullness_percent, are_singles) =
+            (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
+        let checker = cx.office.checkers.of(are_singles);
+        let delay_ms = checker.behind_ms(cx.host).max(like_delay_ms(fullness_percent));
+        let full = cx.replica.is_congested() || checker.backlog() >= MAX_UNCHECKED_WEIGHT;
         self.senders.advance(now_ms, delay_ms);
-        let mut refused = Vec::with_capacity(bundles.len());
+        let (mut last_cuts_ms, next_cut_ms) = (Vec::with_capacity(bundles.len()), next_cut_ms(cx));
         let mut taken = bundles;
         taken.retain(|SignedBundle { bundle, .. }| {
+            let last_cut_ms =
+                within_ms.get(last_cuts_ms.len()).map_or(u64::MAX, |&ms| now_ms + u64::from(ms));
             let refusal = if self.role.has_room(cx, bundle) {
-                (full || !self.senders.admits(bundle)).then_some(OVERLOADED)
+                (full || next_cut_ms > last_cut_ms || !self.senders.admits(bundle)).then_some(OVERLOADED)
             } else {
                 Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
             };
             let fits = refusal.is_none();
-            refused.push(refusal);
+            last_cuts_ms.push(refusal.map_or(Ok(last_cut_ms), Err));
             fits
         });
-        if taken.len() < refused.len() {
+        if taken.len() < last_cuts_ms.len() {
             cx.host.reach(Point::Overloaded);
         }
         if taken.is_empty() {
-            return cx.answer(call, Response::Saved(refused.into_iter().flatten().map(Err).collect()));
+            let refusals = last_cuts_ms.into_iter().filter_map(Result::err);
+            return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
         }
         let weight = taken.iter().map(|signed| signed.bundle.weight()).sum();
         self.saving += weight;
-        cx.check_for(Checking::ToSave { call, watch, refused, taken: weight }, taken);
+        cx.check_for(Checking::ToSave { call, watch, last_cuts_ms, taken: weight }, taken);
     }
 
     pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
-        let (call, watch, refused, taken) = match purpose {
-            Checking::ToSave { call, watch, refused, taken } => (call, watch, refused, taken),
+        let (call, watch, last_cuts_ms, taken) = match purpose {
+            Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let latest_expiry_s = cx.latest_expiry_s();
+        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms(), cx.latest_expiry_s());
+        let next_cut_ms = next_cut_ms(cx);
         let mut checked = verdicts.into_iter();
-        let mut judge = |refusal: Option<Refusal>| {
-            let bundle = refusal.map_or_else(|| checked.next().expect("a verdict for each taken"), Err)?;
+        let mut judge = |last_cut_ms: Result<u64, Refusal>| {
+            let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
+            if bundle.id.is_expired_at(cx.time_ms()) && cx.doubts(&bundle.id) {
+                // It may have landed, and then its sender must hear that and not that it is too late.
+                return Err(OVERLOADED);
+            }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
                 return Err(Refusal::LivesTooLong);
+            }
+            if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
+                return Err(Refusal::Expired);
+            }
+            // Rule 10: its check has taken so long that it would not be final in time.
+            if next_cut_ms > last_cut_ms && cx.is_new(&bundle.id) {
+                return Err(OVERLOADED);
             }
             self.role.admit(cx, &bundle)?;
             let id = bundle.id;
@@ -171,7 +202,8 @@ impl<L: Leader> Lead<L> {
             self.gathered.bundles.push(bundle);
             Ok(id)
         };
-        let verdicts = refused.into_iter().map(&mut judge).collect();
+        let verdicts = last_cuts_ms.into_iter().map(&mut judge).collect();
+        self.gathered.by_ms.get_or_insert(next_cut_ms);
         self.gathered.calls.push(Saving { call, watch, taken, verdicts });
         if self.gathered.is_full() {
             self.flush(cx);
@@ -231,7 +263,7 @@ impl<L: Leader> Lead<L> {
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (_, None | Some(Status::Unknown | Status::Pruned)) => Err(Refusal::Expired),
+                (_, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => Err(Refusal::Expired),
                 (id, Some(status)) => {
                     tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
                     Ok((id, status))
@@ -241,20 +273,37 @@ impl<L: Leader> Lead<L> {
         });
     }
 
-    fn tell_statuses(&self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
-        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id)).collect();
+    fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
+        if !watch && !ids.is_empty() && ids.iter().all(|id| cx.doubts(id)) {
+            return cx.answer(call, Response::Trouble(Trouble::InDoubt));
+        }
+        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id) && !cx.doubts(id)).collect();
         let mut is_own = are_own.iter();
         ids.retain(|_| is_own.next() == Some(&true));
+        self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             Response::Statuses(are_own.into_iter().map(|is_own| is_own.then(|| statuses.next())?).collect())
         });
     }
 
-    fn tell_cancelled(&self, cx: &mut Context<L>, call: Call, id: BundleId) {
+    fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
+        if cx.doubts(&id) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        self.close_soon(cx, &[id]);
         self.tell(cx, call, vec![id], false, |statuses| {
             Response::Cancelled(CancelOutcome::Status(statuses[0]))
         });
+    }
+
+    /// An id is told as *never* only once its second of expiry is closed. A busy group's are closed by the
+    /// ids that they had. An idle group closes those that it is asked about, and says so when asked again.
+    fn close_soon(&mut self, cx: &Context<L>, ids: &[BundleId]) {
+        let machine = cx.machine().0;
+        let open = ids.iter().filter(|id| machine.statuses.may_reopen(id)).map(BundleId::expiry_s);
+        let room = MAX_CLOSED_AT_ONCE - self.to_close.len();
+        self.to_close.extend(open.filter(|&second| machine.running.has_run_since(second)).take(room));
     }
 
     /// Answers `call` with what `respond` makes of the statuses of `ids`.
@@ -274,7 +323,11 @@ impl<L: Leader> Lead<L> {
                     cx.office.desk.watch(call.from, *id);
                 }
             } else if cx.is_home(id) {
-                known.push(cx.statuses().in_memory(id));
+                known.push(
+                    cx.statuses()
+                        .in_memory(id)
+                        .map(|it| if it == Status::Unknown { untraced(cx, id) } else { it }),
+                );
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
@@ -290,12 +343,15 @@ impl<L: Leader> Lead<L> {
             cx.office.desk.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
+        let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id);
+        let if_absent: Vec<_> =
+            ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
         cx.answer_from_disk(call, move || {
-            ids.iter()
-                .zip(known)
-                .map(|(id, known)| reader.get(id, known))
-                .collect::<Result<_, _>>()
-                .map(respond)
+            let read = |((id, known), if_absent)| match reader.get(id, known) {
+                Ok(Status::Unknown) => Ok(if_absent),
+                status => status,
+            };
+            ids.iter().zip(known).zip(if_absent).map(read).collect::<Result<_, _>>().map(respond)
         });
     }
 
@@ -328,6 +384,7 @@ impl<L: Leader> Lead<L> {
         // What must still cross the network before the slot ends has to start that much earlier.
         let until_slot_ms = (slot_ms - cx.slot_time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
         let due_ms = self.flushed_ms + gather_ms(cx.network, until_slot_ms);
+        let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
             return due_ms;
         }
@@ -351,11 +408,26 @@ impl<L: Leader> Lead<L> {
             if self.witness.marks != cx.machine().0.marks {
                 cx.propose_any(&Command::Witness(self.witness.marks.clone()));
             }
+            if !self.to_close.is_empty() {
+                cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));
+            }
             let now_ms = cx.host.uptime_ms();
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
+                outside_time: cx.outside_time(),
+                changes: cx.core().changes(),
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
+}
+
+/// The status of an id of which the group has no trace.
+fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
+    if L::is_pruned_elsewhere(cx, id) { Status::Pruned } else { Status::Unknown }
+}
+
+/// The uptime at which the next slot begins.
+fn next_cut_ms<L: Leader>(cx: &Context<L>) -> u64 {
+    cx.uptime_at(cx.slot() + 1, 0)
 }

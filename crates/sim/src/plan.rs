@@ -60,6 +60,9 @@ pub struct Focus {
     /// Keep those clocks wrong for so many seconds, instead of the time that a seed draws.
     #[arg(long, requires = "wrong_clocks")]
     pub wrong_for_s: Option<u64>,
+    /// Have those clocks go wrong by a staircase of small steps, as one episode in ten does anyway.
+    #[arg(long, requires = "wrong_clocks", conflicts_with = "wrong_for_s")]
+    pub staircase: bool,
     /// Have one such group lie in every seed. The default is drawn, or nobody if the faults are narrowed.
     #[arg(long)]
     pub liar: Option<LiarRole>,
@@ -153,7 +156,7 @@ impl Plan {
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
             traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
-            faults: dice.some_of(kinds.copied().filter(|&kind| kind != FaultKind::Stall), share_of_faults),
+            faults: dice.some_of(kinds.copied().take(FaultKind::Stall as usize), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
             episode: None,
@@ -165,6 +168,7 @@ impl Plan {
                 .collect(),
         }
         .with_stalls(focus)
+        .with_inward_loss(focus)
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
@@ -208,13 +212,23 @@ impl Plan {
         Self { short_stalls_one_in: focus.stall_one_in.map(u64::from).or(self.short_stalls_one_in), ..self }
     }
 
+    /// So has this.
+    fn with_inward_loss(mut self, focus: &Focus) -> Self {
+        let kind = FaultKind::HardOfHearing;
+        if focus.fault_kinds.is_none_or(|kinds| kinds > kind as usize) && !self.faults.is_empty() {
+            self.faults.extend(Dice::new(self.seed, "inward loss").some_of([kind], 40));
+        }
+        self
+    }
+
     /// It has dice of its own, and leaves alone a seed that was narrowed to other faults.
     fn with_episode(mut self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "wrong clocks");
         let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && self.changes.is_empty();
         if dice.percent(7) && is_free || focus.wrong_clocks {
-            self.episode = Some(Episode::draw(dice, self.storm_ms, focus.wrong_for_s));
-            self.changes.clear();
+            let episode = Episode::draw(dice, self.storm_ms, focus.wrong_for_s);
+            self.episode = Some(episode.or_staircase(self.seed, focus));
+            self.changes = focus.changes.clone().unwrap_or_default();
             let retention_s = dice.pick(&[None, Some(4), Some(20), Some(7 * 86_400)]);
             self.network = Arc::new(Network { retention_s, ..Network::clone(&self.network) });
         }

@@ -103,7 +103,7 @@ methods! {
     } -> Vec<Item<BundleId>>;
 
     /// Runs a bundle on the present state of its ledgers, and neither saves it nor needs signatures.
-    /// It does not foresee `state_full`.
+    /// It fails as `expired` if one of those ledgers has passed its expiry. It does not foresee `state_full`.
     "sb_simulate": Simulate {
         /// The bundle.
         bundle: Bundle,
@@ -130,7 +130,8 @@ methods! {
         ids: Vec<BundleId>,
     } -> Vec<Item<Report>>;
 
-    /// Returns a bundle's status once it is no longer pending, or else when the time is up.
+    /// Returns a bundle's status once it is no longer pending, or else when the time is up. One that is not
+    /// saved is 0 at once: unless `never` is set, ask again.
     "sb_waitForOutcome": WaitForOutcome {
         /// The bundle.
         id: BundleId,
@@ -323,13 +324,15 @@ methods! {
 
 subscriptions! {
     /// Sends the status of each watched bundle once it is no longer pending, many to a notification.
-    /// An id that was never saved comes back as unknown. `sb_sendBundles` and `sb_watchOutcomes` add ids.
+    /// An id that is not saved comes back as 0, and is no longer watched: unless `never` is set, watch it again.
+    /// One that this gateway has been unable to tell for 2 s comes back with an `error`, and stays watched.
+    /// `sb_sendBundles` and `sb_watchOutcomes` add ids.
     "sb_subscribeOutcomes", "sb_outcomes", "sb_unsubscribeOutcomes": SubscribeOutcomes {
         /// The bundles to watch from the start.
         #[serde(default)]
         #[serde(deserialize_with = "bounded::items")]
         ids: Vec<BundleId>,
-    } -> Vec<Report>;
+    } -> Vec<super::Notice>;
 
     /// Sends a ledger's blocks in order and with no gap, each once it is settled.
     "sb_subscribeBlocks", "sb_block", "sb_unsubscribeBlocks": SubscribeBlocks {

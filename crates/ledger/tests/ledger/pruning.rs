@@ -56,7 +56,11 @@ fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
     net.decide(&link, &[Committed]);
     assert_eq!(net.owns(&ALICE), (70, 1));
     assert_eq!(net.block(CASH, link.at(CASH).height).unwrap().linked[0].accepted(), [sale.id]);
-    net.next_slot();
+    net.wait_ms(u64::from(RETENTION_S) * 1000 - 2000);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Included { height: link.at(CASH).height }));
+    let proof = net.ask(gateway(), CASH, Request::PartProof(sale.id));
+    assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
+    net.wait_ms(4000);
     assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
 }
 
@@ -69,7 +73,7 @@ fn an_answer_that_waited_for_the_disk_shows_that_a_notice_has_overtaken_it() {
 
     net.node(CASH).hold_reads();
     let bundles = vec![old.to_signed(), new.to_signed()];
-    let asked = net.send(gateway(), CASH, Request::Save { bundles, watch: true });
+    let asked = net.send(gateway(), CASH, Request::Save { bundles, watch: true, within_ms: Vec::new() });
     net.wait_ms(2000);
     net.node(CASH).release_reads();
     let Response::Saved(verdicts) = net.await_answer(asked) else { panic!("not an answer to a save") };

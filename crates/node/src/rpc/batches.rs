@@ -3,14 +3,17 @@
 //! A batch keeps its answers until it has them all. Nothing is written meanwhile, so a full socket
 //! cannot slow it down, as it does single calls.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use jsonrpsee::{
     BatchResponseBuilder, MethodResponse,
     core::middleware::{Batch, BatchEntry, Notification, Request, RpcServiceT},
     types::Id,
 };
-use sb_client::api::MAX_REQUEST_BYTES;
+use sb_client::{ApiError, api::MAX_REQUEST_BYTES};
 
 use super::session::Session;
 
@@ -19,6 +22,9 @@ use super::session::Session;
 pub(super) struct BoundedBatches<S> {
     pub(super) service: S,
     pub(super) session: Arc<Session>,
+    /// For how long a batch goes on starting its calls. A client of plain HTTP says nothing while it waits,
+    /// and would be cut off as silent before it had any answer.
+    pub(super) start_within: Duration,
 }
 
 impl<S> RpcServiceT for BoundedBatches<S>
@@ -30,11 +36,12 @@ where
     type NotificationResponse = S::NotificationResponse;
 
     fn call<'a>(&self, request: Request<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        self.service.call(request)
+        let (answering, session) = (self.service.call(request), self.session.clone());
+        async move { count_as_unread(&session, answering.await) }
     }
 
     fn batch<'a>(&self, batch: Batch<'a>) -> impl Future<Output = MethodResponse> + Send + 'a {
-        let Self { service, session } = self.clone();
+        let (Self { service, session, start_within }, came_at) = (self.clone(), Instant::now());
         async move {
             let _charge = match session.admit() {
                 Ok(charge) => charge,
@@ -45,6 +52,16 @@ where
             let mut has_notification = false;
             for entry in batch {
                 let answer = match entry {
+                    // It would send its answer itself, before the batch did so again.
+                    Ok(BatchEntry::Call(request)) if request.method_name().starts_with("sb_subscribe") => {
+                        let error = ApiError::InvalidRequest("a batch cannot open a subscription".into());
+                        MethodResponse::error(request.id, error)
+                    }
+                    Ok(BatchEntry::Call(request)) if came_at.elapsed() > start_within => {
+                        let error =
+                            ApiError::OverLimit("the batch has run for too long to start this call".into());
+                        MethodResponse::error(request.id, error)
+                    }
                     Ok(BatchEntry::Call(request)) => service.call(request).await,
                     // No method takes notifications.
                     Ok(BatchEntry::Notification(_)) => {
@@ -63,7 +80,7 @@ where
             if answers.is_empty() && has_notification {
                 return MethodResponse::notification();
             }
-            MethodResponse::from_batch(answers.finish())
+            count_as_unread(&session, MethodResponse::from_batch(answers.finish()))
         }
     }
 
@@ -73,4 +90,12 @@ where
     ) -> impl Future<Output = S::NotificationResponse> + Send + 'a {
         self.service.notification(it)
     }
+}
+
+fn count_as_unread(session: &Session, answer: MethodResponse) -> MethodResponse {
+    // A subscription has sent its own.
+    if !answer.is_subscription() {
+        session.unread.change(|bytes| bytes + answer.as_json().get().len());
+    }
+    answer
 }

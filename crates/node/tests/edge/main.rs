@@ -4,7 +4,7 @@ mod port;
 
 use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
 
-use port::{LEDGER, Port, call, frame, http};
+use port::{LEDGER, Port, UPGRADE, call, frame, http};
 use sb_client::{
     ApiError, CallError, Connection,
     api::{self, GetTraffic, WaitForOutcome},
@@ -29,7 +29,7 @@ async fn pages_and_json_rpc_share_the_port_and_any_origin_may_call() {
     let table = [
         ("GET /", "200 OK", "<p>hello"),
         ("GET /healthz", "503 Service Unavailable", "no leader"),
-        ("GET /metrics", "200 OK", "superbuilder_bundles_saved_total"),
+        ("GET /metrics", "404 Not Found", "monitor port"),
         ("GET /nothing", "404 Not Found", ""),
         ("OPTIONS /", "204 No Content", "access-control-allow-headers: content-type"),
         ("POST /", "200 OK", r#""openrpc":"#),
@@ -75,6 +75,47 @@ async fn an_oversized_request_is_not_taken() {
     let padded = |bytes: u32| call("sb_getTraffic", json!([])) + &" ".repeat(bytes as usize);
     assert!(port.post(&padded(api::MAX_REQUEST_BYTES - 100)).await["result"].is_object());
     assert!(!port.http("POST /", &padded(api::MAX_REQUEST_BYTES)).await.contains("result"));
+}
+
+#[tokio::test]
+async fn frames_arrive_however_they_are_split_and_one_that_is_too_long_is_skipped() {
+    let port = Port::with_limits(Limits::default()).await;
+    let (mut socket, text) = (port.bare_websocket().await, call("sb_getTraffic", json!([])));
+    let with_first_byte = |byte: u8, text: &str| [&[byte], &frame(text)[1..]].concat();
+    let long = text.clone() + &" ".repeat(api::MAX_REQUEST_BYTES as usize - text.len());
+    let ping = vec![0x89, 0x80, 0, 0, 0, 0];
+    let in_two = [with_first_byte(0x01, &text[..9]), ping, with_first_byte(0x80, &text[9..])].concat();
+    // More than an address may have half sent, so each must give its room back.
+    let frames = [frame(&long).repeat(20), frame(&(long + " ")), in_two];
+
+    socket.write_all(&frames.concat()).await.unwrap();
+    for byte in frame(&text) {
+        socket.write_all(&[byte]).await.unwrap();
+    }
+
+    let mut heard = Vec::new();
+    let count = |heard: &[u8], word| String::from_utf8_lossy(heard).matches(word).count();
+    while (count(&heard, "result"), count(&heard, "-32007")) != (22, 1) {
+        assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it has closed");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_has_served_http_can_become_a_websocket_with_no_pause() {
+    let (port, text) = (Port::with_limits(Limits::default()).await, call("sb_getTraffic", json!([])));
+    let post = |body: String| {
+        let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        format!("POST / HTTP/1.1\r\nHost: test\r\n{headers}\r\n\r\n{body}")
+    };
+    let requests = [post(text.clone() + "\n\n\n"), "\r\n\r\n".into(), post(text.clone()), UPGRADE.into()];
+    let mut socket = port.connect().await;
+
+    socket.write_all(&[requests.concat().into_bytes(), frame(&text).repeat(2)].concat()).await.unwrap();
+
+    let mut heard = Vec::new();
+    while String::from_utf8_lossy(&heard).matches("result").count() != 4 {
+        assert_ne!(at_last(socket.read_buf(&mut heard)).await.unwrap(), 0, "it has closed");
+    }
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ pub(crate) struct Conditions {
     /// The nodes to which all that it sends is lost.
     pub(crate) cut_from: BTreeSet<NodeId>,
     pub(crate) loss_percent: u64,
+    /// Of what it is sent.
+    pub(crate) inward_loss_percent: u64,
     pub(crate) repeat_percent: u64,
     pub(crate) delay_ms: u64,
     /// The most extra delay of any one message.
@@ -86,6 +88,11 @@ impl Node {
         &self.role().and_then(Role::newest).unwrap_or(&self.file).network
     }
 
+    /// Whether it can reach `peer`, and lets it in.
+    pub(super) fn knows(&self, peer: NodeId) -> bool {
+        self.routed_by().has_node(peer) || self.role().is_some_and(|role| role.has_heard_of(peer))
+    }
+
     /// When its present turn ends, if that has stalled.
     pub(super) fn busy_until_ms(&self) -> Option<u64> {
         Some(self.running.as_ref()?.busy.as_ref()?.0)
@@ -95,7 +102,7 @@ impl Node {
     pub(super) fn finish_ms(&mut self, lane: Lane, now_ms: u64, disk_ms: u64, dice: &mut Dice) -> u64 {
         let Conditions { slow_disk_ms, slow_checks_ms, .. } = self.conditions;
         let work_ms = match lane {
-            Lane::Compute => return now_ms + dice.below(2) + slow_checks_ms,
+            Lane::Compute | Lane::Singles => return now_ms + dice.below(2) + slow_checks_ms,
             Lane::Read => return now_ms + dice.within(0..=disk_ms),
             Lane::Log => dice.within(0..=disk_ms) + slow_disk_ms,
             Lane::Store => dice.mostly_small(10 * disk_ms) + slow_disk_ms,

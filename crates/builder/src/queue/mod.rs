@@ -1,6 +1,12 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod inquiry;
+mod unreleased;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use hashbrown::HashMap;
 use sb_protocol::{
@@ -10,6 +16,10 @@ use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    inquiry::{Inquiry, Tail},
+    unreleased::{Aside, Unreleased},
+};
 use crate::{CheckedVote, Link, link::Fate};
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
@@ -46,6 +56,15 @@ pub enum QueueCommand {
     Fail(Vec<(BundleId, Failure)>),
     /// Each of these ledgers lacks no certificate on a link below that number.
     Release(Vec<(Name, u64)>),
+    /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
+    SetAside { ledger: Name, links: Vec<Arc<Link>>, below: u64 },
+    /// The group was overridden into this `epoch`, and must hear from these `ledgers` what it has lost.
+    Inquire { epoch: u64, ledgers: Vec<Name> },
+    /// A lost leader committed these `ids` in the link with this `number`.
+    Landed { number: u64, ids: Vec<BundleId> },
+    /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
+    /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
+    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -73,13 +92,6 @@ struct Pending {
     void_lenders: u8,
 }
 
-/// The links on which one ledger may still lack a certificate.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Unreleased {
-    first: u64,
-    last: LinkAt,
-}
-
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
@@ -91,6 +103,9 @@ struct Head {
     /// The number and the slot of the last link.
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
+    aside: Aside,
+    tail: Tail,
+    inquiry: Inquiry,
 }
 
 /// A builder group's pending bundles and links.
@@ -144,7 +159,19 @@ impl Core for Queue {
     }
 
     fn withdraw(&mut self, id: &BundleId) -> bool {
-        !self.is_linked(id) && self.take(id).is_some()
+        self.take_to_fail(id, Failure::whole(Reason::Cancelled))
+    }
+
+    fn doubts(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
+        self.is_in_doubt(epoch, id, is_final)
+    }
+
+    fn changes(&self) -> u64 {
+        self.head.tail.changes
+    }
+
+    fn confirm(&mut self, changes: u64) {
+        self.head.tail.confirm(changes);
     }
 
     fn last_record(&self) -> u64 {
@@ -155,12 +182,14 @@ impl Core for Queue {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
+        let expired = expired.filter(|pending| !self.head.inquiry.doubts(&pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
-            self.take(&id);
-            change.finish(id, Status::Failed(Failure::whole(Reason::Expired)));
+            let (pending, failure) =
+                (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
+            self.head.tail.note_end(pending, Some(failure));
+            change.finish(id, Status::Failed(failure));
         }
-        let needed = self.head.open.keys().chain(self.head.unreleased.values().map(|it| &it.first));
-        self.decided.prune_below(change.store, needed.copied().fold(prune_before, u64::min));
+        self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
 
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
@@ -173,19 +202,18 @@ impl Core for Queue {
                 return self.decide(change, number, |link| link.record(ledger, vote));
             }
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
+            QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
+            QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
+            QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
-                    if self.withdraw(&id) {
+                    if self.take_to_fail(&id, failure) {
                         change.finish(id, Status::Failed(failure));
                     }
                 }
             }
-            QueueCommand::Release(ledgers) => {
-                for (ledger, below) in ledgers {
-                    self.head.unreleased.entry(ledger).and_modify(|it| it.first = it.first.max(below));
-                }
-                self.head.unreleased.retain(|_, it| it.first <= it.last.number);
-            }
+            QueueCommand::Release(ledgers) => self.release(ledgers),
+            QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other
     }
@@ -206,12 +234,19 @@ impl Queue {
         Some(pending)
     }
 
+    /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
+    fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.head.inquiry.doubts(bundle));
+        let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
+        taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
+    }
+
     /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
     fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
         for turn in turns {
-            if let Some(pending) = self.head.line.get_mut(turn).filter(|pending| pending.is_free()) {
+            if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free(&self.head.inquiry)) {
                 self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
                 bundles.push(pending.bundle.clone());
@@ -229,11 +264,10 @@ impl Queue {
             let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
-            for (ledger, last) in link.ledgers() {
-                self.head.unreleased.entry(ledger).or_insert(Unreleased { first: number, last }).last = last;
-            }
+            self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
             self.head.last = (number, slot);
+            self.head.tail.note_new_link();
         }
     }
 
@@ -244,6 +278,7 @@ impl Queue {
         decide: impl FnOnce(&mut Link) -> Vec<(BundleId, Fate)>,
     ) -> QueueEvent {
         let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
+        self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
         for (id, fate) in decide(&mut link) {
@@ -283,9 +318,14 @@ impl Queue {
             Fate::Vetoed(ledger, veto) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                change.finish(id, Status::Failed(Failure::at(step, ledger, reason)));
+                let failure = Failure::at(step, ledger, reason);
+                self.head.tail.note_end(pending, Some(failure));
+                change.finish(id, Status::Failed(failure));
             }
-            Fate::Committed => change.finish(id, Status::Applied { at: number }),
+            Fate::Committed => {
+                self.head.tail.note_end(pending, None);
+                change.finish(id, Status::Applied { at: number });
+            }
         }
     }
 
@@ -311,7 +351,7 @@ impl Queue {
 
     /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
     pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
-        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free());
+        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
@@ -345,19 +385,9 @@ impl Queue {
         self.head.last.1
     }
 
-    /// The last link of each ledger that may still lack a certificate.
-    pub(crate) fn unreleased(&self) -> impl Iterator<Item = (Name, LinkAt)> {
-        self.head.unreleased.iter().map(|(&ledger, it)| (ledger, it.last))
-    }
-
-    /// Whether a link with this `number` could only have been opened before `epoch` began.
-    pub(crate) fn is_before(number: u64, epoch: u64) -> bool {
-        number >> COUNTER_BITS < epoch
-    }
-
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
-        Archive(self.decided.reader(store), self.read_lately.clone())
+        Archive(self.decided.reader(store), self.read_lately.clone(), self.head.aside.clone())
     }
 }
 
@@ -370,18 +400,21 @@ impl Pending {
         if self.linked { self.weight() } else { 0 }
     }
 
-    fn is_free(&self) -> bool {
-        !self.linked || Bug::LinkOpenBundle.is_planted()
+    fn is_free(&self, inquiry: &Inquiry) -> bool {
+        (!self.linked || Bug::LinkOpenBundle.is_planted()) && !inquiry.doubts(&self.bundle)
     }
 }
 
 /// The decided links as of one moment.
-pub struct Archive(ShelfReader, Cache<u64, Link>);
+pub struct Archive(ShelfReader, Cache<u64, Link>, Aside);
 
 impl Archive {
     /// The link with this `number`. This may read the disk.
     pub fn get(&self, number: u64) -> Result<Found<Arc<Link>>, StoreError> {
-        let Self(shelf, cache) = self;
+        let Self(shelf, cache, aside) = self;
+        if let Some(link) = aside.get(&number) {
+            return Ok(Found::Present(link.clone()));
+        }
         if let Some(link) = cache.get(&number).filter(|_| !shelf.is_pruned(number)) {
             return Ok(Found::Present(link));
         }
