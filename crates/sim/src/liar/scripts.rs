@@ -220,6 +220,12 @@ pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) 
                 let bytes = altered::<sb_execution::Range>(forger, &wire::encode(range), habit);
                 *range = bytes.and_then(|bytes| wire::decode(&bytes).ok()).unwrap_or(*range);
             }
+            // The one number that a builder divides by.
+            View::Cell(cell) if habit.is_multiple_of(3) && wire::decode::<Programme>(&cell.value).is_ok() => {
+                let mut programme: Programme = wire::decode(&cell.value).expect("it was tried");
+                programme.terms.price = 0;
+                cell.value = wire::encode(&programme).into();
+            }
             View::Cell(cell) => {
                 let records = [altered::<Programme>, altered::<Event>, altered::<Terms>];
                 let value = records.iter().find_map(|altered| altered(forger, &cell.value, habit));
