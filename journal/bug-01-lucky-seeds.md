@@ -26,3 +26,16 @@ It now runs further seeds for as long as a path is unreached, up to five times a
 ## A planted bug that stopped every founding
 
 Once the first election waited for every founder to begin, no group was founded with `vote-on-old-disk`: its founders skipped that step. The bug is about a replica that restarts, and now leaves founders alone.
+
+## How often seeds catch the others
+
+Measured on 40 to 400 seeds each, as the nodes changed. At one seed in a hundred, 2,400 seeds miss less than once in a billion runs.
+
+| row | caught by |
+| --- | --- |
+| `link-open-bundle` | 3 of 240 |
+| `look-without-bound`, `singles-ignore-holds` | 1 of 48, and 1 of 40 |
+| `ignore-lost-disks` | 13 of 408 |
+| `divide-by-any-price` | 1 of 168. The liar now shows a price of zero more often: 2 of 72 |
+| `move-replica`, as replicas that disagree | 4 of 408. It now gets four tries in a seed, and must show as two chains: 4 of 64. `vote-on-old-disk` makes replicas disagree instead: 4 of 64 |
+| the rest | 2 of 40, or more |
