@@ -66,6 +66,7 @@ async def run(network, command, dice):
 async def replace(nemesis, clients, dice, names):
     """One command or two at once. Another replica of each group restarts, and perhaps a new one."""
     network, start, known = nemesis.network, time.time(), list(nemesis.network.nodes)
+    said_before = len(network.admin_log.read_text())
     chosen, places = [await choose(nemesis, dice, names) for _ in range(dice.choice([1, 1, 2]))], [hosts.places(network)]
     old, sizes = [node for _, leaving, _ in chosen for node in leaving], {group: len(network.groups[group]) for *_, groups in chosen for group in groups}
     restarted = [dice.choice(without(network.groups[group], old)) for group in sizes]
@@ -78,6 +79,8 @@ async def replace(nemesis, clients, dice, names):
         finished, *_ = await asyncio.gather(finish(network), *(restart_soon(node, dice) for node in restarted if dice.random() < 0.5))
     newcomer.cancel()
     await asyncio.sleep(2.5)
+    if "When it is up, run `superbuilder admin finish`" in network.admin_log.read_text()[said_before:]:
+        finished = await finish(network)
     places.append(hosts.places(network))
     is_well, revoked = await network.recovered(network.nodes), without(known, network.nodes)
     clients.record["replacements"].append({

@@ -1,0 +1,62 @@
+# An independent check of the fixes
+
+[`checks/independent`](../checks/independent/README.md) now holds [the list of promises](../checks/independent/PROMISES.md), and seven more trials for the
+faults behind the bugs of `bc5612f`. Every node is its own process, under load. To repeat it, in about fifteen minutes:
+
+    cargo build --release -p superbuilder
+    checks/independent/run target/release/superbuilder --seed 70126
+
+An even seed runs two builder groups, and an odd one a single group. Run both, and one with `--replicas 5`.
+
+## The new trials find the old bugs
+
+Each was run once on `bc5612f`, with seed 1.
+
+| trial | what it showed there |
+| --- | --- |
+| `overrides` | Applied bundles became failed or pending, and some were absent from one of their ledgers. |
+| `backups` | A ledger stayed down although its true disks were put back. |
+| `replacements` | A ledger never had a leader again, with every disk intact. |
+| `homes` | Applied bundles became unknown, and failed ones landed. |
+| `fsyncs` | Two ledgers and the builder group stopped for good. |
+| `answers` | 14 of 24 users who followed the advice of `superbuilder send` paid twice. The SDK was already the mended one. |
+
+`outages` was not run there. At 400 bundles a second it is far too light to show the refusals after an outage; `scenarios/builder-outage.toml` does that.
+
+## Results
+
+All ran on 32 cores that other work shared, at load averages of 70 to 340.
+
+| build | what ran | safety |
+| --- | --- | --- |
+| `4663efd` | all fourteen trials, seed 70126: 11 minutes, five at a time | kept in all |
+| `13ee6db` | `limits` and `clocks` (70126), `backups` (1), `fsyncs`, `homes`, `outages` and `answers` (5); with five replicas `storm` (70126), `overrides` and `replacements` (5) | kept in all |
+| `13ee6db` | `disks` (1) | **`recovers` is broken**: the first item below |
+
+Neither build lost a bundle, split one, forked or changed a status. After an override, what only the lost replicas knew is not judged.
+
+## Promises that are still broken
+
+| promise | what happens | shown by |
+| --- | --- | --- |
+| B5, T1, F2 | Ledgers and gateways restart on intact disks while the only builder group is down. No ledger serves until that group does, or an operator vouches. It is the cost of waiting for a witness. | `--seed 1 --only disks` |
+| T3, T6 | What was saved while all clocks were 400 s behind is pending up to 244 s after its expiry. | `--seed 70126 --only clocks` (`expired_within_30_s`), on `4663efd` and in three earlier runs; not in the one on `13ee6db` |
+| T5 | Beside heavy bundles, two ordinary ones were refused as overloaded, 2.3 s after their ledger had come back from a pause. | `--seed 70126 --only limits` (`heavy_crowds_out_nothing`) |
+| A8 | An overridden builder group does not serve its own certificate of its last link, even if it lost nothing. The ledgers serve theirs. | `--seed 1 --only overrides` (`proofs_are_served`), on `b2b1f7f`. One certificate in ten is asked for, so not every run shows it |
+
+**The waits are not settled.** Singles or swaps took too long in about half of these runs: up to 17 s and 27 s at a load average over 300. Those that were looked at came
+at the same moments in separate networks, or while the checker itself was late. In `limits`, 21 swaps took up to 2.7 s with no fault, and that was not traced.
+In `outages`, one single got *outcome unknown* at such a load. The other runs met every bound, `storm` with five replicas among them. Only a quiet machine can decide B5 and T2.
+
+## Found on the way, and since fixed
+
+- Just after an override, a bundle that had been reported applied read as status 0. Recovered bundles had no receipts, and the survivor served a certificate that called settled parts open.
+- A machine that was restored with its old network file kept its two intact peers down until `finish`, and advised an override on the old disk. For a builder group, every ledger waited too.
+- `sb_simulate` said that an expired bundle would succeed.
+
+## Errors of the check itself
+
+- `storm` and `replacements` did not run `finish` again when a command had said that a node was down and needed it. `storm` then read the network from a gateway that had missed a builder group, and `replacements` found `status` discontent. Both now do as they are told.
+- `replacements` took a new replica for a revoked one whose ports it had been given.
+- `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
+- The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.
