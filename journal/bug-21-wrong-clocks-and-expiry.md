@@ -24,9 +24,22 @@ the simulation, and witnesses that are all wrong.
 
 **Cost.** One more message on the wire, twice a second from each witness to each replica. Four times in each cut and housekeeping entry, and one in the checkpoint.
 A ledger that has had an outage in the last day refuses good singles if most gateways are ahead, and most builder groups lie or were founded ahead.
-So does one that was ahead together with most gateways, until theirs are put right too.
+So does one that was ahead together with most gateways since its founding or for a day, until theirs are put right too.
 
 In the simulator, 420 seeds with `--wrong-clocks` passed, and on real processes `checks/independent/run BINARY --seed 70126 --only clocks` kept every safety promise.
+
+## An independent attempt to break it
+
+It gave the witnesses wrong clocks and the groups right ones, and the reverse, and found three flaws. Each has a story in `stories/clocks.rs` that failed before its fix.
+
+| flaw | fix | story |
+| --- | --- | --- |
+| Two machines of three went ahead, one of them with the only gateway. When the other was put right, that one wrong clock had every single refused. | A step forward is not taken as agreed with the gateways until most witness groups bear it out. | `one_wrong_clock_is_outvoted_though_…` |
+| With all groups 100 s behind and the gateways right, a bundle landed 25 s after its expiry. Only singles were checked when they landed. | A ledger vetoes a part that has expired by the earliest time. | `a_bundle_does_not_land_late_…` |
+| Witnesses that were ahead made a builder group with right clocks fail a bundle as `expired`, up to 10 s early. | The 10 s of slack apply only to what has expired by the group's own time. | `witnesses_that_are_ahead_take_nothing_off_…` |
+
+The first has a cost. For a day after an outage that no builder group ran through, a ledger that steps back can land a single late by up to that outage's length.
+By reading, no reading of a witness can overflow, be passed off as another's, or close a second, and no bundle expires while it is linked or in doubt.
 
 ## What is left
 
@@ -35,5 +48,7 @@ In the simulator, 420 seeds with `--wrong-clocks` passed, and on real processes 
   without a clock from outside. Expected failure: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`.
 - A ledger that is founded behind sees what a right one sees when all its witnesses are ahead. Promise 5 wins, so it lands singles late. The same holds for one that comes back
   behind by less than its outage, unless a builder group has run through that outage.
+- **The two refusals under Cost remain.** In each, the ledger sees just what it sees when its own clocks have gone behind, and then taking the single would land it late. A refusal is the safe side.
+  Expected failures: `a_ledger_that_has_had_an_outage_takes_good_singles_though_…` and `a_ledger_that_was_founded_ahead_with_the_gateways_…`.
 - A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and is not final.
 - A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

@@ -17,3 +17,6 @@ Those two preferences alone were tried first. They miss a clock that drifts away
 
 **What is left.** While the witnesses are silent or disagree, the group has two clocks and no third, and may keep to one that drifts or that booted slow.
 Its singles go on, and its bundles wait until the witnesses are back or the clock is mended.
+It sees the same as after a shorter outage with the other clock fast, so no rule is right in both. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness`.
+
+**An independent attempt to break it** read what lying, stale and overflowing readings can do. They only choose between two clocks that are over 300 ms apart, so they cannot move a group whose clocks are right.

@@ -13,6 +13,8 @@ Merely delaying the cut was tried first. A block that is cut late takes no bundl
 
 **Cost.** During a staircase only, an independent check saw singles take up to 1,560 ms, and bundles 1,854 ms. The budget begins anew with each leader.
 
+**An independent attempt to break it** read the budget against clocks that lean at the full 5%, short slots, a paused leader and a new one. None of them loses a slot, and no other group's time enters into it.
+
 ## Twice in a slot: open
 
 After a step back of 5 s, four slot numbers have two blocks each. The blocks are still half a slot to one and a half apart, and have heights of their own.

@@ -19,6 +19,9 @@ On real processes, the trial `outages` kept `final_soon_after_its_expiry` throug
 
 **Cost.** None beyond that of the witnesses' time.
 
+**An independent attempt to break it** found that witnesses which were behind also kept retiring from going *back*. A ledger that had been founded ahead then refused every single,
+though its clocks were right again. Retiring now always goes back with the time (`witnesses_that_are_behind_do_not_keep_…`). The other findings are [with the witnesses' time](bug-21-wrong-clocks-and-expiry.md).
+
 ## What is left
 
 After an outage of the whole network, or a correction of all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all

@@ -13,3 +13,5 @@ a slot after the settling. It now demands the status and the part's proof for th
 **Cost.** While a link is open, a ledger prunes no later block or status, and afterwards it keeps them for one retention more.
 
 **What is left.** The builder group counts its own retention from its decision. If it was running, and only cut off from the ledger, its share of the receipt may be gone by then.
+
+**An independent attempt to break it** read it against steps back of the time and retiring that witnesses hold up. Both only lower the note, so nothing is pruned sooner. The changed test still demands *pruned* in the end, and is stricter before that.

@@ -56,7 +56,7 @@ impl<L: Leader> Context<'_, L> {
     }
 
     /// The time that has passed by that, even if the group's own has not.
-    pub(crate) fn earliest_ms(&self) -> u64 {
+    pub fn earliest_ms(&self) -> u64 {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 

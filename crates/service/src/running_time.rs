@@ -78,7 +78,7 @@ pub(crate) struct RunningTime {
     now_ms: u64,
     /// Oldest and lowest first. The first is believed, and the others are doubted.
     steps: VecDeque<Step>,
-    /// How far the time was ahead of the running time when most gateways last agreed with it.
+    /// How far the time was ahead of the running time when most gateways last agreed with it, and it was not in doubt.
     agreed_ahead_ms: Option<i64>,
     max_lifetime_ms: u64,
     retention_s: Option<u32>,
@@ -109,8 +109,11 @@ impl RunningTime {
     pub(crate) fn advance(&mut self, time_ms: u64, tidy: &Tidy, ids_in_memory: usize) -> u64 {
         self.now_ms += tidy.ran_ms;
         self.note_time(time_ms);
-        if let Some(agreed_ms) =
-            tidy.outside_time.gateways_from_ms.filter(|it| it.abs_diff(time_ms) < AGREEMENT_MS)
+        // Gateways share machines with replicas, so their word alone does not bear out a step forward.
+        let undoubted_ms = self.believed_ms().max(tidy.outside_time.groups_from_ms.unwrap_or(0));
+        if let Some(agreed_ms) = tidy.outside_time.gateways_from_ms
+            && agreed_ms.abs_diff(time_ms) < AGREEMENT_MS
+            && time_ms.saturating_sub(undoubted_ms) <= BELIEVED_STEP_MS
         {
             self.agreed_ahead_ms = Some(agreed_ms.min(time_ms) as i64 - self.now_ms as i64);
         }
@@ -209,9 +212,11 @@ impl RunningTime {
         if id.is_expired_at(time_ms.min(bounds.proven_ms)) {
             return true;
         }
+        // Witnesses alone take nothing off its life.
+        let slack_ms = if id.is_expired_at(time_ms + AGREEMENT_MS) { BELIEVED_STEP_MS } else { 0 };
         let time_ms = time_ms.max(bounds.earliest_ms).min(bounds.latest_ms.unwrap_or(u64::MAX));
         if id.is_expired_at(time_ms) {
-            return self.now_ms + BELIEVED_STEP_MS >= deadline_ms;
+            return self.now_ms + slack_ms >= deadline_ms;
         }
         let lives_too_long = u64::from(id.expiry_s()) * 1000 > time_ms + self.max_lifetime_ms;
         let kept_ms = if lives_too_long { 0 } else { self.max_lifetime_ms };

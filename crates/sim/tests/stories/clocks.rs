@@ -236,3 +236,103 @@ fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
     story.wait_ms(2000);
     assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
 }
+
+/// A network in which these `groups` are founded with their clocks an hour ahead.
+fn founded_ahead(groups: &[Name]) -> Story {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let nodes = members(&story, groups);
+    nodes.iter().for_each(|&id| story.move_clock(id, HOUR_MS));
+    reboot(&mut story, &nodes, 0, 0);
+    story.wait_ms(10_000);
+    story
+}
+
+#[track_caller]
+fn assert_good_singles_land(story: &mut Story) {
+    let ids = pay_each_second(story, 5, 5);
+    story.wait_ms(1000);
+    assert_eq!(story.tally(&ids), [("applied", 5)].into(), "good singles are refused");
+}
+
+/// Two machines of three go ahead, and the first has the only gateway. Then the second is put right.
+#[test]
+fn one_wrong_clock_is_outvoted_though_it_is_the_gateways_and_was_once_the_groups() {
+    let network = Network { gateways: vec![0], ..Story::network(&THREE_LEDGERS) };
+    let mut story = Story::start(0, network, genesis(2, 1000));
+    story.wait_ms(2000);
+    let all = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS]);
+    all.iter().filter(|id| id.number < 2).for_each(|&id| story.move_clock(id, HOUR_MS));
+    story.wait_ms(30_000);
+    all.iter().filter(|id| id.number == 1).for_each(|&id| story.move_clock(id, -HOUR_MS));
+    story.wait_ms(29_000);
+
+    assert_good_singles_land(&mut story);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 5);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(3000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+}
+
+#[test]
+fn witnesses_that_are_ahead_take_nothing_off_the_life_of_a_saved_bundle() {
+    let mut story = founded_ahead(&[CASH, FEES, crate::TICKETS]);
+    let builders = story.members(BUILDER);
+    reboot(&mut story, &builders, 30_000, 0);
+    story.wait_ms(3000);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 30);
+    let id = story.send(&bundle).unwrap();
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, HOUR_MS));
+    story.wait_ms(27_000);
+    assert!(!story.status(id).is_final(), "it has 2 s to live, and is {:?}", story.status(id));
+    story.wait_ms(5000);
+    assert!(has_expired(story.status(id)));
+}
+
+#[test]
+fn a_bundle_does_not_land_late_when_all_its_groups_have_gone_behind_the_gateways() {
+    let mut story = three_ledgers();
+    let replicas = members(&story, &[CASH, FEES, crate::TICKETS, BUILDER]);
+    replicas.iter().for_each(|&id| story.move_clock(id, -100_000));
+    story.wait_ms(30_000);
+    story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, FEES));
+    let bundle = pay_on(&mut story, &[CASH, FEES], 5);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(30_000);
+    story.heal();
+    story.wait_ms(80_000);
+    assert!(has_expired(story.status(id)), "{:?}", story.status(id));
+}
+
+#[test]
+fn witnesses_that_are_behind_do_not_keep_a_ledger_from_coming_back_from_the_future() {
+    let others = [FEES, crate::TICKETS, BUILDER, NodeId::GATEWAYS];
+    let mut story = founded_ahead(&[&[CASH], &others[..]].concat());
+    members(&story, &others).into_iter().for_each(|id| story.move_clock(id, -2 * HOUR_MS));
+    story.wait_ms(30_000);
+    story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
+    story.wait_ms(29_000);
+    assert_good_singles_land(&mut story);
+}
+
+// Known issue: a ledger refuses good singles when its witnesses agree on a time that is ahead.
+// It sees here what it would see after an outage of an hour more, with its own clocks an hour behind.
+#[test]
+#[should_panic(expected = "good singles are refused")]
+fn a_ledger_that_has_had_an_outage_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
+    let mut story = founded_ahead(&[BUILDER, NodeId::GATEWAYS]);
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 30_000, 0);
+    story.wait_ms(3000);
+    assert_good_singles_land(&mut story);
+}
+
+// Known issue: a ledger refuses good singles when its witnesses agree on a time that is ahead.
+// It sees here what it would see if its clocks had been right, and went an hour behind.
+#[test]
+#[should_panic(expected = "good singles are refused")]
+fn a_ledger_that_was_founded_ahead_with_the_gateways_takes_good_singles_once_it_is_put_right() {
+    let mut story = founded_ahead(&[CASH, NodeId::GATEWAYS]);
+    story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
+    story.wait_ms(29_000);
+    assert_good_singles_land(&mut story);
+}
