@@ -11,6 +11,10 @@ of replicas of its own group with higher numbers than it knows, lets those in, a
 An independent check then restored a machine, with its file, to just after an override. It knew none of its present peers, they waited for it, and it advised an override
 of its own old disk. So a replica that has stopped for a loss also asks the replicas of other groups, one a second in turn.
 
+An independent attempt to break this found that one outsider's word was enough. A stolen host, revoked since the backup, could so have had its own replica let in, to write
+the restored one's log. Now more than half of the other groups' replicas must name the same newcomers: `a_restored_machine_lets_nobody_in_on_the_word_of_one_host…`.
+That takes a second for each of them, and `admin finish` if half are down or replaced. A peer of the same group gains nothing by its word, since it is let in already.
+
 **Tests.** `operations`: `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`. `sb-sim`: `replaced_leader`, `revoked`, and the story `a_machine_that_is_restored_with_its_network_file_learns_of_its_peers`.
 
 **Cost.** Two more messages on the wire. Another node's word can get a replica of the same group let in, which still needs a certificate of the network, and a number that is not known to be retired.
