@@ -8,4 +8,8 @@
 
 **Cost.** None.
 
-**What is left.** Editors take no lock, so an edit that is saved during the few milliseconds of a command's own save can still be written over. Look at the file afterwards.
+**An independent attempt to break it** found that a command which was killed in the middle of its save left a file that the next command put over any edit made since, however much later.
+The edit is now carried into the revision after it: `an_edit_after_a_command_was_killed_in_the_middle_of_its_save_is_kept`.
+
+**What is left.** Editors take no lock, so an edit that is saved during the few milliseconds of a command's own save can still be written over. Editing under `flock operator` rules that out.
+`an_edit_that_is_being_saved_while_a_command_saves_is_kept` is expected to fail: a file cannot be replaced in one step and also keep what an editor then writes to the old one.

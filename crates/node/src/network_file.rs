@@ -262,6 +262,14 @@ impl NetworkFile {
         }
     }
 
+    /// This file, or if `edited` differs in what only an edit by hand changes, the next revision with that edit.
+    pub(crate) fn with_edit_of(&self, edited: &Self) -> Self {
+        let Network { retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
+        let mut network = Network { retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        network.revision += u64::from(network != self.network);
+        Self { network, ..self.clone() }
+    }
+
     /// Whether a node that runs on this file may change to `next`: ids and votes that have been
     /// given out must keep their meaning.
     pub fn allows(&self, next: &Self) -> Result<(), String> {
