@@ -25,3 +25,4 @@ until that group serves again or is overridden.
 
 **What is left.** A replica that cannot be removed for 3 s and two slots, while its peers could elect alone, is revoked first: nothing else deposes a thief that
 leads. A restart of a peer between that and the removal still needs an override in a group of three.
+`a_group_outlasts_a_restart_after_a_replica_that_could_not_be_removed_is_revoked` is expected to fail. Not waiting for the revoked replica would break rule 9, and letting it back in would trust a thief.
