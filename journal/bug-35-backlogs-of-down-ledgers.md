@@ -13,7 +13,12 @@ Its gateway then also takes the sender for a flood. The tests are in `crates/bui
 In the other, 15 honest bundles that touch the down ledger were refused, where 573 had been.
 
 **Cost.** With more than three backlogs full, a further ledger that goes down, or only elects, gets none. Heavy bundles for a down ledger are refused sooner.
-In a backlog of over 25,000, a bundle fails for lack of funds even if one ahead of it would have brought them.
+In a backlog of over 25,000, a bundle without funds fails at once, and does not wait for a top-up that is sent later.
+
+**An independent attempt to break it** found, by reading, no false reason: the ledger is read after the bundle is saved, and the log fails nothing that is linked or that an override has left in doubt.
+But a bundle failed for lack of funds although one ahead of it would have brought them, where it used to wait and land. Now one whose payer is credited by a pending bundle is not run early
+(`a_bundle_in_a_large_backlog_waits_for_the_one_that_brings_its_funds`, which failed before). Anyone can make it look so, so that holds for 25,000 of weight at a time, and beyond that such a bundle still fails.
+It costs one more pass over the line in each slot in which a large backlog grows.
 
 **Left.** Each bundle is run alone, so the money for one is enough to fill a backlog (`a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, an expected failure).
 By reading, none is needed for bundles all of whose ledgers are down. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each

@@ -15,6 +15,9 @@ The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admi
 
 **Tried, and failed.** Running such bundles last until their ledger voted again: with no bundle it never voted, and was still last a minute later.
 
+**An independent attempt to break it** had a stranger name a lender that never comes, for 6,000 bundles that each seem to pay for the next. Only 8,192 of their weight waited, and for five slots
+(`a_lender_that_never_comes_…`). A stranger who takes that room does make an honest chain fail, as it did before the fix.
+
 **Left.**
 
 - A late voter that has the largest candidate still shrinks everyone's quota (`the_busiest_ledger_of_a_link_has_none_of_the_others_refused_by_voting_late`, an expected failure), and by reading so do two late voters.
