@@ -59,3 +59,6 @@ The test is `the_unread_answers_of_one_address_are_bounded_together`. The cost i
 
 By reading, the bounds are loose. Small calls are never refused, so those under way are still answered. Of a connection's few queued notifications, only the one being written is counted.
 And each further address can leave one answer unread beyond the gateway's 1 GiB.
+
+A stranger with about 70 addresses, or one who shares a client's address behind a proxy, can still have long messages refused. The expected failures are `strangers_at_70_addresses_…`
+and `a_stranger_behind_the_same_proxy_…`, in `sb-node`.

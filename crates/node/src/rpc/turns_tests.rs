@@ -59,22 +59,44 @@ fn one_address_has_only_so_many_subscriptions_to_chains_however_many_connections
     assert!(for_follower([&connections[2], &address, &gateway]).is_some());
 }
 
-#[test]
-fn strangers_at_60_addresses_leave_another_room_for_the_longest_message() {
+/// Strangers at so many addresses take all the room that they can. Says whether the longest message from the
+/// address with the number `honest` then has room to come, and to wait for its answer.
+fn has_room_beside(strangers: usize, honest: usize) -> [bool; 2] {
     let gateway = Arc::new(Room::of_gateway());
-    let addresses: Vec<_> = (0..=60).map(|_| Arc::new(Room::of_address())).collect();
-    let (honest, strangers) = addresses.split_last().unwrap();
+    let addresses: Vec<_> = (0..=strangers).map(|_| Arc::new(Room::of_address())).collect();
     let half_send = |address: &Arc<Room>, bytes: u32| {
         let mut incoming = Incoming::new([address.clone(), gateway.clone()]);
         incoming.resize(bytes as usize).then_some(incoming)
     };
     let (mut half_sent, mut unanswered) = (Vec::new(), Vec::new());
-    for address in strangers {
+    for address in &addresses[..strangers] {
         half_sent.extend(std::iter::from_fn(|| half_send(address, 1 << 20)));
         unanswered.extend(std::iter::from_fn(|| for_bytes([address, &gateway], 1 << 20)));
     }
 
     assert!(half_sent.len() <= 512 && unanswered.len() <= 1024);
-    assert!(half_send(honest, MAX_REQUEST_BYTES).is_some());
-    assert!(for_bytes([honest, &gateway], MAX_REQUEST_BYTES).is_some());
+    let honest = &addresses[honest];
+    [
+        half_send(honest, MAX_REQUEST_BYTES).is_some(),
+        for_bytes([honest, &gateway], MAX_REQUEST_BYTES).is_some(),
+    ]
+}
+
+#[test]
+fn strangers_at_60_addresses_leave_another_room_for_the_longest_message() {
+    assert_eq!(has_room_beside(60, 60), [true; 2]);
+}
+
+// Known issue: a stranger can have long messages refused.
+#[test]
+#[should_panic(expected = "a long message has no room")]
+fn strangers_at_70_addresses_leave_another_room_for_the_longest_message() {
+    assert_eq!(has_room_beside(70, 70), [true; 2], "a long message has no room");
+}
+
+// Known issue: a stranger can have long messages refused.
+#[test]
+#[should_panic(expected = "a long message has no room")]
+fn a_stranger_behind_the_same_proxy_leaves_room_for_the_longest_message() {
+    assert_eq!(has_room_beside(1, 0), [true; 2], "a long message has no room");
 }
