@@ -19,3 +19,5 @@ A fourth such network is in [two voters](bug-29-two-voters.md). The tests are st
 
 **Cost.** A policy's order chooses among too many parts in only half of the slots. With different orders, the other half may land nothing.
 A ping carries its own time, which changed the wire.
+
+**An independent reading** found no flaw. A ledger that answers pings late on purpose can add no more than `delayMs` to its time, and what a ledger leaves out is put off, never failed.

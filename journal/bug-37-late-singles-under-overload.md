@@ -11,7 +11,11 @@
 - Heavy checking ran in spare time (`SCHED_IDLE`), where a job that has begun can be kept from running for seconds. It now runs at low priority, like the rest.
 - By reading, a leader that was busy across the start of a slot could cut ahead of singles that it had already taken, which cost them a slot. It now logs them first.
 
-The wait at the door and that last change have no test of their own.
+That last change is tested by `a_single_that_was_taken_just_before_a_cut_is_in_that_cut`, and the wait at the door by `a_single_has_as_much_less_time_as_it_has_waited_for_the_gateways_thread`.
+Each fails without its change. The second is handed the wait, so the one line that measures it in real time has no test.
+
+**An independent attempt to break it** looked for a refusal of what is logged all the same, and found none (`a_single_whose_check_outlasts_its_cut_is_refused_unless_it_is_saved_already`).
+As in any overload, a repeat of a saved single can be refused before its check. That speaks of the one attempt, and a gateway that has itself repeated the call says *outcome unknown*.
 
 **Rerun**, with `superbuilder run scenarios/overload.toml` on a quiet 32-core EPYC. Only the second row and the last were run in turn.
 

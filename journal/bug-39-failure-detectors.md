@@ -25,6 +25,8 @@ The other tests are in `crates/sim/tests/lossy_leader.rs` too, and the cut that 
 **Cost.** One more field in Raft's messages, and more pings for 500 ms after a stall. By reading: a cut of a leader of about 150 ms can now cost an election; with a follower down, a leader that stalls twice
 for 150 ms has its gateways fail their calls; and a gateway that is 50 ms further off than `delayMs` pings every member all the time.
 
+**An independent reading** of the caller and of the gateway's detector found no way to a wrong answer: they choose only where and when a call is sent again, or given up.
+
 **What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
 
 - A gateway whose own machine is heard for 30 ms in every 150 gets its pongs and no answers, and its client waits for up to 30 s. Loss of 70% or more costs up to 2.3 s.

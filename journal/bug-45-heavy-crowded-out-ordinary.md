@@ -8,3 +8,5 @@
 The test is `an_ordinary_bundle_does_not_wait_behind_heavy_ones_for_a_ledger_that_is_back`. The check that showed it once was not run again for this.
 
 **Cost.** Heavy bundles are staged later while ordinary ones wait.
+
+**An independent reading** found no flaw: both queues are swept and sent, and every call takes a heavy bundle, so neither kind can starve the other.

@@ -2,9 +2,12 @@
 
 use std::{collections::VecDeque, mem, ops::Range};
 
-use sb_client::{ApiError, Item, api::SendBundles};
+use sb_client::{
+    ApiError, Item,
+    api::{SendBundle, SendBundles},
+};
 use sb_protocol::Refusal;
-use sb_service::Response;
+use sb_service::{Request, Response};
 
 use crate::stage::*;
 
@@ -131,4 +134,17 @@ fn a_sudden_crowd_that_a_leader_can_serve_is_not_refused() {
 fn a_stalled_leader_under_a_light_load_is_waited_for() {
     let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 900 };
     assert!(play(&leader, &[2_000])[0].iter().all(|second| second.refused == 0));
+}
+
+#[test]
+fn a_single_has_as_much_less_time_as_it_has_waited_for_the_gateways_thread() {
+    for (queued_ms, left_ms) in [(0, 1700), (600, 1100), (5000, 0)] {
+        let (mut one, mut many) = (Stage::new(), Stage::new());
+        one.queued_call(queued_ms, SendBundle { bundle: payment(0).into() });
+        many.queued_call(queued_ms, SendBundles { bundles: vec![payment(0).into()], notify: None });
+        for mut stage in [one, many] {
+            let Request::Save { within_ms, .. } = stage.asked(MONEY).request else { panic!("not a save") };
+            assert_eq!(within_ms, [left_ms]);
+        }
+    }
 }

@@ -196,8 +196,13 @@ impl Stage {
     }
 
     pub(crate) fn call<M: Method>(&mut self, call: M) -> Ticket<M> {
+        self.queued_call(0, call)
+    }
+
+    /// A call that has waited `queued_ms` for the gateway's thread.
+    pub(crate) fn queued_call<M: Method>(&mut self, queued_ms: u64, call: M) -> Ticket<M> {
         self.calls += 1;
-        self.gateway.call(&mut self.world, CallId(self.calls), self.origin, call.into());
+        self.gateway.queued_call(&mut self.world, (CallId(self.calls), queued_ms), self.origin, call.into());
         self.settle();
         Ticket(CallId(self.calls), M::output)
     }
