@@ -20,7 +20,12 @@ On real processes, the trial `outages` kept `final_soon_after_its_expiry` throug
 **Cost.** None beyond that of the witnesses' time.
 
 **An independent attempt to break it** found that witnesses which were behind also kept retiring from going *back*. A ledger that had been founded ahead then refused every single,
-though its clocks were right again. Retiring now always goes back with the time (`witnesses_that_are_behind_do_not_keep_…`). The other findings are [with the witnesses' time](bug-21-wrong-clocks-and-expiry.md).
+though its clocks were right again. Retiring now always goes back with the time (`witnesses_that_are_behind_do_not_keep_…`).
+
+And a group that was founded ahead, and so retired nothing, still noted its wrong time as the point that history had come to. One retention later that note pruned every status
+that had left memory, however young. Seed 77000078 with `--disaster` showed it. The note now stops where retiring has (`a_ledger_that_was_founded_ahead_keeps_later_statuses_…`).
+
+The other findings are [with the witnesses' time](bug-21-wrong-clocks-and-expiry.md).
 
 ## What is left
 

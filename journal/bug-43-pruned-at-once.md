@@ -14,4 +14,4 @@ a slot after the settling. It now demands the status and the part's proof for th
 
 **What is left.** The builder group counts its own retention from its decision. If it was running, and only cut off from the ledger, its share of the receipt may be gone by then.
 
-**An independent attempt to break it** read it against steps back of the time and retiring that witnesses hold up. Both only lower the note, so nothing is pruned sooner. The changed test still demands *pruned* in the end, and is stricter before that.
+**An independent attempt to break it** found no flaw in it, since it only lowers the note. A seed found [one in the same note](bug-41-expired-stays-pending.md), from another fix. The changed test still demands *pruned* in the end, and is stricter before that.

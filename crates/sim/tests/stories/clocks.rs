@@ -239,7 +239,8 @@ fn nothing_lands_after_its_expiry_though_all_clocks_are_behind() {
 
 /// A network in which these `groups` are founded with their clocks an hour ahead.
 fn founded_ahead(groups: &[Name]) -> Story {
-    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let network = Network { retention_s: Some(60), ..Story::network(&THREE_LEDGERS) };
+    let mut story = Story::found(0, network, genesis(2, 1000));
     let nodes = members(&story, groups);
     nodes.iter().for_each(|&id| story.move_clock(id, HOUR_MS));
     reboot(&mut story, &nodes, 0, 0);
@@ -312,6 +313,18 @@ fn witnesses_that_are_behind_do_not_keep_a_ledger_from_coming_back_from_the_futu
     story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
     story.wait_ms(29_000);
     assert_good_singles_land(&mut story);
+}
+
+#[test]
+fn a_ledger_that_was_founded_ahead_keeps_later_statuses_for_the_whole_retention() {
+    let mut story = founded_ahead(&[CASH]);
+    story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
+    story.wait_ms(29_000);
+    let ids = pay_each_second(&mut story, 5, 5);
+    story.wait_ms(55_000);
+    assert_eq!(story.tally(&ids), [("applied", 5)].into());
+    story.wait_ms(20_000);
+    assert_eq!(story.tally(&ids), [("pruned", 5)].into());
 }
 
 // Known issue: a ledger refuses good singles when its witnesses agree on a time that is ahead.
