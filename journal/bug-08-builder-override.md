@@ -45,6 +45,14 @@ On real processes, `checks/independent/run BINARY --seed 2 --only overrides` kep
 
 Two stories in `lost_decisions` demanded the split. They now demand a whole bundle, and keep their other checks. A certificate that disowns another is still tested in `crates/ledger/tests`.
 
+## An independent attempt to break it
+
+It read the code against the other fixes, and wrote a story for each doubt. These failed, and pass now. All are in `lost_links`.
+
+- **A bundle was split when a ledger stayed silent for longer than the retention** (`..._while_a_ledger_is_silent`). The link that it kept open on a second ledger made the group ask for all later
+  certificates too. A third ledger ran out of room after 4,096 links, and dropped its oldest: the only proof that the bundle had landed. The group now
+  [names only the links that are open](bug-43-pruning-of-links.md), and repeats its release every 5 s. A ledger whose room is three quarters full lets go of those that are needed least, and not of one in question.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.

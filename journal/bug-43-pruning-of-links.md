@@ -24,6 +24,12 @@ The second also replaces the leader, and checks that the late ledger's own link 
 
 One log command, and two fields in the builder's checkpoint. Nothing is set aside without a retention, or while all ledgers keep up.
 
+## An independent attempt to break it
+
+It found no way in which an honest group prunes a link that a ledger lacks. But one link that stayed open, as after an override, had all the later links of that ledger set aside, until the room was full.
+Of a ledger that has shown their blocks, only the links that it lists as open are now set aside (`a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open`).
+
 ## What is left
 
-By reading: about a million bundles or a thousand links can be set aside. A ledger that lies, by taking links and never reporting them settled, can fill that room, and pruning then stops as it did before.
+About a million bundles or a thousand links can be set aside. A ledger that lies, by taking links and never reporting them settled, can fill that room, and pruning then stops as it did before.
+No link is lost by that. `a_ledger_that_takes_links_and_never_shows_their_blocks_...` is an expected failure, and passes with 900 links. The cure would be to give such a ledger no more links. That was not tried.

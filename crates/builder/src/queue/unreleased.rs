@@ -70,12 +70,14 @@ impl Queue {
         }
     }
 
-    /// What sets aside the next few links that `ledger` may lack, up to the number `last`. This reads the disk.
+    /// What sets aside the next few links that `ledger` may lack, up to the number `last`. If it has shown the
+    /// blocks of them all, it lacks only those that it has `open`. This reads the disk.
     pub(crate) fn links_to_set_aside(
         &self,
         store: &Store,
         ledger: Name,
         last: u64,
+        open: Option<&[u64]>,
     ) -> Result<Option<QueueCommand>, StoreError> {
         let Some(first) = self.head.unreleased.get(&ledger).and_then(Unreleased::first_on_shelf) else {
             return Ok(None);
@@ -84,6 +86,10 @@ impl Queue {
             self.head.aside.values().map(|link| link.size() + LINK_COST).sum::<usize>() < MAX_ASIDE;
         let (archive, mut below, mut links, mut read) = (self.archive(store), first, Vec::new(), 0);
         while has_room && below <= last && read < MAX_READ && !self.head.open.contains_key(&below) {
+            if let Some(open) = open.filter(|open| !open.contains(&below)) {
+                below = open.iter().copied().filter(|&number| number > below).fold(last + 1, u64::min);
+                continue;
+            }
             read += LINK_COST;
             below = match archive.get(below)? {
                 Found::Present(link) => {
@@ -110,10 +116,14 @@ impl Queue {
         unreleased.chain(self.head.open.keys().copied()).fold(self.head.last.0 + 1, u64::min)
     }
 
-    /// The numbers of the links that some ledger may not have settled, in order.
+    /// The numbers of the links that some ledger may not have settled, in order. Only the last range has no end,
+    /// and no link in question is in it.
     pub(crate) fn needed(&self) -> Vec<Range<u64>> {
         let mut needed: Vec<_> = self.head.aside.keys().map(|&number| number..number + 1).collect();
-        needed.extend(self.in_question().into_iter().chain(Some(self.first_needed_on_shelf()..u64::MAX)));
+        let on_shelf = self.first_needed_on_shelf();
+        needed.extend(self.in_question().map(|it| it.start.min(on_shelf)..it.end));
+        let recent = on_shelf.max(self.in_question().map_or(0, |it| it.end));
+        needed.retain(|it| it.start < recent);
         needed.sort_by_key(|it| it.start);
         needed.dedup_by(|next, before| {
             let overlaps = next.start <= before.end;
@@ -122,6 +132,7 @@ impl Queue {
             }
             overlaps
         });
+        needed.push(recent..u64::MAX);
         needed
     }
 }

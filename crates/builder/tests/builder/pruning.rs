@@ -45,9 +45,9 @@ fn a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open() {
     let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
     let (earlier, open) = (link(&mut stage), link(&mut stage));
     stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![open]);
-    link(&mut stage);
+    let later = link(&mut stage);
     stage.wait_ms(2 * LONG_MS);
-    assert_eq!([earlier, open].map(|link| is_kept(&mut stage, link)), [false, true]);
+    assert_eq!([earlier, open, later].map(|link| is_kept(&mut stage, link)), [false, true, false]);
 
     stage.ledger(b).pulse_lie = Box::new(|_| {});
     stage.wait_ms(LONG_MS);
@@ -87,4 +87,23 @@ fn a_ledger_that_is_down_keeps_only_its_own_links_from_being_pruned() {
     stage.ledger(c).elect();
     stage.wait_ms(LONG_MS);
     assert!(!is_kept(&mut stage, own));
+}
+
+// Known issue: a ledger that lies can stop the pruning of links.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    let [a, b, c] = LEDGERS;
+    let mut stage = Stage::start_with(|network| (network.retention_s, network.slot_ms) = (Some(2), 200));
+    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    for _ in 0..1100 {
+        stage.save([c, b]).unwrap();
+        stage.wait_ms(200);
+    }
+    stage.wait_ms(1000);
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(1000);
+    let other = stage.ledger(b).certificates.iter().map(|it| it.link).max().unwrap();
+    stage.wait_ms(8 * LONG_MS);
+    assert!(!is_kept(&mut stage, other), "the others' link is still kept");
 }

@@ -11,8 +11,22 @@ use serde::{Deserialize, Serialize};
 
 /// The most parts that are kept for one builder group. One that releases nothing loses its oldest.
 const MAX_PARTS: usize = 4 * Request::MAX_LINK_WEIGHT;
+/// Beyond this many, a release makes room, so that the oldest is not lost while it is needed.
+const CROWDED_PARTS: usize = MAX_PARTS / 4 * 3;
 /// A certificate counts for so many parts besides its own.
 const CERTIFICATE_COST: usize = 256;
+
+/// Why a certificate is kept, from the weakest reason to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    None,
+    /// Its bundles could be sent again.
+    Unexpired,
+    /// The group has yet to say whether a ledger lacks its link.
+    Recent,
+    /// A ledger is late with its link, or an override has left that in question.
+    Named,
+}
 
 /// Those of one builder group.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,18 +60,29 @@ impl Unreleased {
     }
 
     /// The heights of those whose links' numbers are not `needed`, which is in order, and whose bundles have all
-    /// expired by the second at which `pruned_at_s` says that their block may go.
+    /// expired by the second at which `pruned_at_s` says that their block may go. If room is short, also of those
+    /// that are needed least.
     pub(crate) fn unneeded(&self, needed: &[Range<u64>], pruned_at_s: impl Fn(LinkAt) -> u64) -> Vec<u64> {
-        let is_needed = |number| {
-            needed.get(needed.partition_point(|it| it.end <= number)).is_some_and(|it| it.contains(&number))
+        let need = |link: LinkAt, expiry_s: u32| {
+            let range = needed.get(needed.partition_point(|it| it.end <= link.number));
+            match range.filter(|it| it.contains(&link.number)) {
+                Some(range) if range.end == u64::MAX => Need::Recent,
+                Some(_) => Need::Named,
+                None if u64::from(expiry_s) < pruned_at_s(link) => Need::None,
+                None => Need::Unexpired,
+            }
         };
-        let may_go =
-            |link: LinkAt, expiry_s: u32| !is_needed(link.number) && u64::from(expiry_s) < pruned_at_s(link);
-        self.certificates
-            .iter()
-            .filter(|(_, (it, expiry_s))| may_go(it.link, *expiry_s))
-            .map(|(&height, _)| height)
-            .collect()
+        let mut kept: Vec<_> =
+            self.certificates.values().map(|(it, expiry_s)| (need(it.link, *expiry_s), it)).collect();
+        kept.sort_by_key(|&(need, _)| need);
+        let (mut parts, mut heights) = (self.parts, Vec::new());
+        for (need, certificate) in kept {
+            if need == Need::None || need < Need::Named && parts > CROWDED_PARTS {
+                parts -= certificate.parts.len() + CERTIFICATE_COST;
+                heights.push(certificate.link.height);
+            }
+        }
+        heights
     }
 
     /// The last one below that `height` and `number`.
@@ -67,5 +92,28 @@ impl Unreleased {
 
     pub(crate) fn of(&self, link: LinkAt) -> Option<&Arc<Certificate>> {
         self.certificates.get(&link.height).map(|(it, _)| it).filter(|it| it.link == link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::Name;
+
+    use super::*;
+
+    /// A ledger that never reports its links as settled makes the group ask for all later ones.
+    #[test]
+    fn a_certificate_in_question_outlasts_any_number_that_the_group_has_not_released() {
+        let (name, mut unreleased) = (Name::new("builder-0"), Unreleased::default());
+        let link = |number| LinkAt { height: number, slot: number, group: name, number };
+        for number in 1..=2 * (MAX_PARTS / CERTIFICATE_COST) as u64 {
+            let (parts, votes, signature) = Default::default();
+            unreleased.keep(Certificate { link: link(number), ledger: name, parts, votes, signature }.into());
+            if number % 100 == 0 {
+                let heights = unreleased.unneeded(&[1..2, 2..u64::MAX], |_| 0);
+                heights.into_iter().for_each(|height| unreleased.release(height));
+            }
+        }
+        assert!(unreleased.of(link(1)).is_some());
     }
 }
