@@ -52,6 +52,8 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
 - **A bundle was split when a ledger stayed silent for longer than the retention** (`..._while_a_ledger_is_silent`). The link that it kept open on a second ledger made the group ask for all later
   certificates too. A third ledger ran out of room after 4,096 links, and dropped its oldest: the only proof that the bundle had landed. The group now
   [names only the links that are open](bug-43-pruning-of-links.md), and repeats its release every 5 s. A ledger whose room is three quarters full lets go of those that are needed least, and not of one in question.
+- **A bundle that had landed and been pruned was failed as *expired*** (`..._hide_that_the_ledgers_have_pruned_a_bundle`), in two ways. An older certificate that a ledger still kept ended its search as if nothing were missing.
+  Or the retention had been raised since. A ledger now shows no kept certificate from before the links in question, and one that has pruned leaves all that has expired in doubt.
 
 ## What it cost
 

@@ -85,9 +85,13 @@ impl Unreleased {
         heights
     }
 
-    /// The last one below that `height` and `number`.
-    pub(crate) fn before(&self, height: u64, number: u64) -> Option<&Arc<Certificate>> {
-        self.certificates.range(..height).rev().map(|(_, (it, _))| it).find(|it| it.link.number < number)
+    /// The last one below that `height` with one of these `numbers`.
+    pub(crate) fn before(&self, height: u64, numbers: &Range<u64>) -> Option<&Arc<Certificate>> {
+        self.certificates
+            .range(..height)
+            .rev()
+            .map(|(_, (it, _))| it)
+            .find(|it| numbers.contains(&it.link.number))
     }
 
     pub(crate) fn of(&self, link: LinkAt) -> Option<&Arc<Certificate>> {
