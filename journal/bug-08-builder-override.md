@@ -54,6 +54,7 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
   [names only the links that are open](bug-43-pruning-of-links.md), and repeats its release every 5 s. A ledger whose room is three quarters full lets go of those that are needed least, and not of one in question.
 - **A bundle that had landed and been pruned was failed as *expired*** (`..._hide_that_the_ledgers_have_pruned_a_bundle`), in two ways. An older certificate that a ledger still kept ended its search as if nothing were missing.
   Or the retention had been raised since. A ledger now shows no kept certificate from before the links in question, and one that has pruned leaves all that has expired in doubt.
+- **`sb_getCertificate` of the survivor's last link said *not found* for good**, even if nothing was lost. The gateway now fetches what the ledger has settled, and checks the group's signature. It has no votes.
 
 ## What it cost
 

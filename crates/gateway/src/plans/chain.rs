@@ -1,5 +1,7 @@
 //! Questions about blocks and certificates.
 
+use std::sync::Arc;
+
 use sb_client::{
     ApiError,
     api::{
@@ -77,14 +79,30 @@ pub(super) fn summaries(network: &Network, call: &GetSummaries) -> Result<Plan, 
     })
 }
 
-pub(super) fn certificate(network: &Network, call: &GetCertificate) -> Result<Plan, ApiError> {
+pub(super) fn certificate(network: &Arc<Network>, call: &GetCertificate) -> Result<Plan, ApiError> {
     let GetCertificate { group, link: number, ledger } = *call;
     known_ledger(network, ledger)?;
     network
         .builder(group)
         .ok_or_else(|| ApiError::InvalidRequest(format!("there is no builder group {group:?}")))?;
-    Ok(Plan::ask(group, Request::Certificate { number, ledger }, |heard| {
-        reply(Reply::GetCertificate(certificate_in(heard)?))
+    let network = network.clone();
+    Ok(Plan::ask(group, Request::Certificate { number, ledger }, move |heard| {
+        let Ok(Response::AskLedgerAt(height)) = heard else {
+            return reply(Reply::GetCertificate(certificate_in(heard)?));
+        };
+        Ok(Plan::ask(ledger, Request::SettledCertificate { height, group, disowned: false }, move |heard| {
+            let certificate = certificate_in(heard)?;
+            if (certificate.link.group, certificate.link.number, certificate.ledger)
+                != (group, number, ledger)
+            {
+                return Err(ApiError::NotFound);
+            }
+            // The caller asked for the builder group's word, and a ledger may lie.
+            Ok(Plan::Compute(Box::new(move || {
+                certificate.verify(&network).ok_or(MISFIT)?;
+                Ok(Reply::GetCertificate(certificate))
+            })))
+        }))
     }))
 }
 
