@@ -32,6 +32,11 @@ with a forged mark let a lying ledger poison its own mark and never restart, so 
 **An independent attempt to break it** found a witness group that vouched with stale marks because [its own leader was cut off](bug-09-marks-not-relayed.md), which is fixed.
 By reading, it found no way past the rule for a replica that was vouched for long ago, admitted by a leader, or kept running.
 
+**A second attempt** found a witness that vouched though it was behind, even while its group had stopped for a loss. A log with a damaged entry shows only
+its checkpoint as committed, and the voucher compared itself with that. It must now also have applied, or hold, the commit that such a log claims.
+`a_replica_vouches_for_nobody_while_a_damaged_log_shows_that_it_is_behind` fails without that. It only refuses more oaths. About 300 seeds put any number of
+one group's disks back beside a witness that had seen everything, and lost nothing.
+
 **Left.** What no voucher has seen is lost if half of a group or more come back on old disks and no other replica holds it: the last 0.7 s, about 2 s if everything
 restarted, and more if the voucher was down or cut off, lies, or has gone back too. The group stops once a better witness is heard. Until then it hears
 what it would on intact disks. Only waiting for every witness, before each acknowledgement and after each restart, could tell, and then any dead node would stop
