@@ -22,4 +22,11 @@ with the same assertions, by an override between the two histories.
 **Cost.** Pings and pongs are about 15 and 30 bytes longer. After a whole network has been put back on purpose, starting a replica on a later
 disk stops its group until an override, where it used to stop that replica alone. The group cannot know that the loss was meant.
 
-**Left, by reading.** A disk that is more than 128 leads behind the other history, or from before an override of it, is still given up as diverged.
+**An independent attempt to break it** mixed the two histories in a true disk that was damaged. Only the longer log can tell that there are two, and a replica
+that has restarted does not take its word. So a shorter second history knew of no fork, and served its frames, which pass their checksums. Now nothing is fetched from a peer
+whose mark the replica's own log rules out. `a_true_disk_that_is_damaged_takes_no_frames_from_a_shorter_history_that_has_restarted` fails without that.
+Random damage, old disks, overrides and changes of members never made a group with one history stop for two, in about 1,000 seeds. The changed test
+above still fails when the check of a fetch is taken out.
+
+**Left, by reading.** True disks that have each met a shorter second history know of the fork, so they no longer mend each other.
+A disk that is more than 128 leads behind the other history, or from before an override of it, is still given up as diverged.

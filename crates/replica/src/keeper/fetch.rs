@@ -173,10 +173,7 @@ impl<M: Machine> Keeper<M> {
     }
 
     fn ask_for_manifest(&self, host: &mut dyn Host, consensus: &Consensus) {
-        let now_ms = host.uptime_ms();
-        let offers =
-            consensus.peers().iter().filter_map(|(number, peer)| Some((peer.checkpoint(now_ms)?, *number)));
-        if let Some((index, source)) = offers.max()
+        if let Some((index, source)) = consensus.checkpoints_of_peers(host.uptime_ms()).max()
             && self.least_useful_index(consensus).is_some_and(|least| index >= least)
         {
             Message::Transfer(Transfer::WantManifest).send(host, self.config.id, source);

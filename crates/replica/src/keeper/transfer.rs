@@ -119,8 +119,8 @@ impl<M: Machine> Keeper<M> {
 
     /// Peers that answer and have a checkpoint. The leader comes last, since it has other work.
     pub(super) fn sources(consensus: &Consensus, now_ms: u64) -> Vec<u16> {
-        let has_checkpoint = |number: &u16| consensus.peers()[number].checkpoint(now_ms).is_some();
-        let mut sources: Vec<u16> = consensus.peers().keys().copied().filter(has_checkpoint).collect();
+        let mut sources: Vec<u16> =
+            consensus.checkpoints_of_peers(now_ms).map(|(_, number)| number).collect();
         sources.sort_by_key(|&number| consensus.leader() == Some(number));
         sources
     }
