@@ -29,3 +29,6 @@ Writing every unchecked frame again could tear the last good copy in a power los
 
 **Left.** If both manifests are destroyed too, frames of the store's own whose fsync failed are kept by the next fetch. That harms one
 copy, and the check of the whole store at the next start mends it. By reading only.
+
+**An independent attempt to break it** read the paths of a second failed fsync and of a lost receipt, and ran about 5,400 seeds of random faults on one group,
+with disks that fail at any step. It found nothing.

@@ -16,3 +16,6 @@ restored machine can vouch for the rest of it. That also covers a group that was
 
 An independent check then found that the restored replica did not learn of its peers, and waited for `admin finish`. It now
 [asks other groups](bug-25-missed-replacement.md), and `a_machine_that_is_restored_with_its_network_file_learns_of_its_peers` tests that.
+
+**A second attempt to break it** ran those [300 seeds](bug-05-old-disks.md) with changes of members, down to one voter, and with a network file that was never
+renewed. Nothing was lost, and no group forked.

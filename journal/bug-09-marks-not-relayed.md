@@ -18,3 +18,6 @@ An attempt to break that found two more ways, which are closed too.
 and `forgeries_do_not_keep_a_leader_from_hearing_…`. The last two fail with the first part of the fix alone.
 
 **Cost.** With groups of three, a mark takes three small messages to a gateway in place of one, and 15 to a witness group in place of three, twice a second.
+
+**A second attempt to break it** followed marks through deposed leaders and through followers that are behind, by reading, and ran 400 seeds of
+`superbuilder sim --disaster`. No group went on behind its witnesses.

@@ -26,4 +26,7 @@ A founder with a floor is now never blank, and 15 seeds of 96 catch that bug.
 
 **Cost.** A group's first election comes one fsync and up to 200 ms later, and needs all founders alive until then. They all had to answer before, too.
 
-**Left.** A group whose replicas are *all* founded again looks new, and does not wait for a witness. It stops once it hears one that holds a mark.
+**An independent attempt to break it** read the first election for failed fsyncs and for founders that come back empty, and found nothing.
+
+**Left.** A group of which most replicas are founded again, and none has its log, looks new, and does not wait for a witness. It stops once it hears one that holds a mark.
+`a_group_that_is_founded_again_waits_for_a_witness` is the expected failure. Making new groups wait too was not tried.

@@ -23,3 +23,6 @@ tail, the log ends in some of the replaced entries. Nobody was told that those w
 entries of a deposed leader. Nothing on the disk tells them from acknowledged ones.
 
 **Left.** Sound entries after the damage are lost in an override. They cannot be applied without the missing one.
+
+**An independent attempt to break it** ran about 440 seeds that damage any number of logs and stores, change members and override. No two replicas applied
+different commands. By reading, one damaged entry is enough for an override to keep a replaced tail, if that tail came in a batch that a crash tore and a later leader then went on from the log before it.

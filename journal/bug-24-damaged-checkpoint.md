@@ -18,3 +18,8 @@ since a leader may still count them. So the group still stopped if the running r
 
 **Random damage** to any number of stores, in about 790 seeds, left four groups stopped with an old checkpoint intact. By their statuses no log still
 reached back to it, so data was really gone. They were not traced further.
+
+**An independent attempt to break it** made every replica that had no leader begin a new incarnation at random moments, whatever its peers held. In about 320 seeds of
+random faults nothing was lost, and every group recovered. The wait above is a little longer than a round trip: it lasts until the newer log has been fetched.
+With random damage to any number of stores it left 6 groups of about 1,300 stopped, with every replica fetching. In two of them the entries after an intact
+older checkpoint were still in the files of the logs, and were not used. That was not traced further.
