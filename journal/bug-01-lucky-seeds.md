@@ -39,3 +39,5 @@ Measured on 40 to 400 seeds each, as the nodes changed. At one seed in a hundred
 | `divide-by-any-price` | 1 of 168. The liar now shows a price of zero more often: 2 of 72 |
 | `move-replica`, as replicas that disagree | 4 of 408. It now gets four tries in a seed, and must show as two chains: 4 of 64. `vote-on-old-disk` makes replicas disagree instead: 4 of 64 |
 | the rest | 2 of 40, or more |
+
+**An independent attempt to break it** read the changes to the planted bugs, and found none stronger. The seeds that are added to reach a rare path must pass like the others.

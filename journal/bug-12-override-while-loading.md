@@ -11,3 +11,5 @@
 **Cost.** The operator waits for the loading, or stops that replica.
 
 **What is left.** A replica that does not answer within 3 s counts as gone, as the guide says.
+
+**An independent attempt to break it** found no way round the refusal. With the check taken out, the test fails.

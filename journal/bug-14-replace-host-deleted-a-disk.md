@@ -12,3 +12,5 @@ leave such a replica behind, since the folder is to be copied to the new machine
 **Cost.** The operator deletes old data directories by hand.
 
 **What failed.** Removing the keys when the change is recorded. That stopped a running voter before its group had removed it, which is [another bug](bug-22-revoked-before-removed.md).
+
+**An independent attempt to break it** read which files each save removes, and found no way to a data directory.

@@ -7,6 +7,10 @@
 | `restart` from an old folder passed over newer nodes | It asked no node for its revision | `restart` and `reload` are refused if a node has a later one | `an_upgrade_from_an_old_copy…` |
 | `restart` restarted nothing | Any error counted as "does not run" | Only a group that is still being added, and whose ports are closed, is excused | `a_restart_that_every_node_turns_away…`, `a_restart_that_reaches_no_node…` |
 | `add-ledger` succeeded after another command had withdrawn the ledger | It had nothing left to wait for | It fails | `add_ledger_is_not_called_done…` |
+| `grow` or a replacement succeeded after an override had revoked its new replica, or had chosen the old one | The same | It fails | `a_change_that_an_override_has_undone…` |
+
+An independent attempt to break these found the last row. It also ran some 200 random commands under load, most of them killed at a random moment. Each could be finished,
+and none that ran alone exited with 0 while its change was open.
 
 **Cost.** Scripts now see status 1 in these cases.
 

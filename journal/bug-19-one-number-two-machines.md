@@ -11,3 +11,5 @@ Two machines with one number can each vote, which is how a ledger once forked. T
 **Cost.** A machine whose address changes needs `replace-host --address`. A new replica's folder appears a moment after the command starts.
 
 **What is left.** Nothing stops an operator from copying one host's folder to two machines.
+
+**An independent attempt to break it** read how an old folder is noticed now that unsealed revisions are ignored. Every command saves, and so seals, a file before it sends it, and every copy of the folder has the same key, so it found no honest revision that is ignored.

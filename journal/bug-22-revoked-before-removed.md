@@ -26,3 +26,6 @@ until that group serves again or is overridden.
 **What is left.** A replica that cannot be removed for 3 s and two slots, while its peers could elect alone, is revoked first: nothing else deposes a thief that
 leads. A restart of a peer between that and the removal still needs an override in a group of three.
 `a_group_outlasts_a_restart_after_a_replica_that_could_not_be_removed_is_revoked` is expected to fail. Not waiting for the revoked replica would break rule 9, and letting it back in would trust a thief.
+
+**An independent attempt to break it** ran random commands under load with 30,190 transactions, and no group stopped. With the old order put back, `a_group_outlasts_a_restart_while…`,
+`hosts_that_are_given_their_folders…` and `a_replaced_machine_that_comes_back…` fail. An override that chose the leaving replica let the waiting command [say "Done."](bug-18-done-with-work-undone.md).

@@ -16,3 +16,5 @@ one group now fetch at the same time. The promotion follows the commit of the li
 **What failed.** Not waiting for listed replicas when the voters that have rejoined meet every majority. `cargo test -p sb-model --test rejoin` refutes that.
 
 **What is left.** A replica that dies once it has caught up and is listed counts as a dead voter: replace it before any other restarts.
+
+**An independent attempt to break it** found no way for an unlisted replica to vote. If a replica is listed as soon as it answers, the test in `operations` fails.

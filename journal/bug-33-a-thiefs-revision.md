@@ -16,3 +16,5 @@ unsealed and ahead counts as silent. If a majority of a group has committed an u
 
 **What is left.** Nodes do not check the seal. So a stolen *leader* can still end the changes of its own group, by a revision that is too far ahead or that contradicts the operator's file.
 `a_stolen_leader_does_not_end_the_changes_of_its_own_group` is expected to fail. The cure is a signature that each replica checks before it applies a file from its log. That was not tried.
+
+**An independent attempt to break it** checked that the seal covers the number too, so that a thief cannot put a true seal on a higher one.

@@ -10,3 +10,5 @@
 | A gateway's public port served `/metrics`, though the monitor port was kept on loopback | It no longer does | `pages_and_json_rpc_share_the_port…` |
 
 **Cost.** Prometheus must scrape a gateway's monitor port, as it does every other node's.
+
+**An independent attempt to break it** checked that the counters which the public port no longer serves are still tested on the monitor port, by `every_alert_watches_metrics…`.

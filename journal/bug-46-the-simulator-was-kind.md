@@ -19,3 +19,5 @@ After that the refusal is still a breach.
 
 **What is left.** No disk is harmed while its group's members change. The operator lists a new replica at once, where the command first lets it catch up. The four seeds of the staircase
 draw other steps than those with which they failed.
+
+**An independent attempt to break it** read these changes, and found no check weaker but for the excuse above.
