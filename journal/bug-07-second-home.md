@@ -25,6 +25,9 @@ A first attempt took the pending ids from what the leader was staging. By readin
 - Stories: `cargo test -p sb-sim --test admitted does_not_disown`, for applied bundles, and for pending ones through a restart of the whole group.
   The first set the share by hand. Both now ask the simulator's operator, which reads the same gauge.
 
+An independent attempt to break it found nothing by reading. One of the dropped tests had been the only one of a *failed* bundle that is sent again, so that is now a third story.
+All three fail if the simulator's operator ignores the gauge.
+
 ## What it cost
 
 One field in the checkpoint. After clocks that were ahead, the new group's share begins that much later, and the command says when. It is refused while that is over a day.
