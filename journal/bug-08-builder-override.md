@@ -56,18 +56,26 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
   Or the retention had been raised since. A ledger now shows no kept certificate from before the links in question, and one that has pruned leaves all that has expired in doubt.
 - **`sb_getCertificate` of the survivor's last link said *not found* for good**, even if nothing was lost. The gateway now fetches what the ledger has settled, and checks the group's signature. It has no votes.
 
+It found nothing where the fix meets `never`, expiry, the limit on open links or the screening of backlogs; that was by reading. The model's fingerprint leaves out the unconfirmed tail,
+which only the inquiry's command reads, and the model never logs that. So it hides no state, but the model does not cover overrides.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
 - A builder holds each bundle for up to a second longer. With a retention, a ledger holds about 10 s of certificates in memory (a lifetime of them, if the retention is shorter than that), at most a million ids for each group, and logs one more entry every 5 s. Neither was timed.
+- If two of its ledgers have pruned a link in question, or had no link from the group for a whole retention before those, a bundle that has expired by the override may read *pruned* though it never landed.
 - After an override, a silent ledger keeps its lost links held on the others, and their bundles have no status. While two are silent, nor has any unknown id, or any that has left memory.
 
 ## What is left
 
-- **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists, so no fix is possible.
+- **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists.
   For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
+  A partial fix was tried: a bundle from before the override can only expire, unless a ledger has it open. That kept the cancelled one from landing, and passed the stories of overrides and 60 seeds.
+  It is not in, because by reading those bundles count as waiting, and could have new ones refused for ten minutes; that needs mending and a run on real processes.
+  It does not help a failed bundle that the survivor never had, and that is sent again. Holding those that a ledger has open as well made bundles expire that had been told as applied.
 - **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
-  The only other choice is to hold those parts, and their block, for ever. The group logs each id.
+  Holding those parts would be safer against a ledger that only denies it and is mended later. But the group cannot tell that from a loss, after which the hold and its unreadable block would stay for ever.
+  So it would take a command by which the operator gives a link up, and there is none. The group logs each id.
 - By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
 
 The first two have expected failures in `lost_links`.
