@@ -20,6 +20,15 @@ The stricter audit accepted all 352 `held` of 850 simulator seeds.
 **Cost.** A cut at which a chain is open and a single depends walks the open parts once more, and searches for 262,144 steps at most. A log leads to other outcomes than before,
 so replicas of different versions cannot be mixed.
 
+## An independent attempt to break it
+
+It read the flow and the holds for a range that is too narrow, also after a single has taken more than the sums leave, and ran 1,200 histories of `every_fate.rs`. It found no wrong yes.
+
+It also mended a third false `held`: a single that overwrote a listing, a programme, a grant or the cap waited for the open parts that read or wrote it. They come before it in the chain, and their
+effects are recorded, so it need not. Their writes to that cell now take the single's value, so that settling undoes nothing. Dropping those writes would be wrong: a listing goes with its last
+settled item, and an open part may bring more. The tests are `a_single_that_overwrites_…`, `an_open_part_that_lands_does_not_undo_…` and `every_fate.rs`, in which an open read is no cause for `held` any more.
+A cut in which a single overwrites an open write walks the open parts once more. The audit still accepts such a `held`.
+
 ## Attempts that failed
 
 - Borrowing whole credits while admitting changes the lenders, and broke three tests of chains.
@@ -30,7 +39,7 @@ so replicas of different versions cannot be mixed.
 - **Very near the cap.** Each key's size is bounded by itself, so a part that moves a whole balance to a new account counts as adding one. The exact bound is the most counters that any
   fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause, which the part credits or debits by 1 where it is a positive or a negative literal,
   and which starts at its number of negative ones. So no bound that fits in a slot is always exact. Expected failure: `a_single_that_just_fits_is_not_held`.
-- **Cells.** By rule 2, a single that overwrites a listing, a programme, a grant, a seat or the cap waits for the open parts that read or write it. An open write is applied when it is settled,
-  and would undo the single's. That was not changed. Expected failure: `a_single_that_overwrites_what_an_open_part_writes_is_not_held`.
-- A search that runs out of steps falls back towards the sums, as with thousands of parts in one chain.
+- **Very long chains.** A search that runs out of steps falls back towards the sums, for every later single of that cut. A chain of 1,600 parts is enough. Some bound is needed, since anyone can build
+  such a chain and the cut must end in its slot. Expected failure: `a_single_is_not_held_for_the_length_of_another_chain`.
+- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate.

@@ -55,6 +55,8 @@ pub struct Access<'a> {
     later_changes: HashMap<Key, usize>,
     /// The keys that this step may touch, if its rules are not trusted to keep to them.
     pub(crate) declared: Option<Keys>,
+    /// Whether no open part stands in the way of a write.
+    pub(crate) may_overwrite: bool,
 }
 
 impl<'a> Access<'a> {
@@ -64,7 +66,7 @@ impl<'a> Access<'a> {
 
     pub(crate) fn on_credit(state: &'a dyn State, unspent: &'a dyn Fn(&Key) -> u64) -> Self {
         let (effects, shortfalls, later_changes) = Default::default();
-        Self { state, unspent, effects, shortfalls, later_changes, declared: None }
+        Self { state, unspent, effects, shortfalls, later_changes, declared: None, may_overwrite: false }
     }
 
     pub(crate) fn into_chained(mut self) -> Chained {
@@ -131,7 +133,7 @@ impl<'a> Access<'a> {
 
     /// Puts a record in a cell. One longer than [`MAX_CELL_BYTES`] fails with [`Reason::Overflow`].
     ///
-    /// Open parts stand in the way only if they would write something else, or rely on something else.
+    /// Open parts stand in the way only of another part, and only if they would write something else, or rely on something else.
     pub fn write<T: Serialize>(&mut self, key: Key, record: &T) -> Result<(), Halt> {
         assert!(key.is_cell(), "only cells are written");
         self.check_declared(&key)?;
@@ -139,7 +141,9 @@ impl<'a> Access<'a> {
         if value.len() > MAX_CELL_BYTES {
             return Err(Reason::Overflow.into());
         }
-        if cell.open_write.is_some_and(|other| other != value) || (cell.open_read && cell.value != value) {
+        let is_contested =
+            cell.open_write.is_some_and(|other| other != value) || (cell.open_read && cell.value != value);
+        if is_contested && !self.may_overwrite {
             return Err(Halt::Depends);
         }
         self.record(self.own_change(&key), key, Effect::Write(value));

@@ -132,6 +132,12 @@ impl Holds {
         }
     }
 
+    /// Has the open parts that write `key` write `value` instead, and says whether there are any.
+    pub fn overwrite(&mut self, key: &Key, value: &Bytes) -> bool {
+        let hold = self.cells.get_mut(key).filter(|hold| hold.writers > 0);
+        hold.map(|hold| hold.written = value.clone()).is_some()
+    }
+
     /// How many keys are held.
     pub fn keys_held(&self) -> usize {
         self.counters.len() + self.cells.len()

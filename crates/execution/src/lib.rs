@@ -29,5 +29,5 @@ pub use contained::is_panic_contained;
 pub use fates::Fates;
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
-pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run};
+pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_single};
 pub use scratch::{Footprint, PartKeys, Scratch};

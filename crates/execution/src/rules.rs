@@ -164,6 +164,14 @@ pub fn run(rules: &dyn Rules, bundle: &Bundle, ledger: Name, state: &dyn State) 
     run_with(rules, bundle, ledger, state, |step, payment| rules.keys(step, payment))
 }
 
+/// As [`run`], for a single. It is applied at once, after all open parts, so it may overwrite any cell of theirs.
+/// The caller must keep their writes from undoing its own.
+pub fn run_single(rules: &dyn Rules, single: &Bundle, ledger: Name, state: &dyn State) -> Verdict {
+    let mut access = Access::new(state);
+    access.may_overwrite = true;
+    judge(rules, single, ledger, access, |step, payment| rules.keys(step, payment))
+}
+
 /// As [`run`], for a caller that has each step's keys at hand.
 pub(crate) fn run_with(
     rules: &dyn Rules,
@@ -172,7 +180,16 @@ pub(crate) fn run_with(
     state: &dyn State,
     keys: impl FnMut(&Step, Option<Payment>) -> Keys,
 ) -> Verdict {
-    let mut access = Access::new(state);
+    judge(rules, bundle, ledger, Access::new(state), keys)
+}
+
+fn judge(
+    rules: &dyn Rules,
+    bundle: &Bundle,
+    ledger: Name,
+    mut access: Access,
+    keys: impl FnMut(&Step, Option<Payment>) -> Keys,
+) -> Verdict {
     match run_steps(rules, bundle, ledger, &mut access, keys) {
         Ok(()) => Verdict::Yes(access.effects),
         Err((number, Halt::No(reason))) => Verdict::No(Failure::at(number, ledger, reason)),

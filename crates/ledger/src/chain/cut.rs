@@ -1,8 +1,9 @@
 //! The cut: fixes and runs a block's own section.
 
-use std::{cell::OnceCell, mem};
+use std::{cell::OnceCell, collections::BTreeMap, mem};
 
-use sb_execution::{Fates, Halt, State, Verdict, run, size::Room};
+use bytes::Bytes;
+use sb_execution::{Effect, Fates, Halt, Key, State, Verdict, run_single, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
@@ -29,6 +30,7 @@ impl Chain {
         let singles = mem::take(&mut self.head.singles);
         let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
         let (mut room, fates) = (Room::for_singles(&self.state), OnceCell::new());
+        let mut overwritten = BTreeMap::new();
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
@@ -42,6 +44,13 @@ impl Chain {
             match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room, &fates)) {
                 Some(Verdict::Yes(effects)) => {
                     self.state.values.apply(change.store, &effects);
+                    for (key, effect) in &effects {
+                        if let Effect::Write(value) = effect
+                            && self.state.holds.overwrite(key, value)
+                        {
+                            overwritten.insert(*key, value.clone());
+                        }
+                    }
                     own.push(&*single.bundle);
                     change.finish(id, Status::Applied { at: height });
                 }
@@ -56,6 +65,9 @@ impl Chain {
             }
         }
 
+        if !overwritten.is_empty() {
+            self.supersede(&overwritten);
+        }
         self.recent.note_cut(height, own.len());
         self.history.put_own(change.store, height, &own);
         let own = root(own.iter().map(|single| single.id));
@@ -77,7 +89,7 @@ impl Chain {
         }
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
-        let run_on = |state: &dyn State| run(&*self.rules, &single.bundle, self.ledger, state);
+        let run_on = |state: &dyn State| run_single(&*self.rules, &single.bundle, self.ledger, state);
         let mut verdict = run_on(state);
         if let Verdict::Depends(_) = verdict
             && let Some(fates) = fates.get_or_init(|| self.fates())
@@ -89,6 +101,16 @@ impl Chain {
             Ok(()) => verdict,
             Err(Halt::No(reason)) => Verdict::No(Failure::at(1, self.ledger, reason)),
             Err(Halt::Depends) => Verdict::Depends(1),
+        }
+    }
+
+    /// Has the open parts write what singles have `overwritten` their cells with, so that settling undoes none of it.
+    fn supersede(&mut self, overwritten: &BTreeMap<Key, Bytes>) {
+        let parts = self.head.unsettled.values_mut().flatten().flat_map(|section| &mut section.parts);
+        for (key, effect) in parts.flat_map(|part| &mut part.effects) {
+            if let (Effect::Write(value), Some(later)) = (effect, overwritten.get(key)) {
+                *value = later.clone();
+            }
         }
     }
 
