@@ -17,9 +17,14 @@ In a backlog of over 25,000, a bundle without funds fails at once, and does not 
 
 **An independent attempt to break it** found, by reading, no false reason: the ledger is read after the bundle is saved, and the log fails nothing that is linked or that an override has left in doubt.
 But a bundle failed for lack of funds although one ahead of it would have brought them, where it used to wait and land. Now one whose payer is credited by a pending bundle is not run early
-(`a_bundle_in_a_large_backlog_waits_for_the_one_that_brings_its_funds`, which failed before). Anyone can make it look so, so that holds for 25,000 of weight at a time, and beyond that such a bundle still fails.
-It costs one more pass over the line in each slot in which a large backlog grows.
+(`a_bundle_in_a_large_backlog_waits_for_the_one_that_brings_its_funds`, which failed before). Anyone can make it look so, so at first that held for 25,000 of weight at a time, and beyond that such a bundle still failed.
+Now a saved bundle always waits for one that is ahead of it, and the bound is kept by refusing more such bundles before they are saved
+(`however_many_wait_for_their_funds_…`, which failed before). The flood is tested with a lender, without one, and from 20,000 keys that seem to pay each other. The scenarios were not run again.
+It costs one more pass over the line in each slot in which a large backlog grows. And while that room is full, a bundle for the down ledger is refused if a pending one pays its payer, even if it has the money.
 
 **Left.** Each bundle is run alone, so the money for one is enough to fill a backlog (`a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, an expected failure).
-By reading, none is needed for bundles all of whose ledgers are down. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each
+By reading, none is needed for bundles all of whose ledgers are down. Nor for those whose lender is still being saved as a slot's screening begins, which the refusal overlooks. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each
 address would refuse a shop's own servers.
+
+A new leader of the builder group does not know at once that a ledger is down, and runs its backlog on the other ledgers. Only 8,192 of weight then gets [a reprieve](bug-38-a-slow-ledger.md),
+and other bundles that wait for their funds fail (`many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader`, an expected failure). That is the slot's own simulation, and not the screening.

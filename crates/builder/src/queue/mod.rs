@@ -355,6 +355,11 @@ impl Queue {
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
+    /// The place in line of the pending bundle `id`.
+    pub fn turn(&self, id: &BundleId) -> Option<u64> {
+        self.turns.get(id).copied()
+    }
+
     /// Whether the bundle `id` is undecided in a link.
     pub fn is_linked(&self, id: &BundleId) -> bool {
         self.turns.get(id).is_some_and(|turn| self.head.line[turn].linked)
