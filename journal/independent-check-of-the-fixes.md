@@ -41,7 +41,6 @@ Neither build lost a bundle, split one, forked or changed a status. After an ove
 | --- | --- | --- |
 | B5, T1, F2 | Ledgers and gateways restart on intact disks while the only builder group is down. No ledger serves until that group does, or an operator vouches. It is the cost of waiting for a witness. | `--seed 1 --only disks` |
 | T3, T6 | What was saved while all clocks were 400 s behind is pending up to 244 s after its expiry. | `--seed 70126 --only clocks` (`expired_within_30_s`), on `4663efd` and in three earlier runs; not in the one on `13ee6db` |
-| T5 | Beside heavy bundles, two ordinary ones were refused as overloaded, 2.3 s after their ledger had come back from a pause. | `--seed 70126 --only limits` (`heavy_crowds_out_nothing`) |
 | A8 | An overridden builder group does not serve its own certificate of its last link, even if it lost nothing. The ledgers serve theirs. | `--seed 1 --only overrides` (`proofs_are_served`), on `b2b1f7f`. One certificate in ten is asked for, so not every run shows it |
 
 **The waits are not settled.** Singles or swaps took too long in about half of these runs: up to 17 s and 27 s at a load average over 300. Those that were looked at came
@@ -56,7 +55,8 @@ In `outages`, one single got *outcome unknown* at such a load. The other runs me
 
 ## Errors of the check itself
 
-- `storm` and `replacements` did not run `finish` again when a command had said that a node was down and needed it. `storm` then read the network from a gateway that had missed a builder group, and `replacements` found `status` discontent. Both now do as they are told.
+- `storm` and `replacements` did not run `finish` again when a command had said that a node was down and needed it. `storm` then read the network from a gateway that had missed a builder group, and `replacements` found `status` discontent. Both now do as they are told, and only then.
+- `limits` left the signatures out of a bundle's weight, and so took some heavy bundles for ordinary ones. That is [most likely](bug-45-heavy-crowded-out-ordinary.md) why two refusals seemed to break T5.
 - `replacements` took a new replica for a revoked one whose ports it had been given.
 - `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
 - The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.

@@ -76,7 +76,11 @@ def extra_traffic(clients, network, connect, faults):
             greedy.strangers(clients, connect(clients.record["calls"]), faults)]
 
 
-def weight(bundle): return sum(1 + step["amount"] * bool(step["seat"]) + len(step["accepts"]) // 2 for step in bundle["steps"])
+def weight(bundle):
+    further_signers, further_ledgers = len({step["from"] for step in bundle["steps"]}) - 1, len(ledgers_of(bundle)) - 1
+    return sum(1 + step["amount"] * bool(step["seat"]) + len(step["accepts"]) // 2 for step in bundle["steps"]) + further_signers * further_ledgers
+
+
 def is_heavy(bundle): return weight(bundle) > (4 if len(ledgers_of(bundle)) > 1 else 1)
 
 

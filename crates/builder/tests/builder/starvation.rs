@@ -1,6 +1,8 @@
 //! Bundles that cannot land never keep out those that can, however many they are.
 
-use sb_protocol::{Address, BundleId, Step, Wallet, action};
+use std::collections::BTreeMap;
+
+use sb_protocol::{Address, Bundle, BundleId, Refusal, Salt, Step, Wallet, action};
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -174,4 +176,46 @@ fn a_backlog_of_heavy_bundles_does_not_fill_a_small_cap_for_ordinary_ones() {
     assert!(heavy.iter().all(Result::is_ok));
     let id = stage.save([a, b]).unwrap();
     assert!(stage.waits_ms(id) < 1200);
+}
+
+/// Four steps are ordinary with one signer. A second signer's signature makes them heavy.
+#[test]
+fn beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused() {
+    let ([a, paused, _], mut stage) = (LEDGERS, Stage::start());
+    let [user, friend] = ["user", "friend"].map(|name| Wallet::derive(0, name, 0));
+    let mut last_refusals = BTreeMap::new();
+    for tenth in 0..100 {
+        stage.ledger(paused).cut_ms = if (10..50).contains(&tenth) { 900 } else { 0 };
+        let programme = |owner, amount| Step {
+            amount,
+            price: 1,
+            accepts: vec![a; 8],
+            ..Step::new(paused, action::RUN_PROGRAMME, owner)
+        };
+        let pay = |ledger, payer: &Wallet| Step::transfer(ledger, payer.address(), Address([7; 20]), 1);
+        let owner = Wallet::derive(0, "heavy", tenth);
+        let mut heavy = stage.sign(&owner, 1, |_, _| [pay(a, &owner), pay(paused, &owner)]).remove(0).bundle;
+        let mut light = heavy.clone();
+        heavy.steps.extend(vec![programme(owner.address(), 1); 14]);
+        let salted = |number: u64| owner.sign(Bundle { salt: Salt(number.to_be_bytes()), ..heavy.clone() });
+        stage.save_signed(&(0..40).map(salted).collect::<Vec<_>>());
+
+        for last_payer in [&user, &friend] {
+            light.steps = vec![pay(a, &user), pay(paused, &user), pay(paused, &user), pay(a, last_payer)];
+            let mut signed = user.sign(light.clone());
+            if last_payer.address() != user.address() {
+                signed.signatures.extend(friend.sign(light.clone()).signatures);
+            }
+            match stage.save_signed(&[signed]).remove(0) {
+                Err(Refusal::Overloaded { .. }) => drop(last_refusals.insert(light.weight(), tenth)),
+                verdict => drop(verdict.unwrap()),
+            }
+        }
+        stage.wait_until((tenth + 6) % 10 * 100);
+    }
+    assert_eq!(last_refusals.get(&4), None);
+    assert!(
+        (50..90).contains(&last_refusals[&5]),
+        "the heavy ones fill its queue until some slots after it is back"
+    );
 }
