@@ -82,8 +82,10 @@ class Nemesis:
 
     async def growth(self, seed):
         """Builders and gateways crash while a builder group is added, and then the new group does."""
+        said_before = len(self.network.admin_log.read_text())
         added, _ = await asyncio.gather(add_builder_group(self.network, random.Random(f"{seed}/growth")),
                                         self.phase(f"{seed}/growing", GROWTH_S, [(self.crash, self.builders() + ["gateway"])]))
         self.faults.append(added)
-        await self.network.change("finish")  # For a gateway that was down at the last one.
+        if self.network.asks_for_finish(said_before):
+            await self.network.change("finish")
         await self.phase(f"{seed}/grown", GROWTH_S, [(self.crash, self.builders()[-1:])])

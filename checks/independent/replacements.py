@@ -79,7 +79,7 @@ async def replace(nemesis, clients, dice, names):
         finished, *_ = await asyncio.gather(finish(network), *(restart_soon(node, dice) for node in restarted if dice.random() < 0.5))
     newcomer.cancel()
     await asyncio.sleep(2.5)
-    if "When it is up, run `superbuilder admin finish`" in network.admin_log.read_text()[said_before:]:
+    if not finished[0] and network.asks_for_finish(said_before):
         finished = await finish(network)
     places.append(hosts.places(network))
     is_well, revoked = await network.recovered(network.nodes), without(known, network.nodes)
