@@ -32,5 +32,7 @@ for 150 ms has its gateways fail their calls; and a gateway that is 50 ms furthe
 - A gateway whose own machine is heard for 30 ms in every 150 gets its pongs and no answers, and its client waits for up to 30 s. Loss of 70% or more costs up to 2.3 s.
   Failing calls whenever every way is lossy was set aside: in bad weather every gateway would, and nothing would get through.
 - With `--faults cut-leader --changes --delay-ms 50`, 4 seeds of 144 fail. In three, two cuts struck within one single's wait. In the fourth a bundle was late while several leaders were cut. With a new cut every 250 ms, bundles took up to 12 slots.
+  A cut of a ledger's leader from the builders for 250 ms of every 500 held a bundle for the whole 15 s that it was watched, at each of four phases.
+  No story shows the late singles at 50 ms: in 110 regular patterns of cuts the longest took 1.8 s. The story at 80 ms shows the same cause.
 - From 65 ms each way, no bundle of a ledger lands while both its leader and the builder's are reached through followers. The grace is at its cap of 85% of the slot, so longer deadlines
   cannot help. The lead would have to move, which [was set aside](relaying.md).
