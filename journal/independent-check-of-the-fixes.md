@@ -57,6 +57,8 @@ In `outages`, one single got *outcome unknown* at such a load. The other runs me
 
 - `storm` and `replacements` did not run `finish` again when a command had said that a node was down and needed it. `storm` then read the network from a gateway that had missed a builder group, and `replacements` found `status` discontent. Both now do as they are told, and only then.
 - `limits` left the signatures out of a bundle's weight, and so took some heavy bundles for ordinary ones. That is [most likely](bug-45-heavy-crowded-out-ordinary.md) why two refusals seemed to break T5.
+- `unknown_only_if_missed` allowed 2007 only for ids of a new builder group. Its share also moves ids from one old group to another, and until it is confirmed neither answers for them.
+  `storm` met one such id, of a bundle that had been refused. That answer is now allowed for just those ids, and only while the group is being added.
 - `replacements` took a new replica for a revoked one whose ports it had been given.
 - `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
 - The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.

@@ -127,10 +127,15 @@ class History:
     def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
     def behind_s(self, group, time): return self.clock_error_s(group, time, -1)
 
-    def home(self, id):
+    def home(self, id, without=None):
         ledger, *others = ledgers_of(self.bundles[id]["bundle"])
-        builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16)]
+        builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16) and group["name"] != without]
         return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
+
+    def is_changing_home(self, id, start, end):
+        """Whether a builder group was being added whose share moves this id, which may be from one old group to another."""
+        return any(fault.get("new_home") and fault["start"] < end and start < fault["end"]
+                   and self.home(id, without=fault["group"]) != self.home(id) for fault in self.faults)
 
     def may_have_missed(self, gateway, groups, start, end):
         """Whether a gateway may not have known one of these groups, because it was down when that was added."""

@@ -273,7 +273,8 @@ def unknown_only_if_missed(history):
     for call in history.calls:
         if isinstance(call.get("error"), dict) and call["error"].get("code") == 2007 and "bundle" not in call:
             id = call["params"].get("id") or call["params"].get("cancellation", {}).get("id")
-            if not id or not history.may_have_missed(call["gateway"], [history.home(id)], call["start"], call["end"]):
+            times = call["start"], call["end"]
+            if not id or not (history.may_have_missed(call["gateway"], [history.home(id)], *times) or history.is_changing_home(id, *times)):
                 yield f"{call}"
 
 
