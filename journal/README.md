@@ -1,0 +1,123 @@
+# The journal
+
+How the system came to be as it is. [`docs/`](../docs) says what is true now, and [`open.md`](open.md) what is still wrong.
+
+## Bugs
+
+Each says how the bug showed, its cause, the fix, the test, what the fix cost and what is left.
+
+- 1: [Checks that passed by a lucky seed](bug-01-lucky-seeds.md)
+- 2: [A test failed whenever the machine was quiet](bug-02-a-histogram-that-came-late.md)
+- 3: [The driver called a bundle refused that then landed](bug-03-driver-gave-up-too-soon.md)
+- 4: [A failed fsync left data that a restarted replica took for durable](bug-04-failed-fsync.md)
+- 5: [A group that started on two old disks answered before any witness was heard](bug-05-old-disks.md)
+- 6: [One machine that was restored to just after an override served alone](bug-06-restored-machine.md)
+- 7: [A new builder group became the home of bundles that an old one had saved](bug-07-second-home.md)
+- 8: [After an override of a builder group, a payment landed without its ticket](bug-08-builder-override.md)
+- 9: [A leader that was reached through its followers had no witnesses](bug-09-marks-not-relayed.md)
+- 10: [One replica founded again and one empty lost data in silence](bug-10-founded-again.md)
+- 11: [One damaged entry made an override drop every entry since the checkpoint](bug-11-damaged-entry-and-override.md)
+- 12: [An override discarded entries that a loading replica held](bug-12-override-while-loading.md)
+- 13: [The true disks of a group with two histories were marked as diverged](bug-13-true-disk-diverged.md)
+- 14: [`replace-host` deleted the disk that a stopped group was waiting for](bug-14-replace-host-deleted-a-disk.md)
+- 15: [`superbuilder send` said that sending again is safe, and running it again paid twice](bug-15-repeating-a-command.md)
+- 16: [The clients said "nothing was changed" of bundles that their own retry had saved](bug-16-a-retry-forgotten.md)
+- 17: ["Never saved" was said of bundles that then landed](bug-17-not-yet-and-never.md)
+- 18: [Commands said "Done." with their work undone](bug-18-done-with-work-undone.md)
+- 19: [A replica's number was given to two machines](bug-19-one-number-two-machines.md)
+- 20: [A single failed as `held` though it succeeds whichever way the open parts go](bug-20-false-held.md)
+- 21: [One group's wrong clocks gave wrong answers about expiry](bug-21-wrong-clocks-and-expiry.md)
+- 22: [A replacement revoked a voter before its group had removed it](bug-22-revoked-before-removed.md)
+- 23: [A new replica that answered once and died made any restart stop its group](bug-23-new-replica-that-died.md)
+- 24: [A damaged checkpoint under the longest log stopped a group](bug-24-damaged-checkpoint.md)
+- 25: [A replica that missed a replacement stayed out](bug-25-missed-replacement.md)
+- 26: [The operator could be locked out](bug-26-operator-locked-out.md)
+- 27: [One id that a leader could not tell kept other subscribers from hearing](bug-27-one-id-held-up-all.md)
+- 28: [One faulty builder replica could stop a ledger](bug-28-a-costly-builder.md)
+- 29: [Networks in which bundles only ever expired](bug-29-bundles-that-only-expired.md)
+- 29: [One wrong clock of two stopped a ledger's bundles](bug-29-two-voters.md)
+- 30: [Every unnamed network was named `local`](bug-30-networks-named-local.md)
+- 31: [A stranger could take a gateway's memory](bug-31-a-gateways-memory.md)
+- 32: [A stranger could fill a node's log](bug-32-a-gateways-log.md)
+- 33: [A stolen host could veto its own revocation, and end all changes to the network](bug-33-a-thiefs-revision.md)
+- 34: [A few addresses took every connection, and all room for waits](bug-34-connections-and-waits.md)
+- 35: [An empty key filled the backlogs of ledgers that were down](bug-35-backlogs-of-down-ledgers.md)
+- 36: [Singles and bundles were refused after a builder outage](bug-36-refused-after-an-outage.md)
+- 37: [Acknowledged singles took over 2 s under overload](bug-37-late-singles-under-overload.md)
+- 38: [One slow ledger stalled bundles that do not touch it](bug-38-a-slow-ledger.md)
+- 39: [Singles were late when a link flapped, lost much or turned slow](bug-39-failure-detectors.md)
+- 40: [Steps of the clocks made blocks come too fast, or twice in a slot](bug-40-blocks-and-clock-steps.md)
+- 41: [What had expired stayed pending, and clocks that were ahead closed future expiries](bug-41-expired-stays-pending.md)
+- 42: [Subscribers waited in silence, and clients stopped at a stale gateway](bug-42-silent-and-stale-gateways.md)
+- 43: [A block that was long in doubt was pruned as soon as it could be read](bug-43-pruned-at-once.md)
+- 43: [One ledger that was cut off stopped all pruning of links](bug-43-pruning-of-links.md)
+- 44: ["Stock tools sign them" was true only of viem](bug-44-stock-tools.md)
+- 45: [Heavy bundles seemed to crowd out an ordinary one](bug-45-heavy-crowded-out-ordinary.md)
+- 45: [Small faults of the operator's tools](bug-45-operators-small-ones.md)
+- 45: [Small faults of the API](bug-45-small-faults-of-the-api.md)
+- 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
+
+## Designs, measurements and reviews
+
+Each is true of the code at the time that it was written.
+
+- [A hostile look, and what came of it](a-hostile-look.md)
+- [A ledger's lies](a-ledgers-lies.md)
+- [A stranger's attacks](a-strangers-attacks.md)
+- [An operator's mistakes](an-operators-mistakes.md)
+- [Attacks as a benchmark](attacks.md)
+- [Bugs that tests and simulations found](bugs-found.md)
+- [Builder failover](builder-failover.md)
+- [A bundle's wait while machines fail](bundles-through-faults.md)
+- [Chains within a link](chains.md)
+- [Changing a running network](changing-a-running-network.md)
+- [The commit rule: log the votes, and let applying them decide](commit-rule.md)
+- [The network's configuration is in each group's log](configuration-in-the-log.md)
+- [Where the CPU went, and checking signatures eight at a time](cpu.md)
+- [A gateway that is cut off lets go](cut-off-gateway.md)
+- [A leader and a gateway that are cut off together](cut-off-together.md)
+- [A builder group may disown its decisions, once](disowned-decisions.md)
+- [Comparing replicas' states](divergence.md)
+- [The edge: floods, and what one client may hold](edge.md)
+- [How fast a leader is replaced](failover.md)
+- [Fetching a large state and a long history](fetching.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [A group never goes back in silence](going-back.md)
+- [A group's time](group-time.md)
+- [A bundle fails as `held` only if it really is](held-for-real.md)
+- [Inclusion or execution: what a bundle is promised](inclusion-or-execution.md)
+- [An independent check of the fixes](independent-check-of-the-fixes.md)
+- [An independent check of the promises](independent-check.md)
+- [Instruments for the next bottleneck](instruments.md)
+- [Linking: what ties the ledgers' blocks together](linking.md)
+- [The live page, when a ledger's slots go back](live-page-and-slots-that-go-back.md)
+- [The live page, and the SDK's transport](live-page.md)
+- [The load driver](load-driver.md)
+- [A lying group in the simulator](lying-group.md)
+- [A model check on the real state machines](model-check.md)
+- [Groups share no numbers](no-shared-numbers.md)
+- [Other groups are input](other-groups-are-input.md)
+- [Overload](overload.md)
+- [The Raft library, and the log under it](raft-library.md)
+- [On real machines](real-machines.md)
+- [Checking a client record against the promises](record-check.md)
+- [Rejoining on a disk that cannot be trusted](rejoining.md)
+- [A leader that is cut off from its callers](relaying.md)
+- [An independent review of the checks that changed](review-of-changed-checks.md)
+- [One read for all subscribers](shared-reads.md)
+- [Sharing waits and reads](sharing.md)
+- [The simulator](simulator.md)
+- [Singles are final at the cut, not at the seal](singles-final-at-the-cut.md)
+- [Small steps of the clocks add up](small-steps.md)
+- [Sending bundles ahead, and linking only what has arrived](staging.md)
+- [Tests that failed on a starved machine](starved-machines.md)
+- [An owner and a limit for the state](state-limits.md)
+- [Storage: state in memory, on streams that every replica shares](storage.md)
+- [Stories in place of seeds, and stalls within a turn](stories-and-stalls.md)
+- [The new slot: what is built, and what is not](the-new-slot.md)
+- [The slot under load: a collapse, and what replaced it](the-slot-under-load.md)
+- [Seven checks that excused too much](tighter-checks.md)
+- [The transport: epoll on the core thread](transport.md)
+- [The vector code is opt-in](vector-code-opt-in.md)
+- [The way back from wrong clocks](way-back.md)
+- [Weight](weight.md)
