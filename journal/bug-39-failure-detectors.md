@@ -25,10 +25,14 @@ The other tests are in `crates/sim/tests/lossy_leader.rs` too, and the cut that 
 **Cost.** One more field in Raft's messages, and more pings for 500 ms after a stall. By reading: a cut of a leader of about 150 ms can now cost an election; with a follower down, a leader that stalls twice
 for 150 ms has its gateways fail their calls; and a gateway that is 50 ms further off than `delayMs` pings every member all the time.
 
+**An independent reading** of the caller and of the gateway's detector found no way to a wrong answer: they choose only where and when a call is sent again, or given up.
+
 **What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
 
 - A gateway whose own machine is heard for 30 ms in every 150 gets its pongs and no answers, and its client waits for up to 30 s. Loss of 70% or more costs up to 2.3 s.
   Failing calls whenever every way is lossy was set aside: in bad weather every gateway would, and nothing would get through.
 - With `--faults cut-leader --changes --delay-ms 50`, 4 seeds of 144 fail. In three, two cuts struck within one single's wait. In the fourth a bundle was late while several leaders were cut. With a new cut every 250 ms, bundles took up to 12 slots.
+  A cut of a ledger's leader from the builders for 250 ms of every 500 held a bundle for the whole 15 s that it was watched, at each of four phases.
+  No story shows the late singles at 50 ms: in 110 regular patterns of cuts the longest took 1.8 s. The story at 80 ms shows the same cause.
 - From 65 ms each way, no bundle of a ledger lands while both its leader and the builder's are reached through followers. The grace is at its cap of 85% of the slot, so longer deadlines
   cannot help. The lead would have to move, which [was set aside](relaying.md).
