@@ -1,0 +1,11 @@
+# The inquiry after an override never ended if a link in question was in a ledger's first block
+
+**How it showed.** Seed 50009313 with `--fault-kinds 15`, once [founders waited for a witness](bug-10-founded-again.md) and the dice were redrawn.
+A ledger was added and a builder group overridden at once. The network never came to rest.
+
+**Cause.** Having been shown a section at height 1, the builder group asked for one before it. The only true answer, *none from 1*, was refused as
+making no progress, and the question was asked for ever.
+
+**Fix.** The search ends at height 1. It costs nothing, and a ledger could always end it by saying that it has no section.
+
+**Test.** That seed, in `the_seeds_that_ever_failed_pass`, fails without the fix. It has no story of its own yet, so a later change may hide it.
