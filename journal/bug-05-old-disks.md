@@ -12,7 +12,7 @@ this start. There is no time limit. The other witnesses then get 500 ms. Three c
 - a replica of a witness group that leads, or has heard all its peers and applied their highest commit. That takes no floor, so groups that start together do not wait for each other;
 - the operator, with `admin vouch GROUP --no-disk-is-old`. It does not outweigh a mark that has been heard.
 
-A group that was never led is exempt.
+A group that was never led was exempt at first, and [is no longer](bug-10-founded-again.md).
 
 **Tests.** The stories `old_disks` and `witnesses` of `sb-sim`, and `old_disks` among the tests of real processes. Taking out any one of the
 rule's clauses fails a story; for the number of each start that is `an_oath_that_was_sworn_at_an_earlier_start_counts_for_nothing`. The model check does not cover vouching.

@@ -28,5 +28,23 @@ A founder with a floor is now never blank, and 15 seeds of 96 catch that bug.
 
 **An independent attempt to break it** read the first election for failed fsyncs and for founders that come back empty, and found nothing.
 
-**Left.** A group of which most replicas are founded again, and none has its log, looks new, and does not wait for a witness. It stops once it hears one that holds a mark.
-`a_group_that_is_founded_again_waits_for_a_witness` is the expected failure. Making new groups wait too was not tried.
+## Most replicas founded again, and none with the log
+
+**How it showed.** Such a group served from its genesis until it heard a witness.
+
+**Cause.** A group that had never been led was exempt from [waiting for a witness](bug-05-old-disks.md), and one that is founded again looks the same.
+
+**Fix.** The exemption is gone: a founder takes no floor until a witness has vouched. Founders vouch for each other's groups once they have heard all
+their peers, which takes no floor, so a new network begins by itself. One thing is newly allowed: a lone replica that has never led may vouch, or a
+network of lone replicas could not begin. Before, it led at once without asking anyone, and vouched as a leader.
+
+**Tests.** In the story `witnesses`: `a_group_that_is_founded_again_waits_for_a_witness`, which was the expected failure,
+`a_lone_replica_that_is_founded_again_waits_for_a_witness` and `a_new_network_begins_by_itself_…`.
+
+**Cost.** A new group begins only once each founder has reached a witness directly: a new ledger needs a builder group that has a leader or all its
+replicas, and a new builder group such a ledger. That takes up to about 0.7 s more if some witness is silent. No format or message changed.
+
+**Left.** If a witness group is founded again too, it vouches, and the group begins anew unless a witness with a mark answers within 500 ms.
+With every witness founded again, all nodes hear just what they would at a first start, so no rule can tell.
+`a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` is the expected failure. With only some, waiting for all would tell, but then one
+dead group would keep any new one from beginning. `up` vouches for the lone replicas of a folder that it carries on with, as before.

@@ -7,7 +7,7 @@ use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Bundle, Genesis, Name, NodeId, Payment, Salt, Status, Step, action::kind, wire};
 use sb_replica::{ReplicaConfig, Standing};
-use sb_service::{Message, Request};
+use sb_service::{Message, Request, Testimony};
 
 use crate::cast::*;
 
@@ -114,6 +114,12 @@ fn a_follower_with_another_rule_never_tells_its_outcome() {
                     ledger.receive(machine, replica(number), channel, message);
                 } else if let Ok(Message::Polled { outcomes }) = wire::decode(&message) {
                     told.insert(number, outcomes[0].1);
+                } else if let Ok(Message::Testimony(Testimony::Ask { nonce: Some(nonce) })) =
+                    wire::decode(&message)
+                {
+                    let oath = wire::encode(&Message::Testimony(Testimony::Swear { nonce, held: None }));
+                    let (ledger, machine) = &mut nodes[usize::from(number)];
+                    ledger.receive(machine, to, channel, oath.into());
                 }
             }
         }
