@@ -56,6 +56,9 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 45: [Small faults of the operator's tools](bug-45-operators-small-ones.md)
 - 45: [Small faults of the API](bug-45-small-faults-of-the-api.md)
 - 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
+- 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
+
+[The 21 exceptions to the promises](exceptions.md) says how each has ended, and [what the fixes cost in time](what-the-fixes-cost.md) has the runs before and after.
 
 ## Designs, measurements and reviews
 

@@ -1,0 +1,72 @@
+# What the fixes cost in time
+
+`bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has them but for the last few mends. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
+Signatures were checked by `libsecp256k1`, the default, and each run drew its own seed. Every run is here, and none was repeated.
+**None had a violation, lost a transaction or left anything unchecked.**
+
+- `tidewell` met every bound in all six runs, and shows no cost.
+- **`on-sale` missed its bundles' p99 of 1,300 ms in all six, on both commits.** One run of each was overloaded, and refused bundles by the hundred thousand.
+- The medians of the two commits are 20 ms apart on `on-sale`, which is far less than the runs of one commit differ. So three runs show no cost there, and cannot rule one out.
+
+## The two commits, alternately
+
+Waits are in ms. The runs are in their order. Bold marks the bounds that the two overloaded runs missed.
+
+| `tidewell` | `bc5612f` | `1bd6431` |
+| --- | --- | --- |
+| bundles' p99 (bound 1,100) | 1,019 / 1,020 / 1,019 | 1,024 / 1,018 / 1,019 |
+| longest bundle | 1,040 / 1,052 / 1,040 | 1,046 / 1,037 / 1,038 |
+| singles' p99 | 1,001 / 1,000 / 1,000 | 1,002 / 1,000 / 1,000 |
+| longest single | 1,039 / 1,022 / 1,017 | 1,021 / 1,018 / 1,019 |
+| bundles' acknowledgements, p99 (bound 50) | 39 / 39 / 38 | 40 / 39 / 39 |
+| refused | 0 | 0 |
+| CPU, µs a transaction | 476 / 452 / 461 | 533 / 457 / 462 |
+| ledgers' memory, GB | 12.9 / 12.9 / 12.9 | 12.8 / 13.0 / 13.1 |
+| seed | 2734923607 / 2581997047 / 447606426 | 2282831600 / 3516609140 / 919522019 |
+
+| `on-sale` | `bc5612f` | `1bd6431` |
+| --- | --- | --- |
+| bundles' p99 (bound 1,300) | **2,863** / 1,301 / 1,387 | 1,359 / 1,367 / **3,749** |
+| that of the worst 5 s (bound 1,500) | **3,118** / 1,326 / 1,455 | 1,407 / 1,394 / **3,932** |
+| longest bundle | 3,335 / 1,391 / 1,525 | 1,470 / 1,468 / 4,313 |
+| singles' p99 | 1,172 / 1,040 / 1,044 | 1,038 / 1,039 / 1,110 |
+| longest single (bound 2,000) | 1,377 / 1,089 / 1,170 | 1,091 / 1,084 / 1,350 |
+| bundles' acknowledgements, p99 | 1,068 / 162 / 207 | 220 / 222 / 2,156 |
+| bundles refused (bound 0) | **142,979** / 0 / 0 | 0 / 0 / **292,137** |
+| singles refused (bound 0) | **2,136** / 0 / 3 | 0 |
+| seats sold, of 600,000 (bound: all) | all | all / all / **551,676** |
+| CPU, µs a transaction | 332 / 293 / 303 | 295 / 298 / 316 |
+| seconds that the vCPUs waited for the host, over both scenarios | 42 / 6 / 20 | 9 / 11 / 59 |
+| seed | 529067820 / 2980729559 / 604498884 | 3943027621 / 1474727885 / 34537900 |
+
+The two overloaded runs are those in which the machine waited longest for its host. That is the likely cause, and was not proved.
+The last pair of runs also took 224 s in all, where the others took 159 to 170. That was not traced.
+
+## The other scenarios
+
+One run of each at `1bd6431`, on another machine of the same kind. **Each met all its bounds.** *Healthy* is [as the report defines it](../docs/scenarios.md#the-report).
+
+| scenario | longest healthy single | longest single | bundles' p99 | longest bundle | singles refused | bundles refused | seed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hot-seats` | 1,041 | 1,041 | 1,020 | 1,047 | 0 | 0 | 2757922360 |
+| `slow-ledger` | 1,032 | 4,027 | 4,273 | 5,055 | 0 | 0 | 487755051 |
+| `builder-crash` | 1,017 | 1,017 | 1,026 | 1,255 | 0 | 0 | 1223454647 |
+| `builder-outage` | 1,064 | 1,064 | 22,330 | 23,701 | 0 | 0 | 18805976 |
+| `bad-disks` | 1,028 | 8,532 | 8,319 | 9,096 | 0 | 0 | 124814430 |
+| `rough-weather` | 1,428 | 1,428 | 12,581 | 13,607 | 0 | 3,441 | 2021759281 |
+| `federation` | 1,124 | 4,066 | 1,531 | 5,191 | 0 | 0 | 1926620062 |
+| `three-regions` | 1,100 | 3,988 | 1,341 | 5,299 | 0 | 0 | 1778820998 |
+
+`overload` has [its own runs](bug-37-late-singles-under-overload.md), and misses its bound. Capacity, the soak, the attacks and the other scenarios were not timed here.
+What a fix costs in availability, or on disk and on the wire, is in its own file.
+
+## The commands
+
+In a checkout of each commit, and then in each in turn, three times:
+
+    cargo build --release -p superbuilder
+    for name in tidewell on-sale; do
+        target/release/superbuilder run scenarios/$name.toml --report $name.json; bench/summarise $name.json
+    done
+
+The other scenarios run in the same way. `--set seed=N` repeats a run's traffic.
