@@ -29,6 +29,9 @@ effects are recorded, so it need not. Their writes to that cell now take the sin
 settled item, and an open part may bring more. The tests are `a_single_that_overwrites_…`, `an_open_part_that_lands_does_not_undo_…` and `every_fate.rs`, in which an open read is no cause for `held` any more.
 A cut in which a single overwrites an open write walks the open parts once more. The audit still accepts such a `held`.
 
+A second independent attempt, on that change alone, found no flaw. It played 5,000 histories of `every_fate.rs` with the odds moved towards cells, in which singles overwrote a held listing, programme,
+grant, seat or cap about 30,000 times. But that test still accepted a `held` for overwriting an open *write*, and passed with such a fault planted. It now fails with it, and passes 1,500 histories without.
+
 ## Attempts that failed
 
 - Borrowing whole credits while admitting changes the lenders, and broke three tests of chains.

@@ -21,6 +21,7 @@ But a bundle failed for lack of funds although one ahead of it would have brough
 Now a saved bundle always waits for one that is ahead of it, and the bound is kept by refusing more such bundles before they are saved
 (`however_many_wait_for_their_funds_…`, which failed before). The flood is tested with a lender, without one, and from 20,000 keys that seem to pay each other. The scenarios were not run again.
 It costs one more pass over the line in each slot in which a large backlog grows. And while that room is full, a bundle for the down ledger is refused if a pending one pays its payer, even if it has the money.
+An independent reading of that refusal found nothing new: it comes before the save, its count starts anew at each screening, and it fails no bundle that used to wait.
 
 **Left.** Each bundle is run alone, so the money for one is enough to fill a backlog (`a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, an expected failure).
 By reading, none is needed for bundles all of whose ledgers are down. Nor for those whose lender is still being saved as a slot's screening begins, which the refusal overlooks. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each

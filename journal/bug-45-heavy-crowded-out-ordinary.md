@@ -8,7 +8,7 @@ for which the receiver pays, weighs 5 and not 4. That is heavy, and heavy bundle
 `beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused` shows just that: four steps with two signers are refused until 2.4 s after the ledger is back, and with one signer never.
 The records of those two runs are gone, so the refused bundles could not be weighed again. A third run refused none of either kind, and so decides nothing.
 
-**Fix.** The check weighs as the protocol says.
+**Fix.** The check weighs as the protocol says. An independent reading compared the two, and found that they agree.
 
 **The first attempt** blamed, by reading, the age of a ledger's queue for staging, which a backlog of heavy bundles could make too old for ordinary ones too. That flaw was real, but the check failed again once it was mended.
 Heavy bundles now have a queue of their own, whose age counts only against heavy ones. Each call takes one of them, then the ordinary ones, then as many more as fit
