@@ -59,6 +59,24 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
 It found nothing where the fix meets `never`, expiry, the limit on open links or the screening of backlogs; that was by reading. The model's fingerprint leaves out the unconfirmed tail,
 which only the inquiry's command reads, and the model never logs that. So it hides no state, but the model does not cover overrides.
 
+## An attempt to keep a cancelled bundle from landing
+
+A bundle from before the override was not linked again unless a ledger had it open, so it could only expire or be cancelled. That kept the cancelled one from landing, through a resend and a restart.
+It passed the stories of overrides, `OVERRIDE_SEEDS=0..120`, 100 seeds with `--changes override` and 60 with `--disaster`. At first those bundles counted as in line, and after 72,000 of them a new one was refused. That was mended.
+
+It was undone, for these reasons.
+
+- **It broke a promise on real processes.** In `checks/independent/run BINARY --seed 1 --only overrides`, `saved` failed: 588 acknowledged bundles were still pending 30 s after the last fault. None had reached its expiry.
+  They read as waiting for a slot, which was false, and could stay so for ten minutes. That happens even if the override has lost nothing. The other checks of safety held.
+  (`a_block_every_slot` failed too, in a run whose client was up to 15 s late. That was not traced.)
+- **The status still went back**, from *cancelled* to pending and then to *expired*.
+- **A cancelled bundle still landed if a ledger had it open**, or said so. Holding those too made bundles expire that had been told as applied.
+  Linking only those that all their ledgers have open failed two stories, among them `holds_end_after_an_override_and_what_was_applied_stays`.
+- **One that the survivor never had still landed when it was sent again.** An id shows its expiry, but not when it was signed. So by reading, the group would have to refuse all that expires within
+  ten minutes of the override: new bundles too, and the acknowledged ones that clients must send again.
+
+Not tried: to fail those bundles at once. No present reason would be true, so that takes a new one in the API. It would mend the first point only.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -70,9 +88,7 @@ which only the inquiry's command reads, and the model never logs that. So it hid
 
 - **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists.
   For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
-  A partial fix was tried: a bundle from before the override can only expire, unless a ledger has it open. That kept the cancelled one from landing, and passed the stories of overrides and 60 seeds.
-  It is not in, because by reading those bundles count as waiting, and could have new ones refused for ten minutes; that needs mending and a run on real processes.
-  It does not help a failed bundle that the survivor never had, and that is sent again. Holding those that a ledger has open as well made bundles expire that had been told as applied.
+  A fix was tried and undone, as told above.
 - **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
   Holding those parts would be safer against a ledger that only denies it and is mended later. But the group cannot tell that from a loss, after which the hold and its unreadable block would stay for ever.
   So it would take a command by which the operator gives a link up, and there is none. The group logs each id.
