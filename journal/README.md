@@ -57,8 +57,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 45: [Small faults of the API](bug-45-small-faults-of-the-api.md)
 - 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
 - 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
-
-[The 21 exceptions to the promises](exceptions.md) says how each has ended, and [what the fixes cost in time](what-the-fixes-cost.md) has the runs before and after.
+- new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 
 ## Designs, measurements and reviews
 
@@ -82,6 +81,7 @@ Each is true of the code at the time that it was written.
 - [A builder group may disown its decisions, once](disowned-decisions.md)
 - [Comparing replicas' states](divergence.md)
 - [The edge: floods, and what one client may hold](edge.md)
+- [The 21 exceptions to the promises](exceptions.md)
 - [How fast a leader is replaced](failover.md)
 - [Fetching a large state and a long history](fetching.md)
 - [Fuzzing the decoders](fuzzing.md)
@@ -124,3 +124,4 @@ Each is true of the code at the time that it was written.
 - [The vector code is opt-in](vector-code-opt-in.md)
 - [The way back from wrong clocks](way-back.md)
 - [Weight](weight.md)
+- [What the fixes cost in time](what-the-fixes-cost.md)

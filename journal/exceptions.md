@@ -27,4 +27,4 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X18 | A subscriber is not told when its gateway has lost some groups | **fixed** | [42](bug-42-silent-and-stale-gateways.md): `a_subscriber_is_told_…` | |
 | X19 | One stranger can exhaust a gateway, and keep out honest bundles | **open** | Memory: [31](bug-31-a-gateways-memory.md). Connections and waits: [34](bug-34-connections-and-waits.md). An empty key: [35](bug-35-backlogs-of-down-ledgers.md). A stranger with as many addresses as there are seats looks exactly like that many clients. | Issues 20 and 21: `a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, `strangers_at_70_addresses_…`, `a_stranger_behind_the_same_proxy_…` |
 | X20 | A ledger can stop the pruning of links; builder groups are not isolated | **open** | A ledger that is cut off: [43](bug-43-pruning-of-links.md). A costly builder: [28](bug-28-a-costly-builder.md). | Issue 22: `a_ledger_that_takes_links_and_never_shows_their_blocks_…`. That builder groups are not isolated has none. |
-| X21 | `--found` on emptied hosts begins anew in silence | **open** | One founder beside an empty disk: [10](bug-10-founded-again.md). With the witnesses emptied too, nothing is left that could tell. | Issue 4: `a_group_that_is_founded_again_waits_for_a_witness` |
+| X21 | `--found` on emptied hosts begins anew in silence | **open** | One founder beside an empty disk: [10](bug-10-founded-again.md). With the witnesses emptied too, nothing is left that could tell. | Issue 4: `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` |
