@@ -59,6 +59,11 @@ In `outages`, one single got *outcome unknown* at such a load. The other runs me
 - `limits` left the signatures out of a bundle's weight, and so took some heavy bundles for ordinary ones. That is [most likely](bug-45-heavy-crowded-out-ordinary.md) why two refusals seemed to break T5.
 - `unknown_only_if_missed` allowed 2007 only for ids of a new builder group. Its share also moves ids from one old group to another, and until it is confirmed neither answers for them.
   `storm` met one such id, of a bundle that had been refused. That answer is now allowed for just those ids, and only while the group is being added.
+  A second reader judged this an honest correction, by reading. It mirrors `Context::is_home`: while a group is only announced, an id is at home only where it is so with and without it. Rule 11 and A13 demand
+  an error there and never *unknown*, and the change excuses nothing but 2007, on reads and cancellations. It also excused an id that was acknowledged
+  before the addition, whose home must never change, and `homes_stay` sees only moves to the new group. That is mended, and was tried on made-up records, not in a trial. It is still a little wider than needed in two ways.
+  Its window is the whole command and the 8 s of notice after it, since the record does not say when the group was confirmed. And it compares homes in the final network, so for an id whose expiry lies
+  in a still later group's share it can name the wrong addition. Wider than either is an older allowance: 2007 for a new group's own ids has no end.
 - `replacements` took a new replica for a revoked one whose ports it had been given.
 - `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
 - The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.

@@ -133,8 +133,8 @@ class History:
         return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
 
     def is_changing_home(self, id, start, end):
-        """Whether a builder group was being added whose share moves this id, which may be from one old group to another."""
-        return any(fault.get("new_home") and fault["start"] < end and start < fault["end"]
+        """Whether a builder group was being added whose share moves this id, which may be from one old group to another. None that was saved before may move."""
+        return any(fault.get("new_home") and fault["start"] < end and start < fault["end"] and self.acknowledged(id) >= fault["start"]
                    and self.home(id, without=fault["group"]) != self.home(id) for fault in self.faults)
 
     def may_have_missed(self, gateway, groups, start, end):
