@@ -27,6 +27,9 @@ As in any overload, a repeat of a saved single can be refused before its check. 
 | tried: that, with 300 ms less allowed | 2,667 | 2,023 | 1.50 | 3.6 |
 | tried: both queues in spare time | 3,980; 2,098; 2,732 | 3,333; 1,850; 1,899 | 1.22; 1.65; 1.69 | 7.7; 3.2; 3.6 |
 
+So that refusing everything cannot pass, the scenario also demands 1.31 million applied singles, nine tenths of the first row's median. The three runs of the second row were above that;
+the scenario has not been run since the bound was added. A smaller machine will miss it.
+
 In the run of 9.9 s the driver was itself 5 s late, and printed a line for each late single, which may have fed that.
 
 **Cost.** A call to save carries one more number for each single, which changed the wire. A single may be refused after its signature was checked. In the overload, bundles are acknowledged later
