@@ -44,5 +44,5 @@ grant, seat or cap about 30,000 times. But that test still accepted a `held` for
   and which starts at its number of negative ones. So no bound that fits in a slot is always exact. Expected failure: `a_single_that_just_fits_is_not_held`.
 - **Very long chains.** A search that runs out of steps falls back towards the sums, for every later single of that cut. A chain of 1,600 parts is enough. Some bound is needed, since anyone can build
   such a chain and the cut must end in its slot. Expected failure: `a_single_is_not_held_for_the_length_of_another_chain`.
-- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds.
+- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds. Expected failure: `a_single_that_reads_what_an_open_part_writes_…`.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate.

@@ -21,7 +21,7 @@ longest single of 1,034 ms. That says less than it seems to: there the old code 
 **Tried, and failed.** Feeding the one queue a single batch of staged bundles at a time still put 4,096 of weight ahead of singles, and the story still failed. By reading, it also made
 each batch wait out the singles' whole queue in an overload, which may be why bundles then took up to 18 s.
 
-**Left.** A builder that needs 200 ms or more to answer still has part of such a burst refused. The 225 singles that were once refused at 60,000 tx/s, when a third of all replicas came back, were not traced.
+**Left.** A builder that needs 200 ms or more to answer still has part of such a burst refused: 3,129 of 16,000 in the expected failure `a_burst_of_bundles_is_not_refused_at_a_round_trip_of_200_ms`. The 225 singles that were once refused at 60,000 tx/s, when a third of all replicas came back, were not traced.
 
 **An independent attempt to break it** read whether a follower's verdict could reach the wrong one of the two queues, and whether *unavailable* could be said of something that was sent. Neither can happen.
 But `crowded_checks` still passed with singles on the bundles' threads, since it counted only refusals. It now also bounds their wait, and fails that way.

@@ -23,3 +23,4 @@ The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admi
 - A late voter that has the largest candidate still shrinks everyone's quota (`the_busiest_ledger_of_a_link_has_none_of_the_others_refused_by_voting_late`, an expected failure), and by reading so do two late voters.
   The builder cannot tell that from a hub that is overloaded. A quota for each ledger would cure it, and was not tried.
 - A chain still fails if a ledger answers its reads and misses three links in a row, or is silent for more than five slots. Waiting for longer would be the very stall that this is about.
+  Expected failure: `a_chain_outlasts_a_ledger_that_is_late_for_four_slots`.

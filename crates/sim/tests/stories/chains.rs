@@ -115,18 +115,29 @@ fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_land
     assert_eq!(story.tally(&ids[1..]), BTreeMap::from([("insufficient_funds", 1)]));
 }
 
-/// Only the buyer's bundle has a part on the late ledger, and it lands in the third slot.
-#[test]
-fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
+/// Only the buyer's bundle has a part on the late ledger, and it lands once that has missed so many `slots`.
+fn assert_a_chain_outlasts_a_late_ledger(slots: usize) {
     let mut story = start();
     let bundles = relay(&mut story, Some(10));
     let ids = send_in_order(&mut story, &bundles);
     lose_offers_to(&mut story, TICKETS);
-    for _ in 0..2 {
+    for _ in 0..slots {
         story.wait_until_slot_age(0);
         story.wait_until_slot_age(900);
     }
     story.heal();
     story.wait_ms(10_000);
-    assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 30)]));
+    assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 30)]), "the chain has broken");
+}
+
+#[test]
+fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
+    assert_a_chain_outlasts_a_late_ledger(2);
+}
+
+// Known issue: a bundle can fail for lack of funds that a delayed one would have brought.
+#[test]
+#[should_panic(expected = "the chain has broken")]
+fn a_chain_outlasts_a_ledger_that_is_late_for_four_slots() {
+    assert_a_chain_outlasts_a_late_ledger(4);
 }

@@ -349,3 +349,33 @@ fn a_ledger_that_was_founded_ahead_with_the_gateways_takes_good_singles_once_it_
     story.wait_ms(29_000);
     assert_good_singles_land(&mut story);
 }
+
+// Known issue: a group whose own clocks are ahead refuses good transactions.
+#[test]
+#[should_panic(expected = "good singles are refused")]
+fn a_ledger_that_boots_an_hour_ahead_takes_good_singles() {
+    let mut story = three_ledgers();
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 0, HOUR_MS);
+    story.wait_ms(5000);
+    assert_good_singles_land(&mut story);
+}
+
+// Known issue: a ledger whose clocks are off takes no bundles.
+#[test]
+#[should_panic(expected = "600 ms off, the bundle is Pending")]
+fn a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
+    for by_ms in [0, 600, -600] {
+        let mut story = three_ledgers();
+        story.members(FEES).into_iter().for_each(|id| story.move_clock(id, by_ms));
+        story.wait_ms(30_000);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+        let id = story.send(&bundle).unwrap();
+        story.wait_ms(10_000);
+        let status = story.status(id);
+        assert!(
+            matches!(status, Status::Applied { .. }),
+            "with clocks {by_ms} ms off, the bundle is {status:?}"
+        );
+    }
+}

@@ -1,7 +1,8 @@
 //! Leaders that die at the worst moment.
 
+use sb_client::api::WaitForOutcome;
 use sb_host::Point;
-use sb_protocol::Status;
+use sb_protocol::{Network, Status, Step};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis};
@@ -19,4 +20,35 @@ fn a_bundle_lands_once_though_the_builders_leader_dies_as_it_decides() {
     assert_ne!(story.leader(BUILDER), first);
     assert!(matches!(story.status(id), Status::Applied { .. }));
     assert_eq!(story.balance(CASH, SHOP), Ok(30));
+}
+
+/// A single just misses a cut. Its ledger's leader restarts just before the next, and each successor as it takes over.
+fn wait_through_failovers_ms(seed: u64, failovers: usize) -> u64 {
+    let mut network = Network { delay_ms: 20, ..Story::network(&CASH_AND_TICKETS) };
+    network.ledgers[0].members = (0..5).collect();
+    let (mut story, alice) = (Story::start(seed, network, genesis(2, 100)), Story::user(1));
+    story.wait_until_slot_age(10);
+    let single = story.sign(&alice, 60, vec![Step::transfer(CASH, alice.address(), SHOP, 1)]);
+    let (sent_ms, id) = (story.now_ms(), story.send(&single).unwrap());
+    story.wait_until_slot_age(990);
+    for _ in 0..failovers {
+        let leader = story.leader(CASH);
+        story.kill(leader);
+        story.wait_ms(1);
+        story.boot(leader);
+    }
+    let outcome = |story: &mut Story| story.ask(0, WaitForOutcome { id, timeout_ms: None });
+    while !outcome(&mut story).is_ok_and(|report| report.status.is_final()) {
+        assert!(story.now_ms() < sent_ms + 30_000, "it has no outcome");
+        story.wait_ms(1);
+    }
+    story.now_ms() - sent_ms
+}
+
+// Known issue: many failovers in a row take a single past 2 s.
+#[test]
+#[should_panic(expected = "the waits")]
+fn a_single_is_final_within_2_s_through_eight_failovers() {
+    let waits_ms = Vec::from_iter((0..5).map(|seed| wait_through_failovers_ms(seed, 8)));
+    assert!(waits_ms.iter().all(|&ms| ms <= 2000), "the waits, in ms: {waits_ms:?}");
 }

@@ -187,3 +187,18 @@ fn a_flood_of_rivals_is_cut_down_even_if_another_ledger_misses_every_link() {
         "{tally:?}"
     );
 }
+
+/// The story above, as those who are cut from the flood see it.
+// Known issue: a bundle can fail as held by one that never lands.
+#[test]
+#[should_panic(expected = "they have failed for seats that nobody got")]
+fn no_rival_fails_as_held_by_a_bundle_that_never_lands() {
+    let mut story = start(200, 100);
+    let sales = sales(&mut story, 200, 0);
+    let ids = send(&mut story, &sales);
+    story.lose(|_, _, to, message| to.group == CASH && is_offer(message));
+    story.wait_ms(3000);
+    let tally = story.tally(&ids);
+    assert!(!tally.contains_key("applied"));
+    assert!(!tally.contains_key("held"), "they have failed for seats that nobody got: {tally:?}");
+}
