@@ -49,3 +49,15 @@ replicas, and a new builder group such a ledger. That takes up to about 0.7 s mo
 With every witness founded again, all nodes hear just what they would at a first start, so no rule can tell.
 `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` is the expected failure. With only some, waiting for all would tell, but then one
 dead group would keep any new one from beginning. `up` vouches for the lone replicas of a folder that it carries on with, as before.
+
+**An independent attempt to break this** found no new way to lose data, and no start that hangs.
+
+- A witness group that has never seen a mark does vouch for a led group on old disks: one that was added but has not run yet, or one that is founded again.
+  It did so before this fix too, with one replica and with three. One that is founded again may hear its own mark first and stop; that was a race before, and still is.
+  Refusing the oath of a group that has never led would not help, since a group of several on old disks can vouch for it, and it then leads. It is a case of
+  [what no voucher has seen](bug-05-old-disks.md), and `a_witness_that_is_founded_again_does_not_vouch_for_old_disks` is its expected failure.
+  An added group that has run for 3 s stops the old disks, and a lone replica on an empty disk vouches for nobody.
+- `a_group_that_is_added_while_its_witnesses_are_down_begins_when_they_are_back` shows that the wait ends by itself.
+- The `divergence` harness is as strict as it was: it only lets the group begin.
+- The fix made `a_new_ledger_stays_out_of_service_while_the_first_builder_group_is_down` fail, which waited for the new ledger to lead with the builder group down.
+  That test now lets the ledger begin first. It still demands a leader with the builder group down, and all else that it did.
