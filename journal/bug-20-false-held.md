@@ -29,6 +29,9 @@ effects are recorded, so it need not. Their writes to that cell now take the sin
 settled item, and an open part may bring more. The tests are `a_single_that_overwrites_…`, `an_open_part_that_lands_does_not_undo_…` and `every_fate.rs`, in which an open read is no cause for `held` any more.
 A cut in which a single overwrites an open write walks the open parts once more. The audit still accepts such a `held`.
 
+A second independent attempt, on that change alone, found no flaw. It played 5,000 histories of `every_fate.rs` with the odds moved towards cells, in which singles overwrote a held listing, programme,
+grant, seat or cap about 30,000 times. But that test still accepted a `held` for overwriting an open *write*, and passed with such a fault planted. It now fails with it, and passes 1,500 histories without.
+
 ## Attempts that failed
 
 - Borrowing whole credits while admitting changes the lenders, and broke three tests of chains.
@@ -41,5 +44,5 @@ A cut in which a single overwrites an open write walks the open parts once more.
   and which starts at its number of negative ones. So no bound that fits in a slot is always exact. Expected failure: `a_single_that_just_fits_is_not_held`.
 - **Very long chains.** A search that runs out of steps falls back towards the sums, for every later single of that cut. A chain of 1,600 parts is enough. Some bound is needed, since anyone can build
   such a chain and the cut must end in its slot. Expected failure: `a_single_is_not_held_for_the_length_of_another_chain`.
-- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds.
+- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds. Expected failure: `a_single_that_reads_what_an_open_part_writes_…`.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate.
