@@ -59,6 +59,37 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
 It found nothing where the fix meets `never`, expiry, the limit on open links or the screening of backlogs; that was by reading. The model's fingerprint leaves out the unconfirmed tail,
 which only the inquiry's command reads, and the model never logs that. So it hides no state, but the model does not cover overrides.
 
+## A ledger that lacks the same link
+
+Bob buys a seat with money that Alice's bundle brings him. The ticket ledger has applied his bundle when the builder group is lost. A ledger that only her bundle touches then denies the link, or has lost it too.
+Her bundle lacked a vote and was voided, and his payment with it. He had his seat for nothing.
+
+**The cause.** The group voided whatever could not land, even what it knew to be committed.
+
+**The fix.**
+
+1. A bundle that a ledger has applied is *owed*, and so is all that it comes after. If an owed part cannot land, the group makes no certificate for that link. It searches the link's ledgers again every 2 s.
+2. A link in question is never called lost, even to a ledger that has been heard. That would have voided the part which it had denied. If it shows open parts later, the inquiry waits for those too.
+3. A ledger logs the slot of its own override. For links up to that slot it vouches without a record, and the other ledgers finish what is owed.
+   So the operator needs no new command to give a link up. The result is the same as if only the ledger had been overridden.
+
+**Ways not taken**, by reasoning.
+
+| way | why not |
+| --- | --- |
+| Keep the votes with each settled certificate | Bob's certificate has no vote on Alice's bundle. Each certificate would need every ledger's whole vote, in every slot. |
+| Commit on another ledger's word that it has applied | A lying builder could then land any part without its votes, by chaining a bundle to it. |
+| Hold only the owed parts, and void the rest of the link | The liar may have hidden one of their lenders. Once that is void, mending the liar no longer helps. |
+
+**Tests**, in `lost_links`: `a_ledger_that_denies_...` (now four lies, and both bundles must end whole), `a_ledger_that_has_lost_a_lost_link_too_...`, `a_link_that_a_ledger_lacks_is_held_...`
+and `an_overridden_ledger_vouches_for_no_part_of_a_later_slot_...`.
+
+**The cost.** One log command and one field in a ledger's checkpoint. A held link keeps its keys held and its block unreadable, and stops those ledgers' pruning, until an operator acts. Any ledger can cause that by a lie after an override.
+An overridden ledger's word on earlier slots is worth less: see [`security.md`](../docs/security.md).
+
+**What it cannot mend** is a part that a ledger has really lost. Alice's bundle stays half applied, as it would after an override of that ledger alone. The ledger goes on with singles, which may spend what the part needs, so running it again cannot always work.
+Until the link is finished, a bundle that touches such a ledger can also read as unknown or failed, because that ledger has ruled it out.
+
 ## An attempt to keep a cancelled bundle from landing
 
 A bundle from before the override was not linked again unless a ledger had it open, so it could only expire or be cancelled. That kept the cancelled one from landing, through a resend and a restart.
@@ -89,9 +120,7 @@ Not tried: to fail those bundles at once. No present reason would be true, so th
 - **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists.
   For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
   A fix was tried and undone, as told above.
-- **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
-  Holding those parts would be safer against a ledger that only denies it and is mended later. But the group cannot tell that from a loss, after which the hold and its unreadable block would stay for ever.
-  So it would take a command by which the operator gives a link up, and there is none. The group logs each id.
+- **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 - By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
 
 The first two have expected failures in `lost_links`.

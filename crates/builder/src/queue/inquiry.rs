@@ -145,11 +145,14 @@ impl Queue {
         pruned_s: Option<u32>,
     ) {
         let inquiry = &mut self.head.inquiry;
-        if inquiry.ledgers.remove(&ledger).is_none() {
+        // One that was done with may have been searched again, and shown what it had denied.
+        let before = inquiry.ledgers.remove(&ledger);
+        if before.is_none() && (open.is_empty() || inquiry.ledgers.is_empty()) {
             return;
         }
         inquiry.ledgers.extend((!open.is_empty()).then_some((ledger, Some(open))));
-        inquiry.pruned.extend(pruned_s.map(|expiry_s| (ledger, expiry_s)));
+        // What it has pruned since its first answer is in the log already.
+        inquiry.pruned.extend(pruned_s.filter(|_| before == Some(None)).map(|expiry_s| (ledger, expiry_s)));
 
         let ending = |Pending { bundle, .. }: &Pending| {
             let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));

@@ -59,6 +59,9 @@ impl Leader for LedgerLeader {
     type Settings = LedgerSettings;
 
     fn new(cx: &mut Context) -> Self {
+        if cx.core().epoch() < cx.epoch() {
+            cx.propose(ChainCommand::Overridden { epoch: cx.epoch() });
+        }
         Self {
             slot: Slot::new(cx),
             staging: Staging::default(),
@@ -138,6 +141,7 @@ impl Leader for LedgerLeader {
                 return self.slot.was_cut(cx);
             }
             ChainEvent::Released => return self.releasing.retain(|_, releasing| *releasing != ticket),
+            ChainEvent::Overridden => return,
             ChainEvent::Sealed => self.slot.was_sealed(cx),
             ChainEvent::Settled { link, void, open } => {
                 for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
