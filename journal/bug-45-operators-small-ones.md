@@ -6,6 +6,7 @@
 | `up` on an existing folder ignored `--ledgers` and the like | It now refuses an option that the network does not agree with | `up_does_not_ignore_a_shape…` |
 | A new machine got the signing key of a group that it did not run | An override left the revoked replicas' keys in `hosts/`. Every save now removes such keys | `a_new_machine_gets_no_key…` |
 | `init` wrote over `hosts/` once `operator/` had been moved to safety | It is refused | `init_writes_over_no_hosts_folder` |
+| A refused `add-ledger` or `add-builder-group` left a key in `operator/groups/` (found by the independent check's trial `commands`) | The key was drawn first, and now is drawn after the last check | `a_mistyped_command_changes_nothing` |
 | No alarm paged when all of a group was down, nor for a group of one or two voters | Such a group has no series, so `GatewaysHearNoLeader` asks the gateways. `GroupHasNoSpareReplica` needed a voter to be missing | `promtool test rules deploy/alerts.test.yml`, which CI does not run |
 | A gateway's public port served `/metrics`, though the monitor port was kept on loopback | It no longer does | `pages_and_json_rpc_share_the_port…` |
 
