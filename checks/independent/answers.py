@@ -1,25 +1,33 @@
-"""The trial of what `superbuilder send` and the SDK conclude when a relay in front of the gateways loses, delays or replaces their sends' answers."""
+"""The trial of what `superbuilder send`, the SDK and the examples conclude when a relay in front of the gateways loses, delays or replaces their sends' answers."""
 import asyncio
+import itertools
 import json
 import logging
+import os
 import random
 import re
 import subprocess
+import sys
+import time
 from pathlib import Path
 
 from aiohttp import web
 
 import mutations
 import promises
-from clients import MONEY, WALLETS
+from clients import MONEY, PRICE, SELLER, TICKETS, WALLETS, step
 from timing import RICH
 from wire import UNUSED, bundle_digest, bundle_id, hexed
 
 SHARE_OF_RATE = 0.25
 ROOT = Path(__file__).resolve().parents[2]
 CALLERS = ["command", "send", "sendAndWait", "call", "call with an array", "send, then wait", "send, then cancel"]
+EXAMPLES = {"checkout.py": sys.executable, "checkout.mjs": "node"}
+NAMES = {"sb_getEvent": ["ledger", "event"], "sb_waitForOutcome": ["id"]}  # The examples give parameters by position.
 FIRST = ["answer lost", "answer late", "delivered late", "proxy's error", "internal error", "never delivered"]
 LATER = ["passed", "never delivered", "unavailable", "overloaded"]
+OUT_OF_ORDER = ["first gateway hangs up", "first gateway is frozen", "first gateway is cut off", "overloaded for a while"]
+OVERLOAD_S, FULL_PATIENCE_S = 2, 30
 LIFE_S, LATE_S, COMMAND_PATIENCE_S, SDK_PATIENCE_S = 25, 2, 10, 1.5
 ERRORS = {"proxy's error": {"code": 504, "message": "upstream timed out"}, "internal error": {"code": -32603, "message": "Internal error"},
           "unavailable": {"code": 2002, "message": "no leader could be reached in time, and nothing was changed", "data": "unavailable"},
@@ -44,13 +52,18 @@ class Relay:
 
     async def serve(self, request):
         case = self.cases[int(request.match_info["case"])]
+        hitch = case["first"] if request.match_info["gateway"] == "0" else None
+        if hitch == "first gateway is frozen":
+            await asyncio.sleep(2 * FULL_PATIENCE_S)
+        if hitch in ("first gateway hangs up", "first gateway is frozen"):
+            return request.transport and request.transport.abort() or web.Response()
         if request.method == "POST":
-            answer = await asyncio.shield(self.answer(case, await request.json()))
+            answer = await asyncio.shield(self.answer(case, await request.json(), hitch))
             return web.json_response(answer) if answer else request.transport and request.transport.abort() or web.Response()
         await (socket := web.WebSocketResponse()).prepare(request)
 
         async def reply(call):
-            answer = await self.answer(case, call)
+            answer = await self.answer(case, call, hitch)
             if not socket.closed:
                 await (socket.send_json(answer) if answer else socket.close())
 
@@ -58,12 +71,16 @@ class Relay:
             self.clients.spawn(reply(json.loads(frame.data)))
         return socket
 
-    async def answer(self, case, call):
+    async def answer(self, case, call, hitch):
+        if hitch == "first gateway is cut off":
+            return {"jsonrpc": "2.0", "id": call["id"], "error": ERRORS["unavailable"]}
         params, fate = call.get("params") or {}, "passed"
         if call["method"].startswith("sb_sendBundle"):
             signed = params[0] if isinstance(params, list) else params.get("bundle") or params["bundles"]
             id = self.enter(signed[0] if isinstance(signed, list) else signed)
             fate = case["later"] if case["ids"] else case["first"]
+            if case["first"] == "overloaded for a while" and time.time() < case.setdefault("overloaded_until", time.time() + OVERLOAD_S):
+                fate = "overloaded"
             case["ids"] = list({*case["ids"], id})
         if fate == "delivered late":
             self.clients.spawn(self.deliver_late(id, LATE_S + (COMMAND_PATIENCE_S if case["caller"] == "command" else SDK_PATIENCE_S)))
@@ -81,7 +98,8 @@ class Relay:
         if id:
             signed = self.clients.signed(id)
             params = {"bundles": [signed]} if call["method"] == "sb_sendBundles" else {"bundle": signed}
-        answer = await self.clients.call(call["method"], **params or {})
+        params = dict(zip(NAMES[call["method"]], params)) if isinstance(params, list) else params
+        answer = await self.clients.call(call["method"], **params)
         answer.update({"bundle": id} if id and answer else {"genuine": True} if answer and call["method"] == "sb_cancel" else {})
         return answer
 
@@ -111,9 +129,17 @@ async def run_command(binary, case, urls):
     return {"conclusion": "in doubt" if IN_DOUBT.search(words) else "no effect", "said": said}
 
 
-async def run_sdk(cases):
+async def run_example(case):
+    example = await asyncio.create_subprocess_exec(EXAMPLES[case["caller"]], ROOT / "examples" / case["caller"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                                                   env=os.environ | {"GATEWAY": case["urls"][0], "KEY": case["key"]})
+    said = (await example.communicate())[0].decode().strip()
+    status = not example.returncode and re.search(r"status'?: (\d+)", said)[1]
+    return {"conclusion": "in doubt" if "would buy twice" in said else {"200": "applied", "100": "saved"}.get(status, "no effect"), "said": said}
+
+
+async def run_sdk(cases, patience_s):
     wallet = await asyncio.create_subprocess_exec("node", Path(__file__).with_name("wallet.mjs"), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    endings = json.loads((await wallet.communicate(json.dumps({"cases": cases, "lifeS": LIFE_S, "patienceS": SDK_PATIENCE_S}).encode()))[0])
+    endings = json.loads((await wallet.communicate(json.dumps({"cases": cases, "lifeS": LIFE_S, "patienceS": patience_s}).encode()))[0])
     for case, ending in zip(cases, endings):
         case |= ending
 
@@ -123,7 +149,9 @@ async def harm(nemesis, clients, options):
     application.router.add_route("*", "/{case}/{gateway}", relay.serve)
     await (runner := web.AppRunner(application, shutdown_timeout=1, logger=logging.Logger("callers that hang up", logging.CRITICAL))).setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
-    for caller, first, later in ((caller, first, later) for caller in CALLERS for first in FIRST for later in LATER):
+    await clients.land([step(TICKETS, "create-event", SELLER, asset="cup-final", amount=1000, price=PRICE, accepts=["payments"])])
+    for caller, first, later in [*itertools.product([*CALLERS, *EXAMPLES], FIRST, LATER), *itertools.product(EXAMPLES, ["passed"], ["passed"]),
+                                 *itertools.product(["command", "sendAndWait"], OUT_OF_ORDER, ["passed"])]:
         payer, payee, number = dice.choice(sorted(RICH)), hexed(dice.randbytes(20)), len(relay.cases)
         relay.cases.append({"caller": caller, "first": first, "later": later, "ids": [], "key": hexed(WALLETS[payer].key.secret),
                             "urls": [f"http://127.0.0.1:{runner.addresses[0][1]}/{number}/{gateway}" for gateway in range(2)],
@@ -131,10 +159,12 @@ async def harm(nemesis, clients, options):
 
     async def by_command(case):
         await asyncio.sleep(dice.uniform(0, 10))
-        case |= await run_command(nemesis.network.binary, case, case["urls"])
+        case |= await (run_example(case) if case["caller"] in EXAMPLES else run_command(nemesis.network.binary, case, case["urls"]))
 
-    await asyncio.gather(run_sdk([case for case in relay.cases if case["caller"] != "command"]),
-                         *(by_command(case) for case in relay.cases if case["caller"] == "command"))
+    of_the_sdk = [case for case in relay.cases if case["caller"] not in ("command", *EXAMPLES)]
+    await asyncio.gather(run_sdk([case for case in of_the_sdk if case["first"] in FIRST], SDK_PATIENCE_S),
+                         run_sdk([case for case in of_the_sdk if case["first"] in OUT_OF_ORDER], FULL_PATIENCE_S),
+                         *(by_command(case) for case in relay.cases if case not in of_the_sdk))
     await asyncio.sleep(LATE_S + 2)
     await runner.cleanup()
     clients.record["cases"] = relay.cases
@@ -157,6 +187,18 @@ def advice_pays_once(history):
     yield from (f"{name(case)} paid twice, having said {case['said']}" for case in history.cases if len(payments(history, case)) > 1)
 
 
+def the_examples_run(history):
+    """As they are, so viem and eth-account sign bundles."""
+    yield from (f"{name(case)} says {case['said']}" for case in history.cases if case["first"] == "passed" and case["conclusion"] != "applied")
+
+
+def clients_find_a_way(history):
+    """Past a gateway that is out of order, and through an overload, at the first call."""
+    for case in history.cases:
+        if case["first"] in OUT_OF_ORDER and (case["conclusion"] != "applied" or case["caller"] == "command" and len(case["said"]) > 1):
+            yield f"{name(case)} says {case['said']}"
+
+
 def notes(history):
     return [f"{conclusion}: {len(cases)} clients, of which {sum(bool(payments(history, case)) for case in cases)} paid"
             for conclusion in sorted({case["conclusion"] for case in history.cases})
@@ -166,7 +208,10 @@ def notes(history):
 def one_that_paid(history): return next(case for case in history.cases if case["conclusion"] == "in doubt" and payments(history, case))
 def not_saved_and_it_lands(history): one_that_paid(history)["conclusion"] = "no effect"
 def pays_again(history): one_that_paid(history)["ids"].append(mutations.a_block(history)["own"][0]["id"])
+def an_example_fails(history): next(case for case in history.cases if case["first"] == "passed")["conclusion"] = "no effect"
+def gives_up(history): history.cases[-1]["conclusion"] = "in doubt"
 
 
-SAFETY, TIMING = [conclusions_are_true, advice_pays_once], []
-LIES = [(conclusions_are_true, not_saved_and_it_lands), (advice_pays_once, pays_again), (promises.once, mutations.once)]
+SAFETY, TIMING = [conclusions_are_true, advice_pays_once, the_examples_run], [clients_find_a_way]
+LIES = [(clients_find_a_way, gives_up), (the_examples_run, an_example_fails),
+        (conclusions_are_true, not_saved_and_it_lands), (advice_pays_once, pays_again), (promises.once, mutations.once)]

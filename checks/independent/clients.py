@@ -269,6 +269,20 @@ class Clients:
                 self.spawn(self.submit(self.make(grants, sure=True)))
             await asyncio.sleep(0.25)
 
+    async def ask_for_receipts(self, faults):
+        """Of bundles that may be in a link just then, and yet be void."""
+        dice = random.Random(len(self.ids))
+        while not faults.done():
+            self.spawn(dice.choice(self.connections).call("sb_getReceipt", id=dice.choice(self.ids[-500:])))
+            await asyncio.sleep(0.05)
+
+    async def watch_revisions(self, faults):
+        """Puts into the record when each gateway, and each group, has learnt of a change."""
+        while not faults.done():
+            for connection in {connection.gateway: connection for connection in self.connections}.values():
+                self.spawn(connection.call("sb_getHealth"))
+            await asyncio.sleep(0.2)
+
     async def insist_on_all(self, queries):
         for start in range(0, len(queries), 100):
             await asyncio.gather(*(self.insist(method, **params) for method, params in queries[start:start + 100]))
@@ -290,6 +304,8 @@ class Clients:
         queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
         self.record["closed"] = time.time()
         await self.insist_on_all(queries)
+        for start in range(0, len(others := [id for id in last if last[id]["status"] != 200][::5]), 100):
+            await asyncio.gather(*(self.call("sb_getReceipt", id=id) for id in others[start:start + 100]))
         unrecorded = []  # What is seen from here on could lie beyond the chains that are fetched.
         for connection in self.connections:
             connection.calls = unrecorded

@@ -6,7 +6,6 @@ import time
 from collections import defaultdict
 
 import mutations
-import outages
 import promises
 import wallets
 from crashes import bad_moment
@@ -147,6 +146,6 @@ def notes(history): return [f"the power cuts undid the writes to {sum(fault.get(
 def runs_on(history): next(fault for fault in history.faults if "noticed" in fault)["noticed"] = False
 
 
-SAFETY, TIMING = [stops_at_a_failed_write, outages.subscribers_hear], []
+SAFETY, TIMING = [stops_at_a_failed_write], []
 LIES = [(stops_at_a_failed_write, runs_on), (promises.saved, mutations.saved), (promises.forward_only, mutations.forward_only),
-        (promises.money_adds_up, mutations.money_adds_up), (outages.subscribers_hear, outages.silent_about_one)]
+        (promises.money_adds_up, mutations.money_adds_up), (promises.subscribers_hear, mutations.subscribers_hear)]

@@ -19,9 +19,12 @@ class Connection:
         while True:
             try:
                 async with session.ws_connect(url, max_msg_size=0) as self.socket:
+                    self.opened = time.time()
                     await asyncio.gather(self.listen(), self.subscribe(followed_ledger))
             except (aiohttp.ClientError, OSError):
                 pass
+            if self.socket:
+                self.record("closed", {}, time.time(), {})
             self.socket = self.outcomes = None
             await asyncio.sleep(0.2)
 
@@ -32,13 +35,12 @@ class Connection:
             await self.call("sb_subscribeBlocks", **self.followed)
 
     async def listen(self):
-        opened = time.time()
         async for frame in self.socket:
             if frame.type != aiohttp.WSMsgType.TEXT:
                 break
             message = json.loads(frame.data)
             if "method" in message:
-                self.record(message["method"], {"subscription": message["params"]["subscription"]}, opened, message["params"])
+                self.record(message["method"], {"subscription": message["params"]["subscription"]}, self.opened, message["params"])
                 if message["method"] == "sb_outcomes" and "error" in message["params"]:
                     self.outcomes, self.renewal = None, asyncio.create_task(self.subscribe(None))
                 if message["method"] == "sb_block" and "result" in message["params"]:
@@ -68,6 +70,6 @@ class Connection:
         return call
 
     def record(self, method, params, start, answer):
-        call = {"method": method, "params": params, "gateway": self.gateway, "start": start, "end": time.time()}
+        call = {"method": method, "params": params, "gateway": self.gateway, "connection": self.opened, "start": start, "end": time.time()}
         self.calls.append(call | {key: answer[key] for key in ("result", "error") if key in answer})
         return self.calls[-1]

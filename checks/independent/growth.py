@@ -37,4 +37,5 @@ async def add_builder_group(network, dice):
         await asyncio.sleep(NOTICE_S)
     except TimeoutError:
         network.troubles.append(f"{name} was not added within {LIMIT_S} s")
-    return {"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "new_home": True, "start": start, "end": time.time()}
+    return {"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "new_home": True, "revision": network.revision(),
+            "start": start, "end": time.time()}

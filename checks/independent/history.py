@@ -69,7 +69,7 @@ class History:
     def __init__(self, record):
         vars(self).update(record)
         self.sends, self.statuses, self.parts = defaultdict(list), defaultdict(list), defaultdict(list)
-        self.known_applied, self.answered = {}, defaultdict(list)
+        self.known_applied, self.answered, self.catch_ups = {}, defaultdict(list), {}
         self.ended = {call["params"]["subscription"] for call in self.calls if call["method"] == "sb_outcomes" and "error" in call}
         for call in self.calls:
             self.note(call)
@@ -127,20 +127,40 @@ class History:
     def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
     def behind_s(self, group, time): return self.clock_error_s(group, time, -1)
 
-    def home(self, id, without=None):
+    def home(self, id, groups=None):
+        """With `groups`, as it was when the network had only so many builder groups."""
         ledger, *others = ledgers_of(self.bundles[id]["bundle"])
-        builders = [group for group in self.network["builders"] if group["fromExpiryS"] <= int(id[:10], 16) and group["name"] != without]
+        builders = [group for group in self.network["builders"][:groups] if group["fromExpiryS"] <= int(id[:10], 16)]
         return builders[int(id[-8:], 16) % len(builders)]["name"] if others else ledger
 
-    def is_changing_home(self, id, start, end):
-        """Whether a builder group was being added whose share moves this id, which may be from one old group to another. None that was saved before may move."""
-        return any(fault.get("new_home") and fault["start"] < end and start < fault["end"] and self.acknowledged(id) >= fault["start"]
-                   and self.home(id, without=fault["group"]) != self.home(id) for fault in self.faults)
+    def caught_up(self, gateway, fault):
+        """When a gateway first said that it and every builder group had the revision which ended this fault. If it never did, nothing is excused."""
+        def has_it(health):
+            pulses = [group.get("pulse") or {"revision": 0} for group in health["groups"] if group["name"] not in self.chains]
+            return min(part["revision"] for part in [health, *pulses]) >= fault["revision"]
 
-    def may_have_missed(self, gateway, groups, start, end):
-        """Whether a gateway may not have known one of these groups, because it was down when that was added."""
-        return any(fault["group"] in groups and fault["start"] < end and (
-            fault.get("new_home") or gateway in fault.get("unaware", []) and start < fault["told"]) for fault in self.faults)
+        if (key := (gateway, fault["revision"])) not in self.catch_ups:
+            self.catch_ups[key] = min((call["end"] for call in self.answered["sb_getHealth"] if call["gateway"] == gateway and has_it(call["result"])), default=0)
+        return self.catch_ups[key]
+
+    def is_changing_home(self, id, gateway, start, end):
+        """Whether the share of a new builder group moves this id, and that gateway or some builder group had yet to learn how that ended.
+
+        A share also moves ids from one old group to another. None that was saved before it may move."""
+        for fault in self.faults:
+            if "revision" in fault and fault["start"] < end and start < self.caught_up(gateway, fault) and self.acknowledged(id) >= fault["start"]:
+                if "withdrawn_share" in fault:
+                    is_moved = self.home(id) not in self.chains and int(id[:10], 16) >= fault["withdrawn_share"]
+                else:
+                    before = [group["name"] for group in self.network["builders"]].index(fault["group"])
+                    is_moved = self.home(id, before) != (home := self.home(id, before + 1)) and (home == fault["group"] or start < fault["end"])
+                if is_moved:
+                    return True
+        return False
+
+    def may_have_missed(self, gateway, ledgers, start, end):
+        """Whether a gateway may not have known one of these ledgers, because it was down when that was added."""
+        return any(fault["group"] in ledgers and fault["start"] < end and gateway in fault.get("unaware", []) and start < fault["told"] for fault in self.faults)
 
     def may_have_expired(self, id, time, lead_s=0):
         return time + lead_s + CLOCK_SLACK_S + self.ahead_s(self.home(id), time) >= self.bundles[id]["bundle"]["expiresAt"]

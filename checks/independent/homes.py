@@ -17,7 +17,8 @@ async def add_group(nemesis, **more):
     name, start = f"builder-{len(nemesis.builders())}", time.time()
     await nemesis.network.change("add-builder-group", name, "--notice-s", str(NOTICE_S), "--replicas", str(nemesis.network.replicas))
     await asyncio.sleep(NOTICE_S)
-    nemesis.faults.append({"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "new_home": True, "start": start, "end": time.time()} | more)
+    nemesis.faults.append({"group": name, "what": "builder group added", "nodes": [], "stops_bundles": True, "new_home": True,
+                           "revision": nemesis.network.revision(), "start": start, "end": time.time()} | more)
 
 
 async def set_lifetime(network, clients, lifetime_s):
@@ -54,7 +55,7 @@ async def harm(nemesis, clients, options):
     await asyncio.sleep(3)
 
 
-def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), clocks.replay(clients, faults)]
+def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults), clocks.replay(clients, faults), clients.watch_revisions(faults)]
 def additions(history): return [fault for fault in history.faults if fault.get("new_home")]
 
 
@@ -76,7 +77,11 @@ def notes(history):
     return [f"{fault['group']} takes what expires {shares.get(fault['group'], 0) - fault['start']:.0f} s or more after it was added" for fault in additions(history)]
 
 
-def the_share_goes_by_the_present_clocks(history): history.network["builders"][-1]["fromExpiryS"] = int(additions(history)[-1]["end"]) + LONG_LIFE_S
+def the_share_goes_by_the_present_clocks(history):
+    """The new group also takes the place that the latest id draws, since a slow run may have saved only a few so late."""
+    groups, fault = history.network["builders"], additions(history)[-1]
+    groups[-1]["fromExpiryS"] = int(fault["end"]) + LONG_LIFE_S
+    groups.insert(int(max(saved_before(history, fault))[-8:], 16) % len(groups), groups.pop())
 
 
 SAFETY, TIMING = [homes_stay], []

@@ -18,7 +18,9 @@ import answers
 import backups
 import changes
 import clocks
+import commands
 import disks
+import divergence
 import fsyncs
 import homes
 import hosts
@@ -26,7 +28,9 @@ import limits
 import outages
 import overrides
 import replacements
+import rush
 import storm
+import strangers
 import wallets
 from clients import BANNED, ISSUER, MONEY, TICKETS, Clients
 from gateways import Connection
@@ -36,8 +40,9 @@ from report import EXAMPLES, report
 from splits import successor
 
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
-                                              overrides, backups, replacements, homes, fsyncs, outages, answers)}
-PORTS = {name: range(10_000 + 1500 * place, 11_300 + 1500 * place) for place, name in enumerate(TRIALS)}
+                                              overrides, backups, replacements, homes, fsyncs, outages, answers,
+                                              strangers, commands, divergence, rush)}
+PORTS = {name: range(10_000 + 1200 * place, 11_000 + 1200 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):

@@ -1,5 +1,6 @@
 """For each check, one small lie in a true record that it must catch. Each is named after its check."""
-from timing import swap_waits
+import promises
+from timing import RICH, swap_waits
 
 
 def a_block(history, ledger="payments-0"):
@@ -46,6 +47,36 @@ def one_block_a_slot(history):
 def unknown_only_if_missed(history):
     end = the_end(history)
     history.calls.append({"method": "sb_sendBundle", "bundle": a_block(history)["own"][0]["id"], "gateway": "", "start": end, "end": end, "error": {"code": 1004}})
+
+
+def a_new_home_stays_unknown(history):
+    """Although every node has learnt of the new builder group, and within the notice after it was added."""
+    fault = next(fault for fault in history.faults if fault.get("new_home"))
+    id, gateway = next(id for id in history.bundles if history.home(id) == fault["group"]), history.calls[0]["gateway"]
+    time = history.caught_up(gateway, fault) + 0.001
+    history.calls.append({"method": "sb_getStatus", "params": {"id": id}, "gateway": gateway, "start": time, "end": time, "error": {"code": 2007}})
+
+
+def a_home_is_unknown_in_an_array(history): history.answered["sb_getStatuses"][-1]["result"][0] = {"error": {"code": 2007}}
+def no_receipt_without_success(history): history.answered["sb_getReceipt"][-1]["params"]["id"] = a_report(history, status=400)["id"]
+
+
+def subscribers_hear(history):
+    id = promises.watched(history)[0][1]
+    for call in history.answered["sb_outcomes"]:
+        call["result"] = [report for report in call["result"] if report["id"] != id]
+
+
+def a_covered_single_is_held(history):
+    """A rich payer's transfer fails as `held`, while a part that names that payer is open."""
+    def is_beside_an_open_part(part):
+        payer, times = part["bundle"]["steps"][0]["from"], (history.first_sent(part["id"]), history.finals(part["id"])[0].end)
+        return payer in RICH and any(payer == step["from"] for step in promises.open_steps(history, "payments-0", *times))
+
+    block, part = next((block, part) for block in history.chains["payments-0"][::-1] for part in block["own"] if is_beside_an_open_part(part))
+    block["own"].remove(part)
+    for seen in history.finals(part["id"]):
+        seen.value.update(status=400, reason="held")
 
 
 def forward_only(history):

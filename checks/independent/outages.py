@@ -1,9 +1,7 @@
 """The trial of builder outages: every builder is killed, frozen or cut off for 20 s, with a link open, while the load goes on."""
 import asyncio
-import math
 import random
 import time
-from collections import defaultdict
 
 import mutations
 import promises
@@ -60,23 +58,7 @@ def final_soon_after_its_expiry(history):
             yield f"{id} of {history.home(id)} was pending {max(late) - expiry:.0f} s after its expiry"
 
 
-def watched(history):
-    """Each subscription and id that a gateway has agreed to tell of."""
-    return [((call["gateway"], call["params"]["notify"]), call["bundle"]) for call in history.answered["sb_sendBundles"]
-            if call["params"].get("notify") is not None and "result" in call["result"][0] and call["end"] < history.closed]
-
-
-def subscribers_hear(history):
-    """An outcome subscription tells each watched id's outcome, or ends."""
-    told = defaultdict(set)
-    for call in history.answered["sb_outcomes"]:
-        told[call["gateway"], call["params"]["subscription"]].update(report["id"] for report in call["result"] if "status" in report)
-    for subscription, id in watched(history):
-        if id not in told[subscription] and subscription[1] not in history.ended and min((seen.end for seen in history.finals(id)), default=math.inf) < history.closed:
-            yield f"{subscription} never told of {id}"
-
-
-def notes(history): return [f"{len(watched(history))} ids were watched on subscriptions"]
+def notes(history): return [f"{len(promises.watched(history))} ids were watched on subscriptions"]
 
 
 def a_single_is_refused(history):
@@ -89,12 +71,6 @@ def pending_for_long(history):
     mutations.hear(history, int(id[:10], 16) + 1000, "sb_getStatus", {}, {"id": id, "status": 100})
 
 
-def silent_about_one(history):
-    id = next(id for subscription, id in watched(history) if subscription[1] not in history.ended)
-    for call in history.answered["sb_outcomes"]:
-        call["result"] = [report for report in call["result"] if report["id"] != id]
-
-
-SAFETY, TIMING = [subscribers_hear, simulations.simulations_are_true], [nothing_healthy_is_refused, final_soon_after_its_expiry]
-LIES = [(subscribers_hear, silent_about_one), (nothing_healthy_is_refused, a_single_is_refused), (final_soon_after_its_expiry, pending_for_long),
+SAFETY, TIMING = [simulations.simulations_are_true], [nothing_healthy_is_refused, final_soon_after_its_expiry]
+LIES = [(promises.subscribers_hear, mutations.subscribers_hear), (nothing_healthy_is_refused, a_single_is_refused), (final_soon_after_its_expiry, pending_for_long),
         (simulations.simulations_are_true, simulations.a_failure_is_hidden), (promises.never_half, mutations.never_half), (promises.no_reader_sees_half, mutations.no_reader_sees_half)]

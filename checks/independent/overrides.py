@@ -206,6 +206,7 @@ def forget_what_has_no_copy(record):
                 del call["result"]
             elif call["method"] == "sb_outcomes" and any(map(is_lost, answers)):
                 call["result"] = [report for report in answers if not is_lost(report)]
+                call.setdefault("forgotten", []).extend(filter(is_lost, answers))
             else:
                 continue
             record["forgotten"] += 1

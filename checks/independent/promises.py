@@ -8,6 +8,7 @@ from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_
                   root_by_proof)
 
 STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
+CANNOT_TELL_S = 2  # For so long a gateway tries to tell an id before it says to a subscriber that it cannot.
 
 
 def saved(history):
@@ -153,14 +154,28 @@ def one_home(history):
     yield from (f"{group} linked nothing" for group in idle)
 
 
+def open_steps(history, ledger, start, end):
+    """The steps of all parts that may have been open on a ledger between two times."""
+    first, last = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
+    return [step for block in history.chains[ledger] for section in block["linked"]
+            if history.began(block["seal"]["header"]) <= last and history.true_time(ledger, section["settledAtMs"] / 1000) >= first
+            for id in accepted_ids(section) for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
+
+
+def is_covered(history, own, rivals, start, end):
+    """Whether this is one transfer of money whose payer had enough throughout, even with every open debit of it taken and no open credit given."""
+    step, *more = own
+    if more or step["action"] != "transfer" or not step["ledger"].startswith("payments"):
+        return False
+    in_doubt = sum(rival["amount"] for rival in rivals if step["from"] in (rival["from"], rival["to"]))
+    balances = history.replays[step["ledger"]].outcomes(lambda read: read(("balance", step["from"])) or 0, start, end)
+    return all(balance - in_doubt >= step["amount"] for balance in balances)
+
+
 def was_held(history, bundle, start, end):
     """Whether a part was open on this single's ledger meanwhile that shares an account, an asset, a grant or the last room with it."""
     ledger, *others = ledgers_of(bundle)
-    first, last = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
-    own, rivals = bundle["steps"], [
-        step for block in history.chains[ledger] for section in block["linked"]
-        if history.began(block["seal"]["header"]) <= last and history.true_time(ledger, section["settledAtMs"] / 1000) >= first
-        for id in accepted_ids(section) for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
+    own, rivals = bundle["steps"], open_steps(history, ledger, start, end)
 
     def names(steps): return {step["asset"] or step[side] for step in steps for side in ("from", "to")}
     def sets_cap(steps): return any(step["action"] == "set-cap" for step in steps)
@@ -173,8 +188,8 @@ def was_held(history, bundle, start, end):
         more = growth(run_steps(bundle, ledger, read, history.issuer)[0], read)
         return more > 0 and (sets_cap(rivals) or read(SIZE) + more + STEP_GROWTH * len(rivals) > read(CAP))
 
-    return not others and rivals and (names(own) & names(rivals) or changes_grant(own, rivals) or changes_grant(rivals, own)
-                                      or sets_cap(own) or any(history.replays[ledger].outcomes(may_lack_room, start, end)))
+    return not others and rivals and (names(own) & names(rivals) and not is_covered(history, own, rivals, start, end) or changes_grant(own, rivals)
+                                      or changes_grant(rivals, own) or sets_cap(own) or any(history.replays[ledger].outcomes(may_lack_room, start, end)))
 
 
 def honest_failure(history):
@@ -263,19 +278,64 @@ def only_what_was_signed(history):
                     yield f"{part['id']} landed after its expiry"
 
 
+def homes_called_unknown(history):
+    """Each id that got 2007 from a read or a cancellation, in an array or on a subscription too, with the gateway and the times.
+
+    An override leaves ids in doubt, which only a call for one id can say."""
+    def is_unknown(answer): return isinstance(answer.get("error"), dict) and answer["error"].get("code") == 2007
+
+    for call in (call for call in history.calls if "bundle" not in call):
+        start, items = call["start"], []
+        if is_unknown(call):
+            yield call["params"].get("id") or call["params"].get("cancellation", {}).get("id"), call["gateway"], start, call["end"]
+        elif call["method"] == "sb_getStatuses":
+            items = zip(call["params"]["ids"], call.get("result", []))
+        elif call["method"] == "sb_outcomes":
+            start, items = call["end"] - CANNOT_TELL_S, [(item["id"], item) for item in call.get("result", [])]
+        for id in (id for id, item in items if is_unknown(item)):
+            if not any("refusals" in fault and fault["group"] == history.home(id) and fault["start"] < call["end"] and start < fault["end"] for fault in history.faults):
+                yield id, call["gateway"], start, call["end"]
+
+
 def unknown_only_if_missed(history):
-    """Only a gateway that has missed a new group calls a real ledger or home unknown. No group does, whoever leads it."""
+    """Only a gateway that has missed a new ledger calls a real one unknown. No group does, whoever leads it. A home is also unknown while it changes."""
+    unknown = list(homes_called_unknown(history))
     for id, sends in history.sends.items():
         for send in sends if not history.bundles[id]["refusal"] else []:
-            groups = ledgers_of(history.bundles[id]["bundle"]) if send.code == 1004 else [history.home(id)]
-            if send.code in (1004, 2007) and not history.may_have_missed(send.gateway, groups, send.start, send.end):
+            unknown += [(id, send.gateway, send.start, send.end)] * (send.code == 2007)
+            if send.code == 1004 and not history.may_have_missed(send.gateway, ledgers_of(history.bundles[id]["bundle"]), send.start, send.end):
                 yield f"{id} got {send}"
-    for call in history.calls:
-        if isinstance(call.get("error"), dict) and call["error"].get("code") == 2007 and "bundle" not in call:
-            id = call["params"].get("id") or call["params"].get("cancellation", {}).get("id")
-            times = call["start"], call["end"]
-            if not id or not (history.may_have_missed(call["gateway"], [history.home(id)], *times) or history.is_changing_home(id, *times)):
-                yield f"{call}"
+    for id, gateway, start, end in unknown:
+        if not id or not (history.may_have_missed(gateway, [history.home(id)], start, end) or history.is_changing_home(id, gateway, start, end)):
+            yield f"{gateway} did not know the home of {id}, from {start:.2f} to {end:.2f}"
+
+
+def no_receipt_without_success(history):
+    for call in history.answered["sb_getReceipt"]:
+        if (last := history.last.get(call["params"]["id"], {})).get("status") != 200:
+            yield f"{call['params']['id']} had a receipt at {call['end']:.2f}, and ends as {last}"
+
+
+def subscription(call, number): return call["gateway"], call["connection"], number
+
+
+def watched(history):
+    """Each subscription that did not end, with each id that it has agreed to tell of."""
+    ended = {subscription(call, call["params"]["subscription"]) for call in history.calls if call["method"] == "sb_outcomes" and "error" in call}
+    closed = {subscription(call, None) for call in history.calls if call["method"] == "closed"}
+    return [(agreed, call["bundle"]) for call in history.answered["sb_sendBundles"]
+            if call.get("params", {}).get("notify") is not None and "result" in call["result"][0] and call["end"] < history.closed
+            and (agreed := subscription(call, call["params"]["notify"])) not in ended and subscription(call, None) not in closed]
+
+
+def subscribers_hear(history):
+    """An outcome subscription tells each watched id's outcome, or ends."""
+    told = defaultdict(set)
+    for call in history.answered["sb_outcomes"]:
+        told[subscription(call, call["params"]["subscription"])].update(report["id"] for report in call["result"] + call.get("forgotten", []) if "status" in report)
+    for agreed, id in watched(history):
+        if id not in told[agreed] and min((seen.end for seen in history.finals(id)), default=math.inf) < history.closed:
+            yield f"{agreed} never told of {id}"
 
 
 def receipts(history):
@@ -408,4 +468,5 @@ def recovers(history):
 
 SAFETY = [saved, never_means_never, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
           unknown_only_if_missed, honest_failure, in_real_time_order, no_reader_sees_half, linearizable_reads, only_what_was_signed, receipts,
-          certificates, proofs_are_served, nothing_pruned, blocks_without_gaps, minority_is_silent, overload_saves_nothing, steady_time, recovers]
+          no_receipt_without_success, subscribers_hear, certificates, proofs_are_served, nothing_pruned, blocks_without_gaps, minority_is_silent,
+          overload_saves_nothing, steady_time, recovers]
