@@ -12,7 +12,7 @@ use super::Report;
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ApiError {
-    #[error("{0}")]
+    #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(
         "it may or may not have been saved: send the same signed bundle again, and do not sign a new one"
