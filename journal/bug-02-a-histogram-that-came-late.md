@@ -2,7 +2,7 @@
 
 **How it showed.** `every_alert_watches_metrics…` failed 5 runs of 6 on quiet cores: "gave up waiting until a node serves superbuilder_long_turn_ms".
 
-**The cause.** That histogram existed only once some turn had taken 10 ms. So the alert that watches it had no series on a healthy node, and the test waited for a slow turn.
+**The cause.** That histogram existed only once some turn had taken 10 ms. So a healthy node had no such series, and the test, which looks for every documented metric, waited for a slow turn.
 
 **The fix.** A node serves it from the start, empty.
 

@@ -18,6 +18,8 @@ at once if the gateway hears no leader, and after 10 s if it cannot read the nex
 
 **How it showed.** A gateway that had missed a ledger answered reads with -32602 and sends with 1004, and both clients gave up without asking the good gateway in their list.
 
+**Cause.** They took both codes for final.
+
 **Fix.** On those two codes each other gateway gets a turn. A gateway cannot always know that it is behind, so the cure is in the clients. An earlier attempt had
 a gateway that knew it answer 2007 instead, which broke the simulator's seeds.
 

@@ -17,6 +17,8 @@ After that the refusal is still a breach.
 
 **Tests.** `crates/sim/tests/seeds.rs`.
 
+**Cost.** None to the nodes.
+
 **What is left.** No disk is harmed while its group's members change. The operator lists a new replica at once, where the command first lets it catch up. The four seeds of the staircase
 draw other steps than those with which they failed.
 

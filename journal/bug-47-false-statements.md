@@ -19,6 +19,9 @@
 
 The false statements about disks, homes, expiry and admission in `protocol.md`, `operations.md` and `security.md` belong to bugs 5 to 7, 21, 37, 38, 40 and 41. `protocol.md` now says, beside the promises, that the code still falls short of some.
 
+A later check followed the README, the SDK's page and the runbooks of `operations.md` on real processes. It found [one piece of harmful advice](bug-new-advice-chose-a-history.md),
+a wrong exit status for `replace-host`, and no word on how to stop one replica, which several runbooks ask for. `scenarios.md` said that the attack `conflicting_programmes` lands bundles.
+
 **Test.** None. No check compares a figure in a document with a run, so they can go stale again.
 
 **Cost.** None.
