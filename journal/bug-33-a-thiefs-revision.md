@@ -5,16 +5,22 @@ led, its group committed that file, and went on saying so after the machine was 
 
 **Cause.** The commands believed any node that named a later revision, in order to notice an operator's folder from a backup.
 
-**Fix.** Each saved file has a `seal`: a hash of its digest, keyed with the authority's key. Only a sealed revision shows that a folder is out of date. A node whose own file is
-unsealed and ahead counts as silent. If a majority of a group has committed an unsealed one, the operator's revision leaps over it, by 2^24 at most. No command waits for a group beyond that.
+**Fix.** Each saved file has a `seal`: an Ed25519 signature of its number and digest, by a key that follows from the authority's. Only a sealed revision shows that a folder is out of date,
+and a node that claims a later one without a seal counts as silent. Each replica checks the seal when it applies a revision from its log, and ignores a forged one. It checks against the key in
+the file that it was started with, which never changes, so all honest replicas decide alike. A node refuses a file of its own whose seal does not fit, since as leader it could never commit that.
 
-**Tests.** `operations`: `a_thief_cannot_keep_its_node…`, `a_stolen_gateway_cannot_keep…`, `a_group_that_has_committed_a_thiefs_file…`, `one_ledgers_stolen_host_does_not_end…`.
+**Tests.** `operations`: `a_stolen_leader_does_not_end_the_changes_of_its_own_group`, `a_thief_cannot_keep_its_node…`, `a_stolen_gateway_cannot_keep…`, `a_group_that_has_a_thiefs_file…`,
+`one_ledgers_stolen_host_does_not_end…` and `an_edit_that_is_copied_to_the_hosts_by_hand…`. The thief in them seals its file with a key of its own, so that its nodes run on it and propose it.
+`sb-node`: `only_what_the_operator_has_sealed_passes_the_check`.
 
-**Cost.** One more field in the network file and in a node's status. `restart` and `reload` now need `authority.key`, as the changes always did.
+**Cost.** One more table in the network file and in a node's status, and one signature check for each revision. A node no longer starts on a file that was edited on its host, other than in its addresses and ports.
 
-**What failed.** Ignoring only the nodes that are about to be revoked: their peers repeat the number.
+**What failed.**
+- Ignoring only the nodes that are about to be revoked: their peers repeat the number.
+- A seal that was a keyed hash, which only the operator could check. The operator's revision leapt over a forged one, by 2^24 at most. A stolen leader could still end the changes of its own group,
+  by a revision that was further ahead or that contradicted the operator's file.
 
-**What is left.** Nodes do not check the seal. So a stolen *leader* can still end the changes of its own group, by a revision that is too far ahead or that contradicts the operator's file.
-`a_stolen_leader_does_not_end_the_changes_of_its_own_group` is expected to fail. The cure is a signature that each replica checks before it applies a file from its log. That was not tried.
+**What is left.** The replicas of a group [trust each other](../docs/security.md) in all else. A thief with a program of its own can still stop its group. A replica that fetches the thief's checkpoint
+takes the revision in it on trust, with the rest of that state.
 
-**An independent attempt to break it** checked that the seal covers the number too, so that a thief cannot put a true seal on a higher one.
+**An independent attempt to break it** was made on the keyed hash. It checked that the seal covers the number too, so that a thief cannot put a true seal on a higher one.

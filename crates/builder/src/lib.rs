@@ -30,7 +30,7 @@ use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
-use sb_service::{Configuration, Server};
+use sb_service::{Configuration, SealCheck, Server};
 
 /// One replica of a builder group.
 pub type Builder = Server<BuilderLeader>;
@@ -41,6 +41,8 @@ pub struct BuilderConfig {
     pub replica: ReplicaConfig,
     /// The node's own copy of the network file.
     pub file: Configuration,
+    /// Which revisions in its log are the operator's.
+    pub seal_check: SealCheck,
     /// The group's key.
     pub key: GroupKey,
     /// The rules of every kind of ledger.
@@ -49,7 +51,7 @@ pub struct BuilderConfig {
 
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
-    let BuilderConfig { replica, file, key, rulebook } = config;
+    let BuilderConfig { replica, file, seal_check, key, rulebook } = config;
     let setup = QueueSetup { network: file.network.name, group: replica.id.group, key };
-    Server::new(host, disk, (replica, file), (setup, rulebook))
+    Server::new(host, disk, (replica, file, seal_check), (setup, rulebook))
 }

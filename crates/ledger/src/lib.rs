@@ -29,7 +29,7 @@ use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
-use sb_service::{Configuration, Server};
+use sb_service::{Configuration, SealCheck, Server};
 
 /// One replica of a ledger.
 pub type Ledger = Server<LedgerLeader>;
@@ -43,6 +43,8 @@ pub struct LedgerConfig {
     pub replica: ReplicaConfig,
     /// The node's own copy of the network file.
     pub file: Configuration,
+    /// Which revisions in its log are the operator's.
+    pub seal_check: SealCheck,
     /// The ledger's key.
     pub key: GroupKey,
     /// Must have the rules of this ledger's kind.
@@ -55,10 +57,10 @@ pub struct LedgerConfig {
 
 /// Starts a ledger's replica on `disk`.
 pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Ledger, Fatal> {
-    let LedgerConfig { replica, file, key, rulebook, policy, genesis } = config;
+    let LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis } = config;
     let (ledger, network) = (replica.id.group, &file.network);
     let rules = rulebook.of(network, ledger).cloned();
     let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
     let setup = ChainSetup { network: network.name, ledger, slot_ms: network.slot_ms, key, rules, genesis };
-    Server::new(host, disk, (replica, file), (setup, LedgerSettings { rulebook, policy }))
+    Server::new(host, disk, (replica, file, seal_check), (setup, LedgerSettings { rulebook, policy }))
 }

@@ -5,22 +5,22 @@ use std::{rc::Rc, sync::Arc};
 use sb_host::MemoryDisk;
 use sb_protocol::{BundleId, Status, wire};
 use sb_replica::Machine;
-use sb_service::{Command, Core, GroupMachine};
+use sb_service::{Command, Core, GroupMachine, SealCheck};
 use sb_store::{Store, StoreConfig};
 
 /// A machine cannot be copied, so each successor is made as a new replica would be: from the log.
 pub(crate) struct Log<C: Core> {
-    setup: Rc<C::Setup>,
+    setup: Rc<(C::Setup, SealCheck)>,
     entries: Vec<Rc<[u8]>>,
     machine: GroupMachine<C>,
 }
 
 impl<C: Core> Log<C> {
     pub(crate) fn new(setup: C::Setup) -> Self {
-        Self::replay(Rc::new(setup), Vec::new())
+        Self::replay(Rc::new((setup, SealCheck::accept_all())), Vec::new())
     }
 
-    fn replay(setup: Rc<C::Setup>, entries: Vec<Rc<[u8]>>) -> Self {
+    fn replay(setup: Rc<(C::Setup, SealCheck)>, entries: Vec<Rc<[u8]>>) -> Self {
         let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).expect("a sound disk");
         let mut machine = GroupMachine::genesis(&*setup, &mut store).expect("a sound disk");
         entries.iter().for_each(|entry| drop(machine.apply(&mut store, entry)));

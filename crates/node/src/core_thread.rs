@@ -169,6 +169,7 @@ impl<P: Hosted> Core<P> {
     /// Changes both, or neither.
     pub(crate) fn reload(&mut self, file: NetworkFile, table: toml::Table) -> Result<(), String> {
         self.file.allows(&file)?;
+        file.check_seal()?;
         let policy = PolicySource { table, ..self.policy.clone() };
         self.process.set_policy(policy.make()?);
         self.policy = policy;
@@ -186,6 +187,7 @@ impl<P: Hosted> Core<P> {
     pub(crate) fn propose(&mut self, file: &NetworkFile) -> Result<(), String> {
         self.process.newest().ok_or("this node is not a replica")?;
         self.file.allows(file)?;
+        file.check_seal()?;
         self.process.configure(file.configuration_for(self.id.group));
         Ok(())
     }

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use sb_protocol::{BuilderInfo, Genesis, Hash, Hasher, LedgerInfo, Name, Network, NodeId, wire};
-use sb_service::{Configuration, Hearsay};
+use sb_protocol::{
+    BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network, NodeId,
+    PublicKey, wire,
+};
+use sb_service::{Configuration, Hearsay, SealCheck};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -20,9 +23,9 @@ const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
 pub struct NetworkFile {
     /// The hash of the ledgers' opening state, so that no replica can start from another.
     pub genesis: Hash,
-    /// Shows the operator that its own commands saved this revision. Nodes only pass it on.
+    /// Shows that an operator's command saved this revision. No node runs on a file that it does not fit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seal: Option<Hash>,
+    pub seal: Option<Seal>,
     /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
     /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -57,7 +60,28 @@ pub struct Revision {
     /// Covers all of it but the addresses. Those of new replicas count, since they say which machine has a number.
     pub digest: Hash,
     /// The file's `seal`, which the digest does not cover.
-    pub seal: Option<Hash>,
+    pub seal: Option<Seal>,
+}
+
+impl Revision {
+    /// Whether its seal was made with `key`, for this number and digest.
+    fn is_sealed_by(&self, key: PublicKey) -> bool {
+        self.seal.is_some_and(|seal| seal.key == key && key.signed(&self.sealed_digest(), &seal.signature))
+    }
+
+    fn sealed_digest(&self) -> Hash {
+        Hasher::new("network-file-seal").bytes(&wire::encode(&(self.number, self.digest))).finish()
+    }
+}
+
+/// The operator's signature of one [`Revision`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    /// The same in every revision. A node believes the one in the file that it was started with.
+    pub key: PublicKey,
+    /// Covers the revision's number and digest.
+    pub signature: GroupSignature,
 }
 
 /// Where one node listens.
@@ -120,10 +144,47 @@ impl NetworkFile {
     }
 
     /// Saves it over the file at `path`, unless that is of a later revision or of another network.
+    /// One that was edited by hand counts for nothing, whatever its revision.
     pub(crate) fn supersede(&self, path: &Path) -> Result<(), SetupError> {
         let saved = Self::load(path)?;
-        saved.allows(self).in_file(path)?;
+        if saved.check_seal().is_ok() {
+            saved.allows(self).in_file(path)?;
+        }
         if saved == *self { Ok(()) } else { self.save(path) }
+    }
+
+    /// Signs it as it is now, unless it has been sealed with another key before.
+    pub(crate) fn seal_with(&mut self, key: &GroupKey) -> Result<(), &'static str> {
+        if self.sealing_key().is_some_and(|earlier| earlier != key.public()) {
+            return Err("this is not the key that has sealed the network file so far");
+        }
+        self.seal = Some(Seal { key: key.public(), signature: key.sign(&self.revision().sealed_digest()) });
+        Ok(())
+    }
+
+    /// Whether the operator of this network has saved `revision`, in any copy of its folder.
+    pub fn has_sealed(&self, revision: Revision) -> bool {
+        self.sealing_key().is_some_and(|key| revision.is_sealed_by(key))
+    }
+
+    /// A leader could never commit a file that fails this, and would not serve until it had.
+    pub(crate) fn check_seal(&self) -> Result<(), &'static str> {
+        let problem = "`seal` does not fit: on a host, only the addresses and ports may be edited. Copy the \
+            file from the operator's `hosts` folder again";
+        self.has_sealed(self.revision()).then_some(()).ok_or(problem)
+    }
+
+    /// Accepts what [`Self::configuration_for`] gives for `group` from a file of this network's operator.
+    pub(crate) fn seal_check_for(&self, group: Name) -> SealCheck {
+        let key = self.sealing_key().expect("a node's file has a seal");
+        SealCheck(Arc::new(move |logged| {
+            let Ok(file) = serde_json::from_slice::<Self>(&logged.file) else { return false };
+            file.revision().is_sealed_by(key) && file.configuration_for(group) == *logged
+        }))
+    }
+
+    fn sealing_key(&self) -> Option<PublicKey> {
+        self.seal.map(|seal| seal.key)
     }
 
     /// The replicas of every ledger and builder group, then the gateways.
@@ -164,7 +225,7 @@ impl NetworkFile {
 
     /// The file that a group's log has kept.
     pub(crate) fn of(configuration: &Configuration) -> Self {
-        serde_json::from_slice(&configuration.file).expect("a replica of this group encoded it")
+        serde_json::from_slice(&configuration.file).expect("this node encoded it, or has checked its seal")
     }
 
     /// Adds the addresses of the newcomers. The peer's file may hold anything, so nothing else is taken from it.
@@ -177,7 +238,9 @@ impl NetworkFile {
 
     /// Names this very file.
     pub fn revision(&self) -> Revision {
-        let mut meaning = wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement));
+        let let_in: Vec<&NodeId> = self.nodes.keys().collect();
+        let mut meaning =
+            wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement, let_in));
         for endpoint in self.starting.iter().filter_map(|id| self.nodes.get(id)) {
             meaning.extend(wire::encode(&endpoint.address));
         }
@@ -278,6 +341,8 @@ impl NetworkFile {
         let (ledgers, builders) = (self.founded_ledgers().len(), self.confirmed_builders().len());
         if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
             Err("`genesis`, `network.name` and `network.slotMs` never change".into())
+        } else if self.sealing_key() != next.sealing_key() {
+            Err("`seal.key` never changes".into())
         } else if new.revision <= old.revision && next != self {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
@@ -310,5 +375,43 @@ mod tests {
         routed_by.let_in(&Hearsay { newcomers: ["payments-0/9".parse().unwrap()].into(), file: "{".into() });
 
         assert_eq!(routed_by, own);
+    }
+
+    #[test]
+    fn only_what_the_operator_has_sealed_passes_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let [operator, thief] = ["operator", "thief"]
+            .map(|name| OperatorFolder::create(&directory.path().join(name), Shape::default().name).unwrap());
+        let mut own = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let (group, address) = (own.network.ledgers[0].name, "10.0.0.1".to_owned());
+        let endpoint = Endpoint { address, peer_port: 1, admin_port: 2, monitor_port: 3, rpc_port: None };
+        own.nodes.insert(NodeId { group, number: 0 }, endpoint.clone());
+        operator.seal(&mut own).unwrap();
+        let SealCheck(passes) = own.seal_check_for(group);
+        let changed = |change: &dyn Fn(&mut NetworkFile)| {
+            let mut file = own.clone();
+            change(&mut file);
+            file.configuration_for(group)
+        };
+        let (genuine, raised) = (own.configuration_for(group), changed(&|file| file.network.revision += 1));
+
+        assert!(passes(&genuine));
+        assert!(passes(&changed(&|file| file.nodes.values_mut().for_each(|it| it.peer_port = 9))));
+        for forged in [
+            raised.clone(),
+            changed(&|file| file.network.retention_s = Some(1)),
+            changed(&|file| drop(file.nodes.insert(NodeId { group, number: 7 }, endpoint.clone()))),
+            changed(&|file| file.seal = None),
+            changed(&|file| {
+                file.seal = None;
+                thief.seal(file).unwrap();
+            }),
+            Configuration { network: raised.network, ..genuine.clone() },
+            Configuration { has_announcement: true, ..genuine.clone() },
+            Configuration { file: "{".into(), ..genuine.clone() },
+        ] {
+            assert!(!passes(&forged), "{forged:?}");
+        }
+        assert!(thief.seal(&mut own).is_err(), "the folder of another network has sealed it");
     }
 }

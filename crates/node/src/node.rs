@@ -13,6 +13,7 @@ use sb_service::Configuration;
 
 use crate::admin::AdminServer;
 use crate::core_thread::Core;
+use crate::files::InFile;
 use crate::host::RealHost;
 use crate::listener::bind;
 use crate::policy::{PolicySource, standard_policy};
@@ -52,6 +53,7 @@ impl Node {
     pub fn open(config_file: &Path) -> Result<Self, SetupError> {
         let config = NodeConfig::load(config_file)?;
         let file = NetworkFile::load(&config.network)?;
+        file.check_seal().in_file(&config.network)?;
         if !file.nodes.contains_key(&config.id) {
             return Err(SetupError::new(
                 config_file,

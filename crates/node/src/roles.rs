@@ -54,6 +54,7 @@ impl Node {
         let config = LedgerConfig {
             replica: self.replica_config()?,
             file: self.configuration(),
+            seal_check: self.file.seal_check_for(self.config.id.group),
             key: self.group_key(key)?,
             rulebook,
             policy: self.policy.make().map_err(|problem| SetupError::new(&self.config_file, problem))?,
@@ -64,7 +65,8 @@ impl Node {
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (replica, key) = (self.replica_config()?, self.group_key(key)?);
-        let config = BuilderConfig { replica, file: self.configuration(), key, rulebook };
+        let seal_check = self.file.seal_check_for(self.config.id.group);
+        let config = BuilderConfig { replica, file: self.configuration(), seal_check, key, rulebook };
         self.run(|host, _| Ok(sb_builder::start(config, self.disk()?, host)?))
     }
 

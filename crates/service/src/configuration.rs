@@ -34,6 +34,18 @@ impl Configuration {
     }
 }
 
+/// Tells the operator's revisions from those that a stolen leader has made up. Its answer must depend on
+/// the revision alone, and be the same on every replica of a group.
+#[derive(Clone)]
+pub struct SealCheck(pub Arc<dyn Fn(&Configuration) -> bool + Send + Sync>);
+
+impl SealCheck {
+    /// For a host whose revisions have no seals, such as a simulated one.
+    pub fn accept_all() -> Self {
+        Self(Arc::new(|_| true))
+    }
+}
+
 impl From<Arc<Network>> for Configuration {
     /// For a host that needs no addresses.
     fn from(network: Arc<Network>) -> Self {

@@ -1,7 +1,7 @@
 //! What a replica that has no leader takes from a peer's word about a later revision.
 //!
 //! Its leader may be a replica that it has not heard of, and so does not let in. But the peer may be a
-//! machine that is revoked, and network files are not signed. So its word only ever adds replicas to let in.
+//! machine that is revoked, and no seal covers the addresses in a file. So its word only ever adds replicas to let in.
 
 use std::collections::BTreeSet;
 

@@ -7,7 +7,7 @@ use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{Bundle, Genesis, Name, NodeId, Payment, Salt, Status, Step, action::kind, wire};
 use sb_replica::{ReplicaConfig, Standing};
-use sb_service::{Message, Request, Response, Testimony};
+use sb_service::{Message, Request, Response, SealCheck, Testimony};
 
 use crate::cast::*;
 
@@ -78,6 +78,7 @@ fn start(number: u16, odd: u16) -> (Ledger, Machine) {
     let config = LedgerConfig {
         replica: ReplicaConfig::tiny(replica(number), vec![0, 1, 2], NETWORK),
         file: Arc::new(network).into(),
+        seal_check: SealCheck::accept_all(),
         key: key_of(CASH),
         rulebook: if number == odd { standard.with(kind::PAYMENTS, Lenient) } else { standard },
         policy: Box::new(StandardPolicy::default()),

@@ -81,6 +81,7 @@ impl<P: Hosted> AdminServer<P> {
         let config_file = self.config_file.lock().await;
         if let Some(file) = &published {
             self.remote.with_core(|core| core.file.clone()).await.allows(file)?;
+            file.check_seal()?;
         }
         let path = config_file.clone();
         let read = tokio::task::spawn_blocking(move || {

@@ -115,6 +115,7 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
             Endpoint { address, peer_port: draw(), admin_port: draw(), monitor_port: draw(), rpc_port },
         );
     }
+    operator.seal(&mut file).unwrap();
     (operator, file)
 }
 

@@ -9,7 +9,7 @@ use sb_host::{Fatal, Host, MemoryDisk, Process};
 use sb_ledger::{Ledger, LedgerConfig};
 use sb_protocol::{Network, NodeId, wire};
 use sb_replica::{Operation, OperationError, ReplicaConfig};
-use sb_service::{Configuration, Core, ServerStatus};
+use sb_service::{Configuration, Core, SealCheck, ServerStatus};
 
 use crate::plan::{Plan, group_key};
 
@@ -38,13 +38,14 @@ impl Role {
             return Ok(Self::Gateway(Gateway::new(config, host).into()));
         }
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
+        let seal_check = SealCheck::accept_all();
         if file.network.builder(id.group).is_some() {
-            let config = BuilderConfig { replica, file, key, rulebook };
+            let config = BuilderConfig { replica, file, seal_check, key, rulebook };
             return Ok(Self::Builder(sb_builder::start(config, disk, host)?.into()));
         }
         let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
         let genesis = Box::new(move || Ok((*genesis).clone()));
-        let config = LedgerConfig { replica, file, key, rulebook, policy, genesis };
+        let config = LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis };
         Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
     }
 
