@@ -7,25 +7,28 @@ the revoked replica, with every disk intact. Commands that ran at once, or a typ
 
 **Fix.** The log decides first. A replica that is being replaced is noted as `leaving` in `deployment.toml`, and *stays in the network file* until a majority
 of the remaining voters know of its removal. So every saved file is safe to give to any node. Gateways are revoked at once.
+A replica that is not removed within 3 s and two slots may lead, and be a thief's or out of reach. If its peers could elect alone, the command tells them to ignore it, and any other that is leaving
+(`Operation::Ignore`), and they elect another leader, which removes it. To the group that is a cut link, which is always safe. It is kept in memory only and ends after 3 s unless the command repeats it,
+so a peer that restarts still gets that replica's answer.
 An override now asks a leaving replica for its log, and may choose it, also if its log ends with its own uncommitted removal.
 An override must revoke first. If it is cut short and the others come back, `finish` now has the group remove them in turn, where it used to stop the group again.
 
 **Tests.** `operations`: all of `leaving`, and `a_group_outlasts_a_restart_while_a_running_replica_is_being_replaced`.
-`group`: `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.
+`group`: `a_leader_that_is_ignored_can_be_removed`, `a_group_that_ignores_its_leader_outlasts…` and `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.
 Random commands under load, alone and in pairs, most of them killed at a random moment: 393 with three and five replicas, and 51,790 transactions, with no violation and no group stopped.
 One more run waited for a new machine, because the script had given it a network file from before its nodes were written, and never copied that again.
 
 **Cost.** One more revision for each replacement, and the revocation waits for the removals and any hand-over. A replica whose group has stopped is not revoked
-until that group serves again or is overridden.
+until that group serves again or is overridden. Nor is one that leads peers which cannot reach each other, and that group has no leader while they ignore it.
 
 **What failed.**
 - Removing the voter before anything is saved: a kill then left `finish` stuck.
 - Taking it out of the file at once, and holding the file back. The file still reached nodes through the hosts' folders, and through a command that gave up on
   a builder group. One stopped group held up every other change, and an override did not ask the leaving replica.
+- Revoking a replica that could not be removed, in order to depose it. A restart of a peer between that and the removal stopped a group of three until an override:
+  `a_group_outlasts_a_restart_after_a_replica_that_could_not_be_removed_is_revoked`. Not waiting for the revoked replica would break rule 9.
 
-**What is left.** A replica that cannot be removed for 3 s and two slots, while its peers could elect alone, is revoked first: nothing else deposes a thief that
-leads. A restart of a peer between that and the removal still needs an override in a group of three.
-`a_group_outlasts_a_restart_after_a_replica_that_could_not_be_removed_is_revoked` is expected to fail. Not waiting for the revoked replica would break rule 9, and letting it back in would trust a thief.
+**What is left.** A replica that is dead, or a thief's that will not answer, counts as failed until it is removed. A restart of a peer before then is a second failure, and a group of three waits, as rule 9 says.
 
-**An independent attempt to break it** ran random commands under load with 30,190 transactions, and no group stopped. With the old order put back, `a_group_outlasts_a_restart_while…`,
+**An independent attempt to break it**, before `Ignore` was added, ran random commands under load with 30,190 transactions, and no group stopped. With the old order put back, `a_group_outlasts_a_restart_while…`,
 `hosts_that_are_given_their_folders…` and `a_replaced_machine_that_comes_back…` fail. An override that chose the leaving replica let the waiting command [say "Done."](bug-18-done-with-work-undone.md).

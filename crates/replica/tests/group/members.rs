@@ -86,6 +86,40 @@ fn changes_that_would_harm_the_group_are_refused() {
     assert_eq!(world.operate(0, Operation::AddMember(2)), Err(OperationError::Retired(2)));
 }
 
+/// Its followers ignore replica 0, which leads and is not asked to hand over.
+fn with_ignored_leader(seed: u64) -> World {
+    let mut world = World::running(seed, 3);
+    (1..3).for_each(|number| world.operate(number, Operation::Ignore(0)).unwrap());
+    world
+}
+
+#[test]
+fn a_leader_that_is_ignored_can_be_removed() {
+    let mut world = with_ignored_leader(1);
+    world.run(1_000);
+
+    world.operate(world.leader().unwrap(), Operation::RemoveMember(0)).unwrap();
+    world.run(200);
+
+    assert_eq!(voters(&world), [1, 2]);
+    assert!(world.time_to_commit_ms(500).is_some());
+}
+
+#[test]
+fn a_group_that_ignores_its_leader_outlasts_a_restart_or_a_death_at_any_moment() {
+    for seed in 0..40 {
+        let mut world = with_ignored_leader(seed);
+        world.run(seed * 15);
+
+        world.cut_power(1);
+        if seed % 2 == 0 {
+            world.start(1);
+        }
+
+        assert!(world.time_to_commit_ms(5_000).is_some(), "seed {seed}");
+    }
+}
+
 #[test]
 fn an_override_lets_the_last_replica_carry_on_and_grow_again() {
     let mut world = World::running(1, 3);
