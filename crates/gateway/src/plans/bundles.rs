@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_protocol::{
-    BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
+    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
 };
 use sb_service::{CancelOutcome, Request, Response};
 
@@ -92,8 +92,9 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
     let questions = names.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect();
     let sequel = move |heard: Vec<Heard>| {
         let heard: BTreeMap<_, _> = names.into_iter().zip(heard).collect();
+        let is_its_body = |body: &Bundle| !body.steps.is_empty() && body.id(&network) == Some(id);
         let proof_of = |ledger: &Name| match heard.get(ledger) {
-            Some(Ok(Response::PartProof(proof))) if proof.0.id(&network) == Some(id) => Ok(&**proof),
+            Some(Ok(Response::PartProof(proof))) if is_its_body(&proof.0) => Ok(&**proof),
             Some(Err(ApiError::Pruned)) => Err(ApiError::Pruned),
             _ => Err(MISFIT),
         };

@@ -5,7 +5,8 @@ use sb_client::{
     api::{GetBlock, GetHead, GetReceipt, GetStatus, WaitForOutcome},
 };
 use sb_protocol::{
-    Block, CommitProof, Hash, Header, LinkAt, Name, Proof, SignedBundle, SignedHeader, Step, wire,
+    Block, Bundle, CommitProof, Hash, Header, LinkAt, Name, PartProof, Proof, SignedBundle, SignedHeader,
+    Step, wire,
 };
 use sb_service::{Request, Response};
 
@@ -17,6 +18,23 @@ fn gift(salt: u64) -> SignedBundle {
         salt,
         vec![Step { to: ALICE, asset: Name::new("final"), amount: 1, ..Step::new(TICKETS, action, ALICE) }],
     )
+}
+
+fn made_up_header(height: u64) -> SignedHeader {
+    let zero = Hash::default();
+    let header = Header {
+        network: MONEY,
+        ledger: MONEY,
+        height,
+        slot: u64::MAX,
+        sealed_at_ms: 0,
+        parent: zero,
+        own: zero,
+        links: Vec::new(),
+        settled: zero,
+        effects: zero,
+    };
+    SignedHeader { header, hash: zero, signature: Default::default() }
 }
 
 #[test]
@@ -51,20 +69,7 @@ fn a_bundle_is_never_acknowledged_under_the_id_of_another() {
 #[test]
 fn a_height_that_no_chain_has_is_not_passed_on() {
     let mut stage = Stage::new();
-    let zero = Hash::default();
-    let header = Header {
-        network: MONEY,
-        ledger: MONEY,
-        height: u64::MAX,
-        slot: u64::MAX,
-        sealed_at_ms: 0,
-        parent: zero,
-        own: zero,
-        links: Vec::new(),
-        settled: zero,
-        effects: zero,
-    };
-    let seal = SignedHeader { header, hash: zero, signature: Default::default() };
+    let seal = made_up_header(u64::MAX);
 
     let (head, asked) = (stage.call(GetHead { ledger: MONEY }), stage.asked(MONEY));
     stage.respond(&asked, Response::Header(seal.clone().into()));
@@ -85,6 +90,20 @@ fn a_builder_cannot_have_a_gateway_flood_a_ledger_for_one_receipt() {
     let commit = CommitProof { link, proof, void: Hash::default(), signature: Default::default() };
     stage.respond(&asked, Response::CommitProof((vec![MONEY; 5000], commit).into()));
     assert_eq!(stage.all_asked(MONEY).len(), 0);
+    assert_eq!(stage.answer(&receipt), Some(Err(ApiError::Unavailable)));
+}
+
+#[test]
+fn a_builder_and_a_ledger_cannot_stop_a_gateway_with_a_bundle_that_has_no_steps() {
+    let (mut stage, empty) = (Stage::new(), Bundle { steps: Vec::new(), ..purchase(1).bundle });
+    let id = empty.id(&network(1)).unwrap();
+    let (receipt, asked) = (stage.call(GetReceipt { id }), stage.asked(BUILDER));
+    stage.respond(&asked, Response::CommittedInLostLink);
+    let proof = PartProof { block: made_up_header(1), proof: Proof::new([Hash::default()], 0) };
+    for ledger in [MONEY, TICKETS] {
+        let asked = stage.asked(ledger);
+        stage.respond(&asked, Response::PartProof((empty.clone(), proof.clone()).into()));
+    }
     assert_eq!(stage.answer(&receipt), Some(Err(ApiError::Unavailable)));
 }
 
