@@ -117,11 +117,12 @@ impl Queue {
     }
 
     /// The numbers of the links that some ledger may not have settled, in order. Only the last range has no end,
-    /// and no link in question is in it.
-    pub(crate) fn needed(&self) -> Vec<Range<u64>> {
-        let mut needed: Vec<_> = self.head.aside.keys().map(|&number| number..number + 1).collect();
+    /// and no link in question is in it. Those that ledgers have `open` may be of a history that this group has lost.
+    pub(crate) fn needed(&self, open: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        let named = self.head.aside.keys().copied().chain(open);
+        let mut needed: Vec<_> = named.map(|number| number..number.saturating_add(1)).collect();
         let on_shelf = self.first_needed_on_shelf();
-        needed.extend(self.in_question().map(|it| it.start.min(on_shelf)..it.end));
+        needed.extend(self.in_question().map(|it| 0..it.end));
         let recent = on_shelf.max(self.in_question().map_or(0, |it| it.end));
         needed.retain(|it| it.start < recent);
         needed.sort_by_key(|it| it.start);

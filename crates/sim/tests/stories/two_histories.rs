@@ -1,0 +1,215 @@
+//! A builder group that has gone on from old disks has given the same numbers to two series of links. An override
+//! keeps one series, and must learn from the ledgers what the other has done.
+//!
+//! `HISTORY_SEEDS=0..300` tells more of the random stories.
+
+use sb_client::api::{GetPart, GetReceipt, SendBundle};
+use sb_host::MemoryDisk;
+use sb_protocol::{Address, BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_replica::{Operation, probe::Loss};
+use sb_service::{Message, Response};
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, TICKETS, buy_seats, genesis, is_certificate,
+    random_overrides::Dice,
+};
+
+/// The user with this number buys the seat with it, and hears that it is applied.
+fn buy(story: &mut Story, number: u64) -> BundleId {
+    let buyer = Story::user(number);
+    let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, number as u32, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    id
+}
+
+/// Returns the story and a backup of each builder replica, which has one link.
+fn start() -> (Story, Vec<MemoryDisk>) {
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(12, 100));
+    buy(&mut story, 1);
+    let backups = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    (story, backups)
+}
+
+fn is_testimony(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Testimony(_)))
+}
+
+/// Has the group go on from `backups`, unseen by its witnesses. Returns the disks that it had.
+fn go_back(story: &mut Story, backups: &[MemoryDisk]) -> Vec<MemoryDisk> {
+    let members = story.members(BUILDER);
+    members.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(100);
+    story.lose(|_, _, _, message| is_testimony(message));
+    let had = members.iter().zip(backups).map(|(&id, backup)| story.swap_disk(id, backup)).collect();
+    members.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(1000);
+    members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+    story.wait_ms(3000);
+    had
+}
+
+/// Lets the group hear that it has two histories, and stops all of it but the replica that it returns.
+fn stop(story: &mut Story) -> NodeId {
+    let survivor = story.leader(BUILDER);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_for("the stop", |story| {
+        story.replica(survivor).unwrap().stoppage.is_some_and(|it| it.loss == Loss::Forked)
+    });
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.heal();
+    survivor
+}
+
+fn override_on(story: &mut Story, survivor: NodeId) {
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+}
+
+fn assert_whole(story: &mut Story, id: BundleId) {
+    let has_part = |ledger| matches!(story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Included { .. }));
+    assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "the payment and the ticket");
+    assert!(matches!(story.status(id), Status::Applied { .. }), "{:?}", story.status(id));
+    let receipt = story.ask(0, GetReceipt { id }).unwrap();
+    assert_eq!(receipt.verify(&Story::network(&CASH_AND_TICKETS)), Ok(id));
+}
+
+#[test]
+fn an_override_that_keeps_the_earlier_history_splits_no_bundle_of_the_later() {
+    let (mut story, backups) = start();
+    let mut ids: Vec<_> = (2..=6).map(|number| buy(&mut story, number)).collect();
+    let true_disks = go_back(&mut story, &backups);
+    ids.push(buy(&mut story, 7));
+    story.lose(|_, _, to, message| is_testimony(message) || to.group == TICKETS && is_certificate(message));
+    ids.push(buy(&mut story, 8));
+
+    let survivor = stop(&mut story);
+    story.kill(survivor);
+    story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+    story.boot(survivor);
+    override_on(&mut story, survivor);
+    ids.into_iter().rev().for_each(|id| assert_whole(&mut story, id));
+}
+
+/// The lost link lies below later ones on both ledgers. Its number is below the group's last, or above it.
+#[test]
+fn an_override_that_keeps_the_later_history_splits_no_bundle_of_the_earlier() {
+    for (links_before, links_after) in [(0, 4), (2, 4), (4, 2)] {
+        let (mut story, backups) = start();
+        let mut buyers = 2..;
+        buyers.by_ref().take(links_before).for_each(|number| _ = buy(&mut story, number));
+        story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+        let mut ids = vec![buy(&mut story, buyers.next().unwrap())];
+        go_back(&mut story, &backups);
+        ids.extend(buyers.take(links_after).map(|number| buy(&mut story, number)));
+
+        let survivor = stop(&mut story);
+        override_on(&mut story, survivor);
+        ids.into_iter().for_each(|id| assert_whole(&mut story, id));
+    }
+}
+
+// Known issue: a builder group that goes on from old disks decides a link that they have open a second time.
+#[test]
+#[should_panic(expected = "the payment and the ticket")]
+fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
+    let (mut story, _) = start();
+    story.wait_until_slot_age(500);
+    story.lose(|_, _, _, message| {
+        matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+    });
+    let buyer = Story::user(2);
+    let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, 2, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_until_slot_age(100);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    buy(&mut story, 3);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+
+    go_back(&mut story, &backups);
+    let survivor = stop(&mut story);
+    override_on(&mut story, survivor);
+    assert_whole(&mut story, id);
+}
+
+const LEDGERS: [Name; 4] = [CASH, FEES, Name::new("payments-2"), Name::new("payments-3")];
+
+/// A bundle pays 1 on each of its ledgers to an account of its own, which shows what has landed after any pruning.
+fn marker(number: usize) -> Address {
+    Story::user(1000 + number as u64).address()
+}
+
+/// Sends bundles for some seconds, while ledgers miss certificates. Half of the payers have only what others give them.
+fn send_at_random(story: &mut Story, dice: &mut Dice, sent: &mut Vec<SignedBundle>) {
+    let end_ms = story.now_ms() + 1000 + dice.below(6000);
+    let deaf = LEDGERS.map(|ledger| (ledger, end_ms + 1000 - dice.below(4000).min(end_ms)));
+    story.lose(move |now_ms, _, to, message| {
+        is_testimony(message)
+            || is_certificate(message) && deaf.iter().any(|&(it, from_ms)| it == to.group && now_ms > from_ms)
+    });
+    while story.now_ms() < end_ms {
+        let [payer, payee] = [(); 2].map(|()| Story::user(1 + dice.below(8)));
+        let (from, first) = (payer.address(), dice.below(4) as usize);
+        let ledgers = [first, (first + 1 + dice.below(3) as usize) % 4].map(|place| LEDGERS[place]);
+        let mut steps = Vec::from(ledgers.map(|ledger| Step::transfer(ledger, from, marker(sent.len()), 1)));
+        let gifts = ledgers.map(|ledger| Step::transfer(ledger, from, payee.address(), 2));
+        steps.extend(gifts.into_iter().filter(|it| it.to != from));
+        sent.push(story.sign(&payer, 3 + dice.below(40) as u32, steps));
+        story.begin(0, SendBundle { bundle: sent[sent.len() - 1].clone().into() });
+        story.wait_ms(dice.below(100));
+    }
+}
+
+fn tell(seed: u64) {
+    let dice = &mut Dice(seed);
+    let mut network = Story::network(&[0, 1, 2, 3].map(|number| (PAYMENTS, number)));
+    network.retention_s = dice.pick(&[None, None, Some(3), Some(15), Some(50)]);
+    let mut story = Story::start(seed, network.clone(), Story::genesis(5, 1000));
+    let (members, mut sent) = (story.members(BUILDER), Vec::new());
+    send_at_random(&mut story, dice, &mut sent);
+    // No link is open by then. One that is gets two decisions, as told above.
+    story.wait_until_slot_age(900);
+    let backups: Vec<_> = members.iter().map(|&id| story.back_up(id)).collect();
+    send_at_random(&mut story, dice, &mut sent);
+    let true_disks = go_back(&mut story, &backups);
+    send_at_random(&mut story, dice, &mut sent);
+
+    members.iter().for_each(|&id| story.kill(id));
+    let (survivor, keeps_the_earlier) = (dice.pick(&members), dice.below(2) == 0);
+    if keeps_the_earlier {
+        story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+    }
+    story.boot(survivor);
+    let apart = LEDGERS.map(|ledger| (ledger, story.now_ms() + dice.below(2) * dice.below(30_000)));
+    story.lose(move |now_ms, from, to, _| {
+        from.group == BUILDER && apart.iter().any(|&(it, until_ms)| it == to.group && now_ms < until_ms)
+    });
+    override_on(&mut story, survivor);
+    if dice.below(2) == 0 {
+        story.kill(survivor);
+        story.wait_ms(dice.below(3000));
+        story.boot(survivor);
+    }
+    story.wait_ms(65_000);
+
+    for (number, signed) in sent.iter().enumerate() {
+        let ledgers = signed.bundle.ledgers().into_iter();
+        let paid = ledgers.map(|ledger| story.balance(ledger, marker(number)).expect("no hold stays"));
+        let (paid, status) = (paid.collect::<Vec<_>>(), story.status(signed.bundle.id(&network).unwrap()));
+        assert!(paid == [0, 0] || paid == [1, 1], "it is half applied: {paid:?}");
+        assert!(paid == [1, 1] || !matches!(status, Status::Applied { .. }), "it is called applied");
+    }
+}
+
+#[test]
+fn after_random_overrides_of_two_histories_each_bundle_is_whole() {
+    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..10".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+}
