@@ -109,6 +109,7 @@ Each is true of the code at the time that it was written.
 - [Rejoining on a disk that cannot be trusted](rejoining.md)
 - [A leader that is cut off from its callers](relaying.md)
 - [An independent review of the checks that changed](review-of-changed-checks.md)
+- [A review of the fixes together](review-of-the-fixes-together.md)
 - [One read for all subscribers](shared-reads.md)
 - [Sharing waits and reads](sharing.md)
 - [The simulator](simulator.md)

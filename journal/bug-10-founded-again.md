@@ -61,3 +61,5 @@ dead group would keep any new one from beginning. `up` vouches for the lone repl
 - The `divergence` harness is as strict as it was: it only lets the group begin.
 - The fix made `a_new_ledger_stays_out_of_service_while_the_first_builder_group_is_down` fail, which waited for the new ledger to lead with the builder group down.
   That test now lets the ledger begin first. It still demands a leader with the builder group down, and all else that it did.
+  A second reader found it as strict. The change adds one wait and removes no check, and no `finish` runs while the builder group is still up.
+  It no longer shows that a new ledger begins with no builder group, which the fix forbids.

@@ -32,6 +32,9 @@ A cut in which a single overwrites an open write walks the open parts once more.
 A second independent attempt, on that change alone, found no flaw. It played 5,000 histories of `every_fate.rs` with the odds moved towards cells, in which singles overwrote a held listing, programme,
 grant, seat or cap about 30,000 times. But that test still accepted a `held` for overwriting an open *write*, and passed with such a fault planted. It now fails with it, and passes 1,500 histories without.
 
+A second reader of that change to the test found it stricter in the code as it stands, but less strict against one fault. Its judge of `held` had begun to call `run_single`, and to take open reads from the ledger.
+With `may_overwrite` planted as false in `run_single`, it passed all 200 histories. The judge denies open reads again, as it did before. It then fails in history 4 with that fault, and passes 200 without.
+
 ## Attempts that failed
 
 - Borrowing whole credits while admitting changes the lenders, and broke three tests of chains.

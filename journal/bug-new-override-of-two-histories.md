@@ -1,6 +1,6 @@
 # An override of a builder group that had two histories split bundles
 
-**How it showed.** A review of the fixes together followed the advice for a builder group that has gone on from old disks: keep one
+**How it showed.** [A review of the fixes together](review-of-the-fixes-together.md) followed the advice for a builder group that has gone on from old disks: keep one
 history, and override. In a story, a purchase was then paid with no ticket, whichever history was kept.
 
 **Cause.** [The inquiry](bug-08-builder-override.md) took each link with a number below the survivor's last for one that the survivor has. But a group that has
@@ -17,7 +17,7 @@ history, and override. In a story, a purchase was then paid with no ticket, whic
 the other history's certificates by their numbers, and the ledgers had pruned the blocks. Searching further only from where a search had ended failed too: it had passed over kept certificates with low numbers.
 
 **Tests.** `cargo test -p sb-sim --test stories two_histories`. The two stories by hand fail without the fix. The random ones have four ledgers, chains, lost certificates,
-a retention, ledgers that answer late and a restart of the survivor. `HISTORY_SEEDS=0..400` passes.
+a retention, ledgers that answer late and a restart of the survivor. `HISTORY_SEEDS=0..400` passed.
 
 **Cost.** No format changed. The builder reads one link from its disk for each ledger's search, and a search for an old open link takes a round trip for each later link of that ledger.
 While an inquiry lasts, a ledger keeps the certificates that it had at the override. If the retention is shorter than a lifetime and the load is high, those can fill its room and crowd out newer ones.
