@@ -8,6 +8,7 @@
 | The operator revoked a machine before its group had removed it, as the command did. Gateways got a revision only once every group had committed it. | It removes first. Gateways get a revision as soon as the replicas that answer have it. |
 | A bundle of an announced builder group's share had no bound on its wait. | The operator puts the share off as the command does, and confirms it once the builder groups have committed it. The excuse is gone. |
 | `--wrong-clocks` dropped `--changes` without a word. | It makes them. |
+| No disk was harmed while its group's members changed. | A minority of the fewest voters that the change leaves may be. |
 | Messages were lost only on the way out, and at most 30%. | `hard-of-hearing` loses up to 95% of what a node is sent. |
 | Staircases of clock steps were not drawn, since they failed. | One episode of wrong clocks in ten is one, and `--staircase` asks for it. |
 | Seeds that had failed with options were not kept, nor were two that still failed. | `failed-seeds.txt` has them with their options, and they pass. |
@@ -19,7 +20,7 @@ After that the refusal is still a breach.
 
 **Cost.** None to the nodes.
 
-**What is left.** No disk is harmed while its group's members change. The operator lists a new replica at once, where the command first lets it catch up. The four seeds of the staircase
+**What is left.** No disk is harmed while its group is overridden, or replaces one replica of three. The operator lists a new replica at once, where the command first lets it catch up. The four seeds of the staircase
 draw other steps than those with which they failed.
 
 **An independent attempt to break it** read these changes, and found no check weaker but for the excuse above.

@@ -275,13 +275,13 @@ impl Faults {
     /// Kills `nodes`, and harms the disks of as many as their groups can do without.
     fn harm_disk(&mut self, world: &mut World, mut nodes: Vec<NodeId>, kind: FaultKind) {
         self.harmed.retain(|&id| !world.is_in_good_standing(id));
-        nodes.retain(|id| !id.is_gateway() && !world.changing.contains(&id.group));
+        nodes.retain(|id| !id.is_gateway() && world.changing.get(&id.group).is_none_or(|&voters| voters > 2));
         nodes.iter().for_each(|&id| world.stop(id));
         for &id in &nodes {
             let others = self.harmed.iter().filter(|other| other.group == id.group && **other != id).count();
             let disk = &world.node(id).disk;
-            if 2 * (others + 1) >= world.members(id.group).len() || world.node(id).conditions.is_disk_failing
-            {
+            let voters = world.changing.get(&id.group).copied().unwrap_or(world.members(id.group).len());
+            if 2 * (others + 1) >= voters || world.node(id).conditions.is_disk_failing {
                 continue;
             }
             tracing::info!("{} ms: {kind:?} the disk of {id}", world.now_ms);
