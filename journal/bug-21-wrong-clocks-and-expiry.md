@@ -50,5 +50,10 @@ By reading, no reading of a witness can overflow, be passed off as another's, or
   behind by less than its outage, unless a builder group has run through that outage.
 - **The two refusals under Cost remain.** In each, the ledger sees just what it sees when its own clocks have gone behind, and then taking the single would land it late. A refusal is the safe side.
   Expected failures: `a_ledger_that_has_had_an_outage_takes_good_singles_though_…` and `a_ledger_that_was_founded_ahead_with_the_gateways_…`.
+- **A network that was founded ahead refuses what expires in the seconds that it ran through**, even once every clock is right. Seed 910800046 showed it: founded 45 s ahead, it had
+  said *never* of some ids, which closes their seconds. Nothing showed it that its time was wrong, and opening a second again would let such an id land, or an old one land twice.
+  Expected failure: `a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catches_up`. The simulator excuses only that refusal, of those seconds, by a group that was founded ahead with most gateways.
+- **While most gateways are behind, a ledger that has had an outage keeps an expired single pending**, past the 2 s. Seed 911400011 showed it. The ledger sees what it would if it had come back at once with its clocks
+  ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind`. The simulator does not time a single with under 2 s to live while most gateways are behind.
 - A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and is not final.
 - A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

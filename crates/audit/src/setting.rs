@@ -34,6 +34,10 @@ pub struct Allowances {
     /// The groups whose time may have been further off than that for a while. Only theirs may go back.
     #[serde(default)]
     pub wrong_times: Vec<WrongTime>,
+    /// The times, in Unix ms, that groups which were founded ahead took for true. They may have closed those
+    /// seconds for good, and then refuse what expires in them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub closed_expiries: Vec<(Name, Range<u64>)>,
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,

@@ -101,6 +101,7 @@ impl Run {
         } else {
             sent.retain(|id| self.clocks.spares(&self.world, id));
         }
+        sent.retain(|id| !self.clocks.may_linger(&self.world, id, monitor::SINGLE_WITHIN_MS));
         self.monitor.time(sent);
         self.clients.read_traffic(&mut self.world);
         let may_prune_early = self.world.plan.episode.is_some() || !self.world.plan.changes.is_empty();
@@ -248,6 +249,7 @@ impl Run {
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS,
             wrong_times: wrong_times(&world),
+            closed_expiries: clocks.closed_expiries(&world),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

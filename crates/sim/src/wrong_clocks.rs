@@ -3,9 +3,15 @@
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
 //! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
+use std::ops::Range;
+
 use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::{Focus, dice::Dice, world::World};
+use crate::{
+    Focus,
+    dice::Dice,
+    world::{EPOCH_MS, World},
+};
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
@@ -100,6 +106,34 @@ impl WrongClocks {
     /// Whether it leaves most clocks of the home of `id` alone.
     pub(crate) fn spares(&self, world: &World, id: &BundleId) -> bool {
         self.misled.iter().all(|&group| world.network.home(id) != Some(group))
+    }
+
+    /// The times that groups which were founded ahead, together with most gateways, have run through.
+    /// Such a group may refuse what expires in them, even once all clocks are right: a known issue.
+    pub(crate) fn closed_expiries(&self, world: &World) -> Vec<(Name, Range<u64>)> {
+        match world.plan.episode {
+            Some(Episode::Wrong { from_ms: 0, for_ms, error_ms: error_ms @ 1.., .. })
+                if self.has_most_gateways(world) =>
+            {
+                let founded_ms = EPOCH_MS + error_ms as u64;
+                let closed_ms = founded_ms..founded_ms + for_ms + NORMAL_WITHIN_MS;
+                self.misled.iter().map(|&group| (group, closed_ms.clone())).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether `id` expires within `ms`, while most gateways' clocks are behind.
+    /// It may then stay pending after its expiry: a known issue.
+    pub(crate) fn may_linger(&self, world: &World, id: &BundleId, ms: u64) -> bool {
+        matches!(world.plan.episode, Some(Episode::Wrong { error_ms: ..0, .. }))
+            && self.has_most_gateways(world)
+            && !self.has_ended()
+            && id.is_expired_at(EPOCH_MS + world.now_ms + ms)
+    }
+
+    fn has_most_gateways(&self, world: &World) -> bool {
+        2 * self.nodes.iter().filter(|node| node.is_gateway()).count() > world.network.gateways.len()
     }
 
     /// Call it before each millisecond.

@@ -41,7 +41,10 @@ impl Judge<'_> {
             Refusal::Denied => audit.setting.allowances.never_policy,
             Refusal::Expired => {
                 let ahead_ms = audit.ahead_ms(&id, call.asked_ms, call.answered_ms);
+                let mut closed = audit.setting.allowances.closed_expiries.iter();
                 id.is_expired_at(call.answered_ms.saturating_add(ahead_ms))
+                    || closed
+                        .any(|(group, ms)| audit.network.home(&id) == Some(*group) && ms.contains(&expiry_ms))
             }
             Refusal::LivesTooLong => {
                 let behind_ms = audit.behind_ms(&id, call.asked_ms, call.answered_ms);

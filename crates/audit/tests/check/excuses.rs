@@ -68,6 +68,20 @@ fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_th
 }
 
 #[test]
+fn a_closed_second_excuses_a_refusal_only_by_its_own_group_and_of_what_expires_in_it() {
+    let passes = |group, from_expiry_ms| {
+        let mut story = Story::new();
+        story.send(7000, vec![pay(Ann, Bob, 1)], Answer::Refused(sb_protocol::Refusal::Expired));
+        let from_ms = u64::from(story.sent.last().unwrap().id.expiry_s()) * 1000 + from_expiry_ms;
+        story.setting.allowances.closed_expiries = vec![(group, from_ms..from_ms + 1000)];
+        keeps(Promise::HonestFailure, &story.verdict())
+    };
+    assert!(passes(PAY, 0));
+    assert!(!passes(TICKETS, 0), "another group has closed it");
+    assert!(!passes(PAY, 1000), "it has closed another second");
+}
+
+#[test]
 fn a_slot_comes_again_only_on_a_ledger_whose_clocks_were_wrong() {
     let passes = |wrong_times| {
         let mut story = Story::new();

@@ -4,7 +4,7 @@ use sb_client::api::{GetHead, Simulate};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, SignedBundle, Status, Step};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
 
 /// Sends a single each second, and returns the ids of those that were acknowledged.
 fn pay_each_second(story: &mut Story, seconds: usize, lifetime_s: u32) -> Vec<BundleId> {
@@ -223,6 +223,27 @@ fn what_expired_during_an_outage_of_the_whole_network_fails_within_30_s() {
     assert!(story.status(id).is_final(), "it expired an hour ago, and is pending");
 }
 
+// Known issue: a ledger that has had an outage does not fail what has expired while most gateways are behind.
+// It sees here what it would see if it had come back at once, with its clocks ahead.
+#[test]
+#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
+fn a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind() {
+    for by_ms in [0, -HOUR_MS] {
+        let network = Network { slot_ms: 750, ..Story::network(&THREE_LEDGERS) };
+        let mut story = Story::start(0, network, genesis(2, 1000));
+        let (replicas, gateways) = (story.members(CASH), story.members(NodeId::GATEWAYS));
+        reboot(&mut story, &replicas, 20_000, 0);
+        reboot(&mut story, &gateways, 0, by_ms);
+        // It expires at 31,000 ms, and the next cut is at 31,500.
+        story.wait_ms(30_800 - story.now_ms());
+        let single = pay_on(&mut story, &[CASH], 1);
+        let id = story.send(&single).unwrap();
+        story.wait_ms(2000);
+        let status = story.status(id);
+        assert!(has_expired(status), "with gateways {by_ms} ms off, it is {status:?}");
+    }
+}
+
 // Known issue: with most of the whole network's clocks behind, a transaction lands after its expiry.
 #[test]
 #[should_panic(expected = "it has landed after its expiry")]
@@ -347,6 +368,26 @@ fn a_ledger_that_was_founded_ahead_with_the_gateways_takes_good_singles_once_it_
     let mut story = founded_ahead(&[CASH, NodeId::GATEWAYS]);
     story.members(CASH).into_iter().for_each(|id| story.move_clock(id, -HOUR_MS));
     story.wait_ms(29_000);
+    assert_good_singles_land(&mut story);
+}
+
+// Known issue: a network that was founded ahead refuses what expires in the seconds that it has run through.
+// The ids of such a second have left its memory, and closed it for good.
+#[test]
+#[should_panic(expected = "good singles are refused")]
+fn a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catches_up() {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let nodes = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+    nodes.iter().for_each(|&id| story.move_clock(id, 120_000));
+    reboot(&mut story, &nodes, 0, 0);
+    story.wait_ms(10_000);
+    pay_each_second(&mut story, 20, 130);
+    story.wait_ms(50_000);
+    nodes.iter().for_each(|&id| story.move_clock(id, -120_000));
+    story.wait_ms(35_000);
+    let ids = pay_each_second(&mut story, 5, 300);
+    assert_eq!(ids.len(), 5, "the ledger serves");
+    story.wait_ms(20_000);
     assert_good_singles_land(&mut story);
 }
 
