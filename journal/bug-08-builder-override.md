@@ -106,7 +106,32 @@ It was undone, for these reasons.
 - **One that the survivor never had still landed when it was sent again.** An id shows its expiry, but not when it was signed. So by reading, the group would have to refuse all that expires within
   ten minutes of the override: new bundles too, and the acknowledged ones that clients must send again.
 
-Not tried: to fail those bundles at once. No present reason would be true, so that takes a new one in the API. It would mend the first point only.
+## Outcomes that only the lost replicas had told
+
+A bundle that was told as cancelled landed after the override. One that was told as applied was voided, if no certificate had reached a ledger.
+
+**The cause.** The survivor could not tell what had been said of a bundle, and its two guesses could both be wrong: link again what is pending, and void what nobody has settled.
+
+**The fix** makes both answers follow from what the ledgers hold.
+
+1. *Applied* is told only when all of a bundle's ledgers have sealed it. So the inquiry now commits whatever all its ledgers have open, with its lenders, unless the survivor's own log has voided or failed it.
+2. That alone would land a bundle that a lost leader had voided for late votes, and then failed. So such a bundle cannot fail until one of its ledgers has settled the void, or sealed without it.
+   The leader sees that in the ledgers' pulses, and logs it with the command that already releases links.
+3. Every other bundle that the survivor has pending may have been told as failed, so it fails at once, with the new reason `overridden`.
+
+The other way was to tell *applied* only once a ledger has settled. That adds two commits to every bundle's wait, and was not built. This way only void bundles wait.
+
+**Tests**, in `lost_links`: `a_bundle_that_was_told_as_applied_lands_...`, `a_void_bundle_does_not_fail_until_...` and `a_bundle_that_a_lost_leader_has_cancelled_...`.
+
+**Tests that were changed.**
+
+- Three stories demanded the old guesses: a pending bundle that is linked again (twice), and an unsettled one that is void. Each now demands the new outcome, as exactly.
+- The story of the late certificate needs one that contradicts the survivor, which is now a void.
+- The audit and the independent check believe `overridden` only if the bundle's home was overridden while it was pending. One test on real processes allows it too.
+- The model releases every link at once, so it explores all the failures that it did.
+
+**The cost.** A new reason in the API, and a field in a builder's checkpoint. An override fails all pending bundles, even if it loses nothing. The reason of a failure can change to `overridden`.
+A void bundle can fail or be cancelled only a pulse later, about 100 ms, and not at all while none of its ledgers is heard. A link with such bundles adds a few small entries to the log.
 
 ## What it cost
 
@@ -117,10 +142,11 @@ Not tried: to fail those bundles at once. No present reason would be true, so th
 
 ## What is left
 
-- **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists.
-  For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
-  A fix was tried and undone, as told above.
+- **A failed bundle that the survivor never had lands if it is sent again.** The survivor sees the same as if it were sent for the first time: an id shows its expiry, and not when it was signed.
+  It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
+- **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
+  and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 - By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
 
-The first two have expected failures in `lost_links`.
+The first three have expected failures in `lost_links`.

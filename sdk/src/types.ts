@@ -32,7 +32,7 @@ export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: 
 
 export type SignedBundle = { bundle: Bundle; signatures: Hex[] }
 
-/** Why a bundle failed. A step counts from 1, and is absent for one that expired or was cancelled. */
+/** Why a bundle failed. A step counts from 1, and is absent for one that expired, or was cancelled or overridden. */
 export type Failure = { reason: string; step?: number | null; ledger?: string | null }
 
 /**

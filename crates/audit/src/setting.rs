@@ -41,6 +41,9 @@ pub struct Allowances {
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,
+    /// Each override of a group, with its time by the clients' clock.
+    #[serde(default)]
+    pub overrides: Vec<(Name, u64)>,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.

@@ -139,7 +139,11 @@ impl Senders {
                 // Losing a race for a seat is what honest buyers do.
                 Reason::SoldOut | Reason::SeatTaken => true,
                 // A ledger's outage, policy or cap says nothing of the sender, and nor does a change of mind.
-                Reason::Expired | Reason::Vetoed | Reason::StateFull | Reason::Cancelled => return,
+                Reason::Expired
+                | Reason::Vetoed
+                | Reason::StateFull
+                | Reason::Cancelled
+                | Reason::Overridden => return,
                 _ => false,
             },
             _ => true,

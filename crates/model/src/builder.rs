@@ -106,7 +106,10 @@ impl Role for Builder {
     }
 
     fn after(&self, made: &Move) -> Result<(Rc<dyn Role>, Sent), Promise> {
-        let own = |command| self.log.with(0, [Command::Own(command)]);
+        // It is as if the ledgers had settled everything at once, so that a void bundle may fail at any time.
+        let all = self.scenario.network.ledgers.iter().map(|ledger| (ledger.name, u64::MAX));
+        let release = QueueCommand::Release(all.collect());
+        let own = |command| self.log.with(0, [command, release.clone()].map(Command::Own));
         let (log, slot) = match made {
             &Move::Open { slot, ref bundles } => (own(self.open(slot, bundles)), Some(slot)),
             &Move::Close { slot } => (own(QueueCommand::Close { number: self.number_in(slot) }), Some(slot)),

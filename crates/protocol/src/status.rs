@@ -67,6 +67,9 @@ reasons! {
     NotAuthorised = "not_authorised",
     /// The part would grow the ledger's state beyond its cap. The step named is the part's first.
     StateFull = "state_full",
+    /// It was pending when its builder group was overridden, and may have been reported as failed by a replica that
+    /// is lost. Sign a new one.
+    Overridden = "overridden",
 }
 
 /// A final failure. Nothing of the bundle took effect.
@@ -74,7 +77,7 @@ reasons! {
 pub struct Failure {
     /// Why.
     pub reason: Reason,
-    /// The step that could not run, counting from 1. `None` if it expired or was cancelled.
+    /// The step that could not run, counting from 1. `None` if it expired, or was cancelled or overridden.
     pub step: Option<u8>,
     /// That step's ledger.
     pub ledger: Option<Name>,

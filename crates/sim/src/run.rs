@@ -250,6 +250,7 @@ impl Run {
             group_clocks_ms: CLOCK_SLACK_MS,
             wrong_times: wrong_times(&world),
             closed_expiries: clocks.closed_expiries(&world),
+            overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

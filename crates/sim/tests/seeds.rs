@@ -41,8 +41,8 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
         [
             // Too few of these seeds lose a link. The test of disasters requires it.
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
-            // Only a ledger's own rules can be broken.
-            lacking(Reason::ALL, &[Reason::RuleBroken], &tally.failures),
+            // Only a ledger's own rules can be broken. Few of these seeds override a builder group with bundles pending.
+            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden], &tally.failures),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]

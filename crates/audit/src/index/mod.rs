@@ -165,7 +165,7 @@ impl Indexer<'_> {
         else {
             return Ok(());
         };
-        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed) {
+        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed | Reason::Overridden) {
             return Ok(());
         }
         let bundle = self.audit.record.sent.get(body)?.signed.bundle;

@@ -35,6 +35,7 @@ impl Judge<'_> {
             _ if self.is_liars_word(known, failure)? => return Ok(()),
             (Reason::Expired, _) => Some(self.had_expired(id, known)),
             (Reason::Vetoed, _) => Some(allowances.never_policy),
+            (Reason::Overridden, _) => Some(self.was_overridden(id, known)),
             (_, None) => None,
             (Reason::Cancelled, _) => {
                 Some(audit.index.cancelled_ms(&id) <= audit.surely_after(known.outcome_ms))
@@ -75,7 +76,7 @@ impl Judge<'_> {
         let is_its_step = bundle.part(liar).any(|(number, _)| Some(number) == failure.step);
         Ok(is_its_step
             && match failure.reason {
-                Reason::Expired | Reason::Cancelled => false,
+                Reason::Expired | Reason::Cancelled | Reason::Overridden => false,
                 Reason::Held => self.may_fail_as_held(known, &bundle),
                 _ => true,
             })
@@ -86,6 +87,15 @@ impl Judge<'_> {
         bundle.only_ledger().is_some()
             || self.audit.setting.allowances.other_clients
             || self.crowds.was_crowded_out(known)
+    }
+
+    /// Whether its home is a builder group that was overridden while it was pending.
+    fn was_overridden(&self, id: BundleId, known: &Transaction) -> bool {
+        let audit = self.audit;
+        let home = audit.setting.network.home(&id).filter(|_| id.single_on().is_none());
+        let pending_ms = audit.surely_before(known.sent_ms)..=audit.surely_after(known.outcome_ms);
+        let mut overrides = audit.setting.allowances.overrides.iter();
+        overrides.any(|(group, at_ms)| Some(*group) == home && pending_ms.contains(at_ms))
     }
 
     /// Its life is counted by its home's time when it was saved. A later step cuts little off it (rule 8).

@@ -107,6 +107,19 @@ fn a_later_step_may_fail_for_what_an_earlier_one_spent() {
 }
 
 #[test]
+fn a_bundle_may_fail_as_overridden_only_if_its_home_was_overridden_while_it_was_pending() {
+    let mut story = Story::new();
+    story.fails(1, checkout(Ann, 0), Failure::whole(Reason::Overridden));
+    assert!(!story.verdict().is_ok());
+    for (group, at_ms, passes) in
+        [(BUILDER, 800, true), (PAY, 800, false), (BUILDER, 400, false), (BUILDER, 1200, false)]
+    {
+        story.setting.allowances.overrides = vec![(group, START_S * 1000 + at_ms)];
+        assert_eq!(story.verdict().is_ok(), passes, "{group} at {at_ms} ms");
+    }
+}
+
+#[test]
 fn expiry_cancellation_and_veto_pass_when_there_was_cause() {
     let mut story = Story::new();
     story.setting.allowances.never_policy = true;

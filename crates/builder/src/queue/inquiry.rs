@@ -9,7 +9,7 @@ use std::{
     ops::Range,
 };
 
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
@@ -154,14 +154,16 @@ impl Queue {
         // What it has pruned since its first answer is in the log already.
         inquiry.pruned.extend(pruned_s.filter(|_| before == Some(None)).map(|expiry_s| (ledger, expiry_s)));
 
+        // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
             let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));
-            let failure = inquiry.failures.get(&bundle.id).copied().map(Status::Failed);
-            Some((bundle.id, if is_pruned { Status::Pruned } else { failure? }))
+            let failure =
+                inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
+            (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
         let cleared = inherited.filter(|it| !it.linked && !inquiry.doubts(&it.bundle));
-        for (id, status) in cleared.filter_map(ending).collect::<Vec<_>>() {
+        for (id, status) in cleared.map(ending).collect::<Vec<_>>() {
             self.take(&id);
             self.head.inquiry.failures.remove(&id);
             change.finish(id, status);
@@ -179,9 +181,10 @@ impl Queue {
                 }
     }
 
-    /// Its [head](sb_service::Core::head), without what only an override needs.
+    /// Its [head](sb_service::Core::head), without what only an override or pruning needs.
     pub fn head_without_tail(&self) -> impl Serialize {
-        Head { tail: Tail::default(), ..self.head.clone() }
+        let (tail, unsettled_voids, unreleased) = Default::default();
+        Head { tail, unsettled_voids, unreleased, ..self.head.clone() }
     }
 
     /// Whether a link with this `number` could only have been opened before `epoch` began.

@@ -104,6 +104,9 @@ struct Head {
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
     aside: Aside,
+    /// The pending bundles that were void without a veto, in the link with this number, which none of their ledgers is
+    /// known to have settled. An override could still land one, so it must not fail yet.
+    unsettled_voids: BTreeMap<BundleId, u64>,
     tail: Tail,
     inquiry: Inquiry,
 }
@@ -182,7 +185,7 @@ impl Core for Queue {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
-        let expired = expired.filter(|pending| !self.head.inquiry.doubts(&pending.bundle));
+        let expired = expired.filter(|pending| !self.may_have_landed(&pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
             let (pending, failure) =
                 (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
@@ -234,9 +237,14 @@ impl Queue {
         Some(pending)
     }
 
+    /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
+    fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
+        self.head.unsettled_voids.contains_key(&bundle.id) || self.head.inquiry.doubts(bundle)
+    }
+
     /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
     fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
-        let is_doubted = self.pending(id).is_some_and(|bundle| self.head.inquiry.doubts(bundle));
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(bundle));
         let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
         taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
     }
@@ -305,24 +313,29 @@ impl Queue {
         // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
         let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
         pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
-        if matches!(fate, Fate::Missed | Fate::LenderVoid) && !pending.was_missed {
+        let is_missed = matches!(fate, Fate::Missed | Fate::LenderVoid);
+        if is_missed && pending.may_be_open_in(number, &self.head.unreleased) {
+            self.head.unsettled_voids.insert(id, number);
+        }
+        if is_missed && !pending.was_missed {
             self.linked_weight -= pending.linked_weight();
             (pending.linked, pending.was_missed) = (false, true);
             return;
         }
         let pending = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(_, Veto::NotNow) => {
-                self.push(Pending { linked: false, was_missed: false, ..pending })
-            }
-            Fate::Vetoed(ledger, veto) => {
+            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && !self.may_have_landed(&pending.bundle) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 let failure = Failure::at(step, ledger, reason);
                 self.head.tail.note_end(pending, Some(failure));
                 change.finish(id, Status::Failed(failure));
             }
+            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
+                self.push(Pending { linked: false, was_missed: false, ..pending })
+            }
             Fate::Committed => {
+                self.head.unsettled_voids.remove(&id);
                 self.head.tail.note_end(pending, None);
                 change.finish(id, Status::Applied { at: number });
             }
@@ -403,6 +416,12 @@ impl Pending {
 
     fn linked_weight(&self) -> usize {
         if self.linked { self.weight() } else { 0 }
+    }
+
+    /// Whether none of its ledgers is known to be done with the link that has this `number`.
+    fn may_be_open_in(&self, number: u64, unreleased: &BTreeMap<Name, Unreleased>) -> bool {
+        let mut steps = self.bundle.bundle.steps.iter();
+        steps.all(|step| unreleased.get(&step.ledger).is_some_and(|it| it.may_lack(number)))
     }
 
     fn is_free(&self, inquiry: &Inquiry) -> bool {

@@ -33,6 +33,10 @@ pub(super) struct Unreleased {
 }
 
 impl Unreleased {
+    pub(super) fn may_lack(&self, number: u64) -> bool {
+        self.first <= number
+    }
+
     fn first_on_shelf(&self) -> Option<u64> {
         Some(self.first.max(self.first_on_shelf)).filter(|&first| first <= self.last.number)
     }
@@ -52,14 +56,27 @@ impl Queue {
     }
 
     pub(super) fn release(&mut self, ledgers: Vec<(Name, u64)>) {
-        let Head { unreleased, aside, .. } = &mut self.head;
+        let Head { unreleased, aside, unsettled_voids, line, .. } = &mut self.head;
         for (ledger, below) in ledgers {
             unreleased.entry(ledger).and_modify(|it| it.first = it.first.max(below));
         }
         unreleased.retain(|_, it| it.first <= it.last.number);
         let may_lack =
-            |(ledger, at): (Name, LinkAt)| unreleased.get(&ledger).is_some_and(|it| it.first <= at.number);
+            |(ledger, at): (Name, LinkAt)| unreleased.get(&ledger).is_some_and(|it| it.may_lack(at.number));
         Arc::make_mut(aside).retain(|_, link| link.ledgers().any(may_lack));
+        unsettled_voids.retain(|id, &mut number| {
+            self.turns.get(id).is_some_and(|turn| line[turn].may_be_open_in(number, unreleased))
+        });
+    }
+
+    /// Whether some bundle cannot fail until one of its ledgers is released.
+    pub(crate) fn awaits_release(&self) -> bool {
+        !self.head.unsettled_voids.is_empty()
+    }
+
+    /// Whether it is news that `ledger` lacks no certificate on a link `below` that number.
+    pub(crate) fn is_unreleased(&self, ledger: Name, below: u64) -> bool {
+        self.head.unreleased.get(&ledger).is_some_and(|it| it.first < below)
     }
 
     pub(super) fn set_aside(&mut self, ledger: Name, links: Vec<Arc<Link>>, below: u64) {

@@ -212,7 +212,7 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
         assert_eq!(fleet.voters(survivor.group).await, [survivor.number]);
     }
     load.flows().await;
-    load.check().await;
+    load.check_after_override().await;
 
     let output = fleet.run("admin grow payments-0 --replicas 3 --patience-s 3").await.unwrap_err();
     assert!(output.contains("may be down"), "{output}");

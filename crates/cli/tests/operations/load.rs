@@ -74,6 +74,13 @@ impl Load {
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
     pub(crate) async fn check(self) -> Vec<Ended> {
+        let ended = self.check_after_override().await;
+        assert!(!ended.iter().any(|it| has_failed_as(it.status, Reason::Overridden)));
+        ended
+    }
+
+    /// The same after an override of a builder group, which fails the bundles that were pending.
+    pub(crate) async fn check_after_override(self) -> Vec<Ended> {
         self.stop.send_replace(true);
         self.sending.await.unwrap();
         let ended = self.ended.lock().unwrap().clone();
@@ -119,9 +126,10 @@ async fn send(client: Client, money: Name, ended: Arc<Mutex<Vec<Ended>>>, stoppe
                 .await
                 .unwrap_or_else(|error: ApiError| panic!("not saved: {error}"));
             let status = client.wait(id).await.unwrap().status;
-            // Every payer is rich and no event sells out, so only time can fail a transaction.
-            let has_expired = matches!(status, Status::Failed(failure) if failure.reason == Reason::Expired);
-            assert!(matches!(status, Status::Applied { .. }) || has_expired, "{id} ended as {status:?}");
+            // Every payer is rich and no event sells out, so only time or an override can fail a transaction.
+            let is_overridden = has_failed_as(status, Reason::Overridden) && id.single_on().is_none();
+            let is_excused = has_failed_as(status, Reason::Expired) || is_overridden;
+            assert!(matches!(status, Status::Applied { .. }) || is_excused, "{id} ended as {status:?}");
             ended.lock().unwrap().push(Ended { id, bundle, status });
         });
         while let Some(outcome) = clients.try_join_next() {
@@ -129,6 +137,10 @@ async fn send(client: Client, money: Name, ended: Arc<Mutex<Vec<Ended>>>, stoppe
         }
     }
     clients.join_all().await;
+}
+
+fn has_failed_as(status: Status, reason: Reason) -> bool {
+    matches!(status, Status::Failed(failure) if failure.reason == reason)
 }
 
 pub(crate) fn transaction(network: Name, money: Name, buys: bool) -> SignedBundle {

@@ -230,7 +230,10 @@ impl World {
         let answer = self.turn(place, |role, host| Ok(role.operate(host, operation)));
         tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
         self.wake(place, self.now_ms);
-        answer == Some(Ok(()))
+        let is_done = answer == Some(Ok(()));
+        self.overrides
+            .extend((is_done && operation == Operation::Override).then_some((id.group, self.now_ms)));
+        is_done
     }
 
     /// What a gateway says of itself, if it runs.
