@@ -1,5 +1,6 @@
 """The trial of what `superbuilder send`, the SDK and the examples conclude when a relay in front of the gateways loses, delays or replaces their sends' answers."""
 import asyncio
+import contextlib
 import itertools
 import json
 import logging
@@ -64,7 +65,7 @@ class Relay:
 
         async def reply(call):
             answer = await self.answer(case, call, hitch)
-            if not socket.closed:
+            with contextlib.suppress(ConnectionError):  # The caller may have given up.
                 await (socket.send_json(answer) if answer else socket.close())
 
         async for frame in socket:

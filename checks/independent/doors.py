@@ -3,8 +3,11 @@ import asyncio
 import base64
 import json
 import re
+import socket
 import ssl
 import tempfile
+
+from network import MONITORS
 
 PATIENCE_S = 3
 LAB_REQUESTS = [{"switch": {"loss_percent": 100}}, {"trap": {"point": "elected", "strike": "die"}}]
@@ -23,44 +26,51 @@ def load(context, certificate):
         context.load_cert_chain(file.name)
 
 
-async def knock(node, port, certificate, protocol, newest=ssl.TLSVersion.TLSv1_3):
-    """The stream's two halves, or None if the handshake failed. The node's own certificate is not looked at."""
+def on_a_thread(function):
+    """A node gives a handshake only a few seconds, for which this process may be busy with its clients."""
+    return lambda *arguments: asyncio.get_running_loop().run_in_executor(MONITORS, function, *arguments)
+
+
+def connect(node, port, certificate, protocol, newest=ssl.TLSVersion.TLSv1_3):
+    """The node's own certificate is not looked at."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode, context.maximum_version = False, ssl.CERT_NONE, newest
     context.set_alpn_protocols([f"superbuilder/{protocol}"])
     if certificate:
         load(context, certificate)
-    try:
-        return await asyncio.open_connection(node.ports["address"], node.ports[f"{port}_port"], ssl=context)
-    except OSError:
-        return None
+    return context.wrap_socket(socket.create_connection((node.ports["address"], node.ports[f"{port}_port"]), PATIENCE_S))
 
 
-async def stays_open(stream):
+def is_silent(stream):
     """A peer that is let in hears nothing. One that is not is told why, or is hung up on."""
     try:
-        await asyncio.wait_for(stream[0].read(1), PATIENCE_S)
+        stream.recv(1)
     except OSError as error:
         return isinstance(error, TimeoutError)
     return False
 
 
-async def ask(stream, request):
-    """The admin port's answer, if there is one."""
+def exchange(stream, request):
+    stream.sendall(f"{json.dumps(request)}\n".encode())
+    return json.loads(stream.makefile().readline())
+
+
+@on_a_thread
+def gets_in(node, port, *credentials):
     try:
-        stream[1].write(f"{json.dumps(request)}\n".encode())
-        return json.loads(await asyncio.wait_for(stream[0].readline(), PATIENCE_S))
+        with connect(node, port, *credentials) as stream:
+            return is_silent(stream) if port == "peer" else bool(exchange(stream, "status"))
     except (OSError, ValueError):
-        return None
-
-
-async def gets_in(node, port, *credentials):
-    if not (stream := await knock(node, port, *credentials)):
         return False
-    try:
-        return await stays_open(stream) if port == "peer" else await ask(stream, "status") is not None
-    finally:
-        stream[1].transport.abort()
+
+
+@on_a_thread
+def ask(node, operator, version, request):
+    with connect(node, "admin", operator, f"{version}/admin") as stream:
+        return exchange(stream, request)
+
+
+knock, stays_open = on_a_thread(connect), on_a_thread(is_silent)
 
 
 async def wire_version(network):
@@ -70,7 +80,7 @@ async def wire_version(network):
     raise SystemExit("the operator does not get into the admin port")
 
 
-async def try_all(network, node, version, callers):
+async def try_all(node, version, callers):
     """`callers` has a certificate for each kind of caller. Those of listed nodes are of nodes that are down, whose connections they would replace."""
     operator, tries = callers["the operator"], []
     allowed = {("admin", "the operator", "admin"), ("peer", "a colleague", "service"), ("peer", "a colleague", "replication"), ("peer", "a node of another group", "service")}
@@ -80,9 +90,12 @@ async def try_all(network, node, version, callers):
         certificate, purpose = (operator, "admin") if port == "admin" else (callers["a colleague"], "service")
         tries += [(f"version {other} at the {port} port", False, (port, certificate, f"{other}/{purpose}")) for other in (version - 1, version + 1)]
         tries.append((f"TLS 1.2 at the {port} port", False, (port, certificate, f"{version}/{purpose}", ssl.TLSVersion.TLSv1_2)))
-    got_in = await asyncio.gather(*(gets_in(node, *arguments) for *_, arguments in tries))
+    got_in = [await gets_in(node, *arguments) for *_, arguments in tries]
+    await asyncio.sleep(2)  # A port logs one refusal a second, so another version comes again, as a real peer would.
+    await gets_in(node, "peer", callers["a colleague"], f"{version + 1}/service")
+    await asyncio.sleep(1)
     return {"node": node.id, "tries": [{"who": who, "may": may, "got_in": got} for (who, may, _), got in zip(tries, got_in)],
-            "lab": [await ask(await knock(node, "admin", operator, f"{version}/admin"), request) for request in LAB_REQUESTS],
+            "lab": [await ask(node, operator, version, request) for request in LAB_REQUESTS],
             "names_the_version": f"version {version} of the wire format" in node.config.with_name("node.log").read_text()}
 
 
@@ -98,7 +111,7 @@ def only_the_listed_get_in(history):
 
 def no_switch_without_a_lab(history):
     for door in history.doors:
-        yield from (f"{door['node']} answers {request} with {answer}" for request, answer in zip(LAB_REQUESTS, door["lab"]) if "lab" not in (answer or {}).get("Err", ""))
+        yield from (f"{door['node']} answers {request} with {answer}" for request, answer in zip(LAB_REQUESTS, door["lab"]) if "lab" not in answer.get("Err", ""))
 
 
 def a_stranger_gets_in(history): next(one for one in history.doors[0]["tries"] if not one["may"])["got_in"] = True

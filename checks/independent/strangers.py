@@ -151,7 +151,7 @@ async def harm(nemesis, clients, options):
         callers = {"the operator": network.operator / "identity.pem", "a colleague": doors.identity(node), "a node of another group": doors.identity(outsider),
                    "a revoked node": doors.identity(old), "nobody": None, "the twin's operator": folder / "operator/identity.pem",
                    "the twin's node": doors.identity(namesake := twin.get(node.id, twin[f"{group}/0"]))}
-        record["doors"] += await asyncio.gather(*(doors.try_all(network, other, version, callers) for other in others))
+        record["doors"] += await asyncio.gather(*(doors.try_all(other, version, callers) for other in others))
         record["refusals"] += await try_foreign_disks(node, [(whose, source, "belongs to", lambda data: None) for whose, source in [
             ("a revoked colleague", old.data), ("another group", outsider.data), (f"the twin's {namesake.id}", namesake.data.with_name("founded"))]])
         for down in (node, outsider):
