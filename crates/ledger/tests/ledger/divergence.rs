@@ -126,7 +126,7 @@ fn outcomes_of_an_overdraft(odd: u16) -> Heard {
                     ledger.receive(machine, replica(number), channel, message);
                 } else if let Ok(Message::Polled { outcomes }) = wire::decode(&message) {
                     told.insert(number, outcomes[0].1);
-                } else if let Ok(Message::Testimony(Testimony::Ask { nonce: Some(nonce) })) =
+                } else if let Ok(Message::Testimony(Testimony::Ask { nonce: Some(nonce), .. })) =
                     wire::decode(&message)
                 {
                     let oath = wire::encode(&Message::Testimony(Testimony::Swear { nonce, held: None }));
