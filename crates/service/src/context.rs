@@ -11,8 +11,8 @@ use sb_replica::{Machine, Replica, Ticket};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
+    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, SignedMark, Statuses,
+    Verdicts, checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
     reads::DiskReads,
 };
 
@@ -194,7 +194,14 @@ impl<L: Leader> Context<'_, L> {
 
     /// Answers a call.
     pub fn answer(&mut self, call: Call, response: Response) {
+        self.renew_mark();
         self.office.desk.answer(self.host, call, response);
+    }
+
+    /// Has the desk's stamps cover all that is applied. Call it before the desk tells anyone anything.
+    pub(crate) fn renew_mark(&mut self) {
+        let (last, key) = (self.office.desk.mark, L::key(self.core()));
+        self.office.desk.mark = SignedMark::renew(last, key, self.network, self.replica);
     }
 
     /// Answers a call with what `read` finds, on another thread.

@@ -7,7 +7,7 @@ use sb_host::Host;
 use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
-use crate::{Message, Pulse, Response, Route, Stamp, reads::CALLER_ALLOWANCE};
+use crate::{Message, Pulse, Response, Route, SignedMark, Stamp, reads::CALLER_ALLOWANCE};
 
 /// How many calls are remembered, to know a message that the network has repeated.
 const MAX_REMEMBERED_CALLS: usize = 8192;
@@ -53,6 +53,8 @@ struct Open {
 
 pub(crate) struct Desk {
     session: u64,
+    /// Goes into every stamp. [`Context::renew_mark`](crate::Context::renew_mark) keeps it up to date.
+    pub(crate) mark: Option<SignedMark>,
     open: HashMap<Call, Open>,
     /// What each caller's open reads cost.
     charged: BTreeMap<NodeId, usize>,
@@ -67,6 +69,7 @@ impl Desk {
     pub(crate) fn new(host: &mut dyn Host) -> Self {
         Self {
             session: host.random(),
+            mark: None,
             open: HashMap::new(),
             charged: BTreeMap::new(),
             watchers: HashMap::new(),
@@ -106,7 +109,7 @@ impl Desk {
     pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
         if let Some(Open { stamp, cost }) = self.open.remove(&call) {
             self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
-            let stamp = stamp.unwrap_or_else(|| self.stamp(call.from));
+            let stamp = Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) };
             self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
         }
     }
@@ -125,7 +128,8 @@ impl Desk {
     }
 
     fn stamp(&self, caller: NodeId) -> Stamp {
-        Stamp { session: self.session, notices: self.notices.get(&caller).copied().unwrap_or(0) }
+        let notices = self.notices.get(&caller).copied().unwrap_or(0);
+        Stamp { session: self.session, notices, mark: self.mark }
     }
 
     pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {

@@ -74,7 +74,7 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         Self {
             role: L::new(cx),
-            witness: Witness { marks: cx.machine().0.marks.clone() },
+            witness: Witness::new(cx.machine().0.marks.clone()),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -240,6 +240,9 @@ impl<L: Leader> Lead<L> {
         if let Some(event) = applied.event {
             self.role.applied(cx, event, ticket);
         }
+        if !applied.outcomes.is_empty() {
+            cx.renew_mark();
+        }
         cx.office.desk.notify(cx.host, &applied.outcomes);
         for (id, status) in &applied.outcomes {
             tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
@@ -359,6 +362,7 @@ impl<L: Leader> Lead<L> {
         let healthy = cx.replica.healthy_members();
         let pulse =
             Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
+        cx.renew_mark();
         cx.office.desk.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
     }
 

@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     fn stamp(&self) -> Stamp {
-        Stamp { session: self.id.number.into(), notices: 0 }
+        Stamp { session: self.id.number.into(), ..Stamp::default() }
     }
 
     /// Takes a call, or answers a ping.

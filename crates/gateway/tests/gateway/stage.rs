@@ -267,7 +267,7 @@ impl Stage {
     }
 
     pub(crate) fn answer_poll(&mut self, from: NodeId, outcomes: Vec<(BundleId, Status)>) {
-        let message = wire::encode(&Message::Polled { outcomes });
+        let message = wire::encode(&Message::Polled { outcomes, mark: None });
         self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
         self.settle();
     }
@@ -297,7 +297,7 @@ impl Stage {
 
     pub(crate) fn elect(&mut self, group: Name) {
         let old = self.leader(group);
-        let stamp = Stamp { session: old.stamp.session + 1, notices: 0 };
+        let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
         *old = Leader {
             number: (old.number + 1) % 3,
             stamp,

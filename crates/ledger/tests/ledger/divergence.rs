@@ -124,7 +124,7 @@ fn outcomes_of_an_overdraft(odd: u16) -> Heard {
                 if to.group == CASH {
                     let (ledger, machine) = &mut nodes[usize::from(to.number)];
                     ledger.receive(machine, replica(number), channel, message);
-                } else if let Ok(Message::Polled { outcomes }) = wire::decode(&message) {
+                } else if let Ok(Message::Polled { outcomes, .. }) = wire::decode(&message) {
                     told.insert(number, outcomes[0].1);
                 } else if let Ok(Message::Testimony(Testimony::Ask { nonce: Some(nonce), .. })) =
                     wire::decode(&message)
