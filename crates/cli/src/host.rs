@@ -60,8 +60,11 @@ fn make_genesis(folder: &HostFolder) -> Result<()> {
 }
 
 fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
-    let revision = NetworkFile::load(&folder.network_file())?.network.revision;
-    ensure!(revision == 1, "this network has been changed already: --found is for its very first start");
+    let file = NetworkFile::load(&folder.network_file())?;
+    ensure!(
+        file.network.revision == 1,
+        "this network has been changed already: --found is for its very first start"
+    );
     let mut replicas = Vec::new();
     for &id in nodes.iter().filter(|id| !id.is_gateway()) {
         let node = Node::open(&folder.config_file(id))?;
@@ -71,6 +74,12 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
         );
         replicas.push(node);
     }
+    ensure!(
+        !folder.has_founded(&file)?,
+        "this network has been founded already: --found is for its very first start, and a host that has lost its data is started without it. Only if the network has never served, remove {}",
+        folder.founded_file().display()
+    );
+    folder.note_founding(&file)?;
     Ok(replicas.iter().try_for_each(Node::found)?)
 }
 

@@ -56,6 +56,14 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     let operator = arguments.operator.open()?;
     let file = NetworkFile::load(&operator.network_file())?;
     let statuses = operator.admin()?.statuses(file.members()).await;
+    // A group has a leader only once all its founders have run, so no host needs `--found` any more.
+    let is_led = |group| statuses.values().flatten().any(|it| it.id.group == group && it.role.leading);
+    if file.network.revision == 1
+        && file.network.groups().all(is_led)
+        && let Err(error) = operator.note_founding(&file)
+    {
+        eprintln!("warning: a copy of a host's folder could found this network again: {error}");
+    }
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
