@@ -37,10 +37,63 @@ its checkpoint as committed, and the voucher compared itself with that. It must 
 `a_replica_vouches_for_nobody_while_a_damaged_log_shows_that_it_is_behind` fails without that. It only refuses more oaths. About 300 seeds put any number of
 one group's disks back beside a witness that had seen everything, and lost nothing.
 
-**Left.** What no voucher has seen is lost if half of a group or more come back on old disks and no other replica holds it: the last 0.7 s, about 2 s if everything
-restarted, and more if the voucher was down or cut off, lies, or has gone back too. The group stops once a better witness is heard. Until then it hears
-what it would on intact disks. Only waiting for every witness, before each acknowledgement and after each restart, could tell, and then any dead node would stop
-a ledger. `old_disks_do_not_lose_a_payment_that_no_witness_has_seen` is the expected failure.
+## A witness that had seen nothing vouched
+
+**How it showed.** A builder group was founded again, or was added after a ledger had gone down. It had no mark of that ledger, said so, and the ledger went on from old disks.
+
+**Cause.** "I hold no mark" always counted as an oath. It cannot simply be refused: after a power cut in a network's first two seconds, no group has logged a mark yet.
+
+**Fix.** Groups log marks of each other, so the asker's own disk shows whether the witness is older than that disk. The question now says what the asker holds of the witness (`Acquaintance`).
+A group with no mark of the asker swears only if the asker has logged no mark of anyone, or holds one that the witness still has in its log, with no override since.
+
+**Tests.** In the story `witnesses`: `a_witness_that_is_founded_again_does_not_vouch_for_old_disks`, which was the expected failure, the same `…_and_overridden_…` and `…_and_outgrows_its_old_marks_…`, and
+`a_witness_that_is_newer_than_the_lost_payment_…`. `a_new_network_outlasts_a_power_cut_while_only_one_side_has_marks_of_the_other` shows that it does not hang.
+
+**Cost.** The question's format. A group that restarts with every gateway needs the operator's `vouch` in one more case: its only witness group was overridden and has lost every mark of it.
+
+## What a gateway had just passed on was lost
+
+**How it showed.** Marks went out twice a second. A backup from within that time lost an acknowledgement or an outcome in silence, though the gateway that had passed it on still ran.
+
+**Fix.** Every answer, notice and pong carries a signed mark of all that its sender has applied, and so does an answer to a poll. It is in the same message, so whoever is told holds the mark.
+That includes the builder's leader, which gets a ledger's mark with its vote. A mark from a follower, or from a lead that has not yet checked the one that is held, is kept beside that one:
+it can stop a group, but is no ground for vouching. A restarted replica now asks every replica of a witness group, and waits its half second unless all have sworn, since only the leader has the latest mark.
+
+**Tests.** `old_disks_do_not_lose_a_payment_that_no_witness_has_seen`, which was the expected failure, `…_what_was_acknowledged_a_moment_ago`, `…_an_outcome_that_was_told_a_moment_ago` and
+`…_their_part_of_a_bundle_that_was_applied_a_moment_ago`.
+
+**Cost.** About 85 bytes in each such message. A leader makes at most one Ed25519 signature for each entry of its log, and a replica one for each poll that it answers. Nobody checks them until they
+matter. The effect on throughput was not measured. A majority that restarts while one replica of a witness group is down waits half a second more.
+
+## Why the rest cannot be fixed
+
+**Left.** A write is lost if half of a group or more come back on old disks, no other replica holds it, and no node that has seen a mark of it is heard in time. So the gateway that passed it on has restarted
+or is cut off, and the witness groups had not logged it (the last 2 s), or were down, lie, or have gone back too. The group stops once a better witness is heard.
+`old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` is the expected failure.
+
+Take two runs that are the same until a moment at which the builder groups are down or cut off.
+
+- In A, the power of a ledger and of all gateways fails at that moment, and comes back later.
+- In B, their disks are copied at that moment. Then a payment is acknowledged, as promise 5 demands: singles do not wait for a builder. The power fails, the copies are put back, and it comes back at the same time as in A.
+
+From then on every node has the same disk, memory, clock and messages in both runs, so it does the same in both. If the ledger goes on by itself in A, it loses the payment in B. To keep the payment it must wait
+in A, for ever, though nothing is wrong there. So one of three things has to give:
+
+| give up | what that would mean |
+| --- | --- |
+| A payment is acknowledged with no other group's help | Every single waits for a second group's fsync, and no ledger serves while the builders are down. That is promise 5 as a whole. |
+| A power cut needs no operator | Every restart of a majority with the gateways waits for a person, whose word can be wrong too. |
+| Old disks never lose anything unnoticed | Known issue 1. |
+
+The same two runs show known issue 9. Let the builder be up in both, and go down only as the power fails. In B it has logged the payment's mark, but until it is back the ledger sees the same in both.
+So the ledger either waits in A, or spends a balance twice in B.
+
+Only something that a restore does not take back can tell A from B. These were weighed by reasoning, and not built:
+
+- **A gateway that writes marks to disk** is one more disk to restore, and usually the same machine. Worse, it would then vouch with an old mark where it now says that it knows nothing.
+- **A file's inode or birth time** changes when a folder is copied. It does not when a volume or a machine is restored from a snapshot, or a file is overwritten in place, so run B remains. It also changes when an intact
+  folder is moved to another volume, which would stop a group that has lost nothing.
+- **A counter in hardware**, such as a TPM's, would do, but takes an increment before each acknowledgement, and the nodes are not promised such hardware.
 
 ## The tests whose set-up changed
 

@@ -45,17 +45,15 @@ without the clause for lone replicas. The harness of the ledger's `divergence` t
 **Cost.** A new group begins only once each founder has reached a witness directly: a new ledger needs a builder group that has a leader or all its
 replicas, and a new builder group such a ledger. That takes up to about 0.7 s more if some witness is silent. No format or message changed.
 
-**Left.** If a witness group is founded again too, it vouches, and the group begins anew unless a witness with a mark answers within 500 ms.
-With every witness founded again, all nodes hear just what they would at a first start, so no rule can tell.
-`a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` is the expected failure. With only some, waiting for all would tell, but then one
-dead group would keep any new one from beginning. `up` vouches for the lone replicas of a folder that it carries on with, as before.
+**Left** at that point: a witness group that was founded again too vouched. See [below](#several-groups-or-all-founded-again).
+`up` vouches for the lone replicas of a folder that it carries on with, as before.
 
 **An independent attempt to break this** found no new way to lose data, and no start that hangs.
 
 - A witness group that has never seen a mark does vouch for a led group on old disks: one that was added but has not run yet, or one that is founded again.
   It did so before this fix too, with one replica and with three. One that is founded again may hear its own mark first and stop; that was a race before, and still is.
-  Refusing the oath of a group that has never led would not help, since a group of several on old disks can vouch for it, and it then leads. It is a case of
-  [what no voucher has seen](bug-05-old-disks.md), and `a_witness_that_is_founded_again_does_not_vouch_for_old_disks` is its expected failure.
+  Refusing the oath of a group that has never led would not help, since a group of several on old disks can vouch for it, and it then leads. That was
+  [fixed later](bug-05-old-disks.md#a-witness-that-had-seen-nothing-vouched), in another way.
   An added group that has run for 3 s stops the old disks, and a lone replica on an empty disk vouches for nobody.
 - `a_group_that_is_added_while_its_witnesses_are_down_begins_when_they_are_back` shows that the wait ends by itself.
 - The `divergence` harness is as strict as it was: it only lets the group begin.
@@ -63,3 +61,26 @@ dead group would keep any new one from beginning. `up` vouches for the lone repl
   That test now lets the ledger begin first. It still demands a leader with the builder group down, and all else that it did.
   A second reader found it as strict. The change adds one wait and removes no check, and no `finish` runs while the builder group is still up.
   It no longer shows that a new ledger begins with no builder group, which the fix forbids.
+
+## Several groups, or all, founded again
+
+**How it showed.** A ledger and the builder group were founded again. They vouched for each other and served from their genesis, though another ledger had its disks and was only late.
+And a script with `--found` in it founded a whole network again once its data was gone.
+
+**Fix.** There are two, and both only refuse more.
+
+- The founders of a network (revision 1) hear *every* witness group, in two rounds. A founder answers the second only once it has had its own first. Any group is a witness of another, or of that one's
+  witnesses. So while one group has its disks, no group that is founded again begins: it is shown a mark, or waits for a group that has been. A group that is added later still needs only one witness.
+- `--found` writes the file `founded` in the host's folder, outside the data directories, and is refused where that names this network. `superbuilder status` writes it into the operator's `hosts/` once every group
+  has a leader, so that a machine which is set up again from there is refused too.
+
+**Tests.** The story `groups_that_are_founded_again_wait_for_the_one_that_has_kept_its_disks`, and on real processes `a_network_that_has_lost_every_disk_is_not_founded_again`.
+
+**Cost.** A new network begins only when every group's replicas run, where one ledger and one builder group used to be enough. `admin vouch` gets a group past that. The second round takes up to 100 ms.
+`status` now writes one file for each host, once.
+
+## Why the rest cannot be fixed
+
+If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets
+this one begin. Only the time differs. A founding that expires some time after `init` would narrow the case, but would not close it, and was not built.
+`a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` is the expected failure.

@@ -14,7 +14,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X5 | One replica dead and one restarting stop a group of three | **impossible** | Two of three acknowledge a write, and they may be just those two. If the restarted disk is an old copy, the two that run see exactly what they would see had the write never been made. So a design that serves with one replica down, and loses nothing to one old disk, must wait. Five replicas outlast it. | A newer wait, for a witness, is issue 9. |
 | X6 | A single or a bundle fails as `held` | **open** | A covered single on a chained counter, and one that overwrites a cell: [20](bug-20-false-held.md). One that needs exactly what an undecided bundle holds can only wait, fail, or risk spending it twice. | Issue 8: `a_single_that_just_fits_is_not_held`, `a_single_is_not_held_for_the_length_of_another_chain`, `a_single_that_reads_what_an_open_part_writes_…`. Issue 24: `no_rival_fails_as_held_by_a_bundle_that_never_lands` |
 | X7 | A linked section is in doubt while its builder group cannot be reached | **impossible** | A ledger that has voted, and then hears nobody, sees the same whether the bundle was committed on the other ledgers or voided. Either guess can split it. Every protocol for atomic commit blocks there. | |
-| X8 | Old disks on half of a group lose the last moments, or make two histories | **open** | A restarted group waits for a witness: [5](bug-05-old-disks.md), [6](bug-06-restored-machine.md), [9](bug-09-marks-not-relayed.md). True disks are kept: [13](bug-13-true-disk-diverged.md). | Issue 1: `old_disks_do_not_lose_a_payment_that_no_witness_has_seen` |
+| X8 | Old disks on half of a group lose the last moments, or make two histories | **open** | A restarted group waits for a witness: [5](bug-05-old-disks.md), [6](bug-06-restored-machine.md), [9](bug-09-marks-not-relayed.md). Every answer carries a mark. True disks are kept: [13](bug-13-true-disk-diverged.md). | Issue 1: `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` |
 | X9 | After an override, bundles vanish, change status or stay half applied | **open** | A builder group asks its ledgers what it has lost: [8](bug-08-builder-override.md). What only the lost disks held cannot be brought back. | Issues 2 and 3: `an_override_of_a_ledger_leaves_no_bundle_half_applied`, `a_cancelled_bundle_that_the_survivor_never_had_does_not_land_when_it_is_sent_again` |
 | X10 | A leader that diverges answers wrongly for a moment; a liar can split a bundle | **open** | Nothing was changed. No design can make a ledger apply its own part. | Issue 5: `a_leader_with_another_rule_never_tells_its_outcome`. Issue 6: `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` |
 | X11 | Blocks come too fast under clock steps; a slot comes twice | **open** | Too fast: [40](bug-40-blocks-and-clock-steps.md), `blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps` | Issue 21: `no_ledger_has_two_blocks_for_one_slot` |
@@ -27,4 +27,4 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X18 | A subscriber is not told when its gateway has lost some groups | **fixed** | [42](bug-42-silent-and-stale-gateways.md): `a_subscriber_is_told_…` | |
 | X19 | One stranger can exhaust a gateway, and keep out honest bundles | **open** | Memory: [31](bug-31-a-gateways-memory.md). Connections and waits: [34](bug-34-connections-and-waits.md). An empty key: [35](bug-35-backlogs-of-down-ledgers.md). A stranger with as many addresses as there are seats looks exactly like that many clients. | Issues 28 and 29: `a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, `strangers_at_70_addresses_…`, `a_stranger_behind_the_same_proxy_…` |
 | X20 | A ledger can stop the pruning of links; builder groups are not isolated | **open** | A ledger that is cut off: [43](bug-43-pruning-of-links.md). A costly builder: [28](bug-28-a-costly-builder.md). | Issue 30: `a_ledger_that_takes_links_and_never_shows_their_blocks_…`. Issue 31: `a_builder_group_that_withholds_its_decision_holds_up_no_bundle_of_another` |
-| X21 | `--found` on emptied hosts begins anew in silence | **open** | One founder beside an empty disk: [10](bug-10-founded-again.md). With the witnesses emptied too, nothing is left that could tell. | Issue 4: `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` |
+| X21 | `--found` on emptied hosts begins anew in silence | **open** | One founder beside an empty disk: [10](bug-10-founded-again.md). One group that has its disks, or a note in the host's folder, stops a second founding. With none of them, nothing is left that could tell. | Issue 4: `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` |
