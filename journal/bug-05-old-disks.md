@@ -65,6 +65,10 @@ it can stop a group, but is no ground for vouching. A restarted replica now asks
 **Cost.** About 85 bytes in each such message. A leader makes at most one Ed25519 signature for each entry of its log, and a replica one for each poll that it answers. Nobody checks them until they
 matter. The effect on throughput was not measured. A majority that restarts while one replica of a witness group is down waits half a second more.
 
+**Runs**, with both fixes and [that of a second founding](bug-10-founded-again.md#several-groups-or-all-founded-again). `superbuilder sim --disaster --from 7100000 --seeds 200` and
+`superbuilder sim --from 7200000 --seeds 300` passed. `checks/independent/run BINARY --seed 2 --trials disks backups` kept every check of safety. `backups` missed its bounds of 2 s, by up to 1.4 s,
+at a load average of 174 to 276 on 32 cores, and one recovery there took 80 s. Only the two former expected failures have been seen to fail without the fixes.
+
 ## Why the rest cannot be fixed
 
 **Left.** A write is lost if half of a group or more come back on old disks, no other replica holds it, and no node that has seen a mark of it is heard in time. So the gateway that passed it on has restarted
