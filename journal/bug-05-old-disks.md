@@ -67,7 +67,7 @@ matter. The effect on throughput was not measured. A majority that restarts whil
 
 **Runs**, with both fixes and [that of a second founding](bug-10-founded-again.md#several-groups-or-all-founded-again). `superbuilder sim --disaster --from 7100000 --seeds 200` and
 `superbuilder sim --from 7200000 --seeds 300` passed. `checks/independent/run BINARY --seed 2 --trials disks backups` kept every check of safety. `backups` missed its bounds of 2 s, by up to 1.4 s,
-at a load average of 174 to 276 on 32 cores, and one recovery there took 80 s. Only the two former expected failures have been seen to fail without the fixes.
+at a load average of 174 to 276 on 32 cores, and one recovery there took 80 s. With the three rules switched off, all nine stories of these fixes that demand a refusal fail.
 
 ## Why the rest cannot be fixed
 
