@@ -163,13 +163,16 @@ def open_steps(history, ledger, start, end):
 
 
 def is_covered(history, own, rivals, start, end):
-    """Whether this is one transfer of money whose payer had enough throughout, even with every open debit of it taken and no open credit given."""
+    """Whether this is one transfer of money whose payer had enough throughout, even with every open debit of it taken and no open credit given.
+
+    There must also be room for a new account, since open parts can decide whether the payee has one, or whether the payer's is emptied."""
     step, *more = own
     if more or step["action"] != "transfer" or not step["ledger"].startswith("payments"):
         return False
     in_doubt = sum(rival["amount"] for rival in rivals if step["from"] in (rival["from"], rival["to"]))
-    balances = history.replays[step["ledger"]].outcomes(lambda read: read(("balance", step["from"])) or 0, start, end)
-    return all(balance - in_doubt >= step["amount"] for balance in balances)
+
+    def fits(read): return (read(("balance", step["from"])) or 0) - in_doubt >= step["amount"] and read(SIZE) + STEP_GROWTH * (len(rivals) + 1) <= read(CAP)
+    return all(history.replays[step["ledger"]].outcomes(fits, start, end)) and not any(rival["action"] == "set-cap" for rival in rivals)
 
 
 def was_held(history, bundle, start, end):
