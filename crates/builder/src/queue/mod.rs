@@ -65,6 +65,8 @@ pub enum QueueCommand {
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
+    /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
+    Listed { ledger: Name, epoch: u64 },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -109,6 +111,10 @@ struct Head {
     unsettled_voids: BTreeMap<BundleId, u64>,
     tail: Tail,
     inquiry: Inquiry,
+    /// For each first link after an override, the number of the link before it.
+    jumps: BTreeMap<u64, u64>,
+    /// The epoch up to which each overridden ledger's lost parts have been listed.
+    listed: BTreeMap<Name, u64>,
 }
 
 /// A builder group's pending bundles and links.
@@ -208,6 +214,7 @@ impl Core for Queue {
             QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
+            QueueCommand::Listed { ledger, epoch } => drop(self.head.listed.insert(ledger, epoch)),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
                     if self.take_to_fail(&id, failure) {
@@ -274,6 +281,7 @@ impl Queue {
             let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
+            self.head.jumps.extend((number > self.head.last.0 + 1).then_some((number, self.head.last.0)));
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
         }
@@ -401,6 +409,21 @@ impl Queue {
     /// The slot of the last link.
     pub fn last_slot(&self) -> u64 {
         self.head.last.1
+    }
+
+    /// The number of the link before the one with this `number`, or 0.
+    pub(crate) fn link_before(&self, number: u64) -> u64 {
+        self.head.jumps.get(&number).copied().unwrap_or(number - 1)
+    }
+
+    /// The same, of the links that are set aside.
+    pub(crate) fn aside_before(&self, number: u64) -> u64 {
+        self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
+    }
+
+    /// The epoch up to which the parts that `ledger` has lost have been listed.
+    pub(crate) fn listed(&self, ledger: Name) -> u64 {
+        self.head.listed.get(&ledger).copied().unwrap_or(0)
     }
 
     /// For the links that [`Queue::recent`] does not have.
