@@ -198,6 +198,12 @@ impl Network {
         self.timing_with(0)
     }
 
+    /// Whether bases and offers can each wait one more round trip, for a majority to confirm the state that
+    /// they come from, and still meet the slot's deadlines.
+    pub fn has_time_to_confirm_links(&self) -> bool {
+        self.delay_ms <= self.slot_ms / 40
+    }
+
     /// Bounds a wait for more bundles to share a message. A gateway or builder sends one to each
     /// ledger every time, so the more ledgers there are, the less often it may do so.
     pub fn batch_gap_ms(&self, wanted_ms: u64) -> u64 {

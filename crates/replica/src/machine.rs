@@ -23,6 +23,11 @@ pub trait Machine: Sized + Send + 'static {
 
     /// All state that is not in the store's structures, as it is now. It may be large, so it is encoded later, in a job.
     fn head(&self) -> EncodeHead;
+
+    /// A running checksum of what it has decided without writing to the store. Replicas compare it, as they do the store's.
+    fn digest(&self) -> u64 {
+        0
+    }
 }
 
 /// Names a proposed command. Later proposals have greater tickets.

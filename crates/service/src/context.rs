@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_host::Host;
+use sb_host::{Host, Point};
 use sb_protocol::{
     Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
     WaitingFor, wire,
@@ -197,10 +197,29 @@ impl<L: Leader> Context<'_, L> {
         self.replica.propose(wire::encode(&(self.time_ms(), command)))
     }
 
-    /// Answers a call.
+    /// The index of the last entry that the core has applied.
+    pub fn applied_index(&self) -> u64 {
+        self.replica.applied_index()
+    }
+
+    /// The index up to which a majority has had the same state. Of a later one, nobody may be told.
+    pub fn confirmed_index(&self) -> u64 {
+        self.replica.confirmed_index()
+    }
+
+    /// Answers a call, as soon as a majority has had the present state.
     pub fn answer(&mut self, call: Call, response: Response) {
         self.renew_mark();
-        self.office.desk.answer(self.host, call, response);
+        if response.awaits_confirmation(self.network) {
+            self.office.desk.answer(self.replica.applied_index(), call, response);
+        } else {
+            self.office.desk.answer_unconfirmed(self.host, call, response);
+        }
+    }
+
+    /// Reaches `point` when the answers that have been given so far are sent.
+    pub fn reach_once_answered(&mut self, point: Point) {
+        self.office.desk.reach(self.replica.applied_index(), point);
     }
 
     /// Has the desk's stamps cover all that is applied. Call it before the desk tells anyone anything.

@@ -1,9 +1,12 @@
 //! A leader's callers: the calls that it owes an answer, and the outcomes that it owes a notice.
+//!
+//! A leader's state may have diverged from its group's. So an answer or a notice is held until a majority
+//! has had the state that it was made from, and is lost with the lead if that never comes.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::{HashMap, HashSet};
-use sb_host::Host;
+use sb_host::{Host, Point};
 use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
@@ -14,6 +17,8 @@ const MAX_REMEMBERED_CALLS: usize = 8192;
 /// The most outcomes in one notice. Small enough for a gateway to pass on the first while the
 /// leader encodes the rest.
 const MAX_NOTICE_OUTCOMES: usize = 4096;
+/// With so much held for one caller, further answers to it are dropped, as the network might drop them.
+const MAX_HELD: usize = 1 << 15;
 
 /// A call that awaits its answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -51,10 +56,19 @@ struct Open {
     cost: usize,
 }
 
+enum Held {
+    Answer(Call, Response),
+    Notice(Vec<(BundleId, Status)>),
+}
+
 pub(crate) struct Desk {
     session: u64,
     /// Goes into every stamp. [`Context::renew_mark`](crate::Context::renew_mark) keeps it up to date.
     pub(crate) mark: Option<SignedMark>,
+    /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.
+    held: BTreeMap<NodeId, VecDeque<(u64, Held)>>,
+    /// The points that are reached when what is held up to that index has been sent.
+    points: VecDeque<(u64, Point)>,
     open: HashMap<Call, Open>,
     /// What each caller's open reads cost.
     charged: BTreeMap<NodeId, usize>,
@@ -70,6 +84,8 @@ impl Desk {
         Self {
             session: host.random(),
             mark: None,
+            held: BTreeMap::new(),
+            points: VecDeque::new(),
             open: HashMap::new(),
             charged: BTreeMap::new(),
             watchers: HashMap::new(),
@@ -101,16 +117,56 @@ impl Desk {
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
     /// that a notice sent in between has overtaken it.
     pub(crate) fn stamp_now(&mut self, call: Call) {
-        let stamp = self.stamp(call.from);
+        let (mut stamp, held) = (self.stamp(call.from), self.held.get(&call.from).into_iter().flatten());
+        stamp.notices += held.filter(|(_, held)| matches!(held, Held::Notice(_))).count() as u64;
         self.open.entry(call).and_modify(|open| open.stamp = Some(stamp));
     }
 
-    /// Answers `call`, unless it was made to an earlier leader.
-    pub(crate) fn answer(&mut self, host: &mut dyn Host, call: Call, response: Response) {
-        if let Some(Open { stamp, cost }) = self.open.remove(&call) {
-            self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
-            let stamp = Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) };
+    /// Answers `call` once the state at `index` is confirmed.
+    pub(crate) fn answer(&mut self, index: u64, call: Call, response: Response) {
+        let held = self.held.entry(call.from).or_default();
+        if held.len() < MAX_HELD {
+            held.push_back((index, Held::Answer(call, response)));
+        } else {
+            self.close(call);
+        }
+    }
+
+    /// Answers `call` now, unless it was made to an earlier leader.
+    pub(crate) fn answer_unconfirmed(&mut self, host: &mut dyn Host, call: Call, response: Response) {
+        if let Some(stamp) = self.close(call) {
             self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
+        }
+    }
+
+    fn close(&mut self, call: Call) -> Option<Stamp> {
+        let Open { stamp, cost } = self.open.remove(&call)?;
+        self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
+        Some(Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) })
+    }
+
+    /// Reaches `point` once all that is held up to `index` has been sent.
+    pub(crate) fn reach(&mut self, index: u64, point: Point) {
+        self.points.push_back((index, point));
+    }
+
+    /// Sends all that was made from states up to the index `confirmed`.
+    pub(crate) fn release(&mut self, host: &mut dyn Host, confirmed: u64) {
+        let mut due = Vec::new();
+        for (&caller, held) in &mut self.held {
+            due.extend(std::iter::from_fn(|| Some((caller, held.pop_front_if(|it| it.0 <= confirmed)?.1))));
+        }
+        for (caller, held) in due {
+            match held {
+                Held::Answer(call, response) => self.answer_unconfirmed(host, call, response),
+                Held::Notice(outcomes) => {
+                    *self.notices.entry(caller).or_default() += 1;
+                    self.routes[&caller].send(host, &Message::Notice { stamp: self.stamp(caller), outcomes });
+                }
+            }
+        }
+        while let Some((_, point)) = self.points.pop_front_if(|it| it.0 <= confirmed) {
+            host.reach(point);
         }
     }
 
@@ -139,25 +195,24 @@ impl Desk {
         }
     }
 
-    pub(crate) fn notify(&mut self, host: &mut dyn Host, outcomes: &[(BundleId, Status)]) {
+    /// Tells those who watch of these `outcomes`, once the state at `index` is confirmed.
+    pub(crate) fn notify(&mut self, index: u64, outcomes: &[(BundleId, Status)]) {
         let mut gathered = BTreeMap::<u16, Vec<_>>::new();
         for outcome in outcomes {
             for gateway in self.watchers.remove(&outcome.0).unwrap_or_default() {
                 let notice = gathered.entry(gateway).or_default();
                 notice.push(*outcome);
                 if notice.len() == MAX_NOTICE_OUTCOMES {
-                    self.send_notice(host, gateway, std::mem::take(notice));
+                    self.hold_notice(index, gateway, std::mem::take(notice));
                 }
             }
         }
         for (gateway, notice) in gathered.into_iter().filter(|(_, notice)| !notice.is_empty()) {
-            self.send_notice(host, gateway, notice);
+            self.hold_notice(index, gateway, notice);
         }
     }
 
-    fn send_notice(&mut self, host: &mut dyn Host, gateway: u16, outcomes: Vec<(BundleId, Status)>) {
-        let gateway = NodeId::gateway(gateway);
-        *self.notices.entry(gateway).or_default() += 1;
-        self.routes[&gateway].send(host, &Message::Notice { stamp: self.stamp(gateway), outcomes });
+    fn hold_notice(&mut self, index: u64, gateway: u16, outcomes: Vec<(BundleId, Status)>) {
+        self.held.entry(NodeId::gateway(gateway)).or_default().push_back((index, Held::Notice(outcomes)));
     }
 }

@@ -243,7 +243,7 @@ impl<L: Leader> Lead<L> {
         if !applied.outcomes.is_empty() {
             cx.renew_mark();
         }
-        cx.office.desk.notify(cx.host, &applied.outcomes);
+        cx.office.desk.notify(cx.replica.applied_index(), &applied.outcomes);
         for (id, status) in &applied.outcomes {
             tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
         }
@@ -251,7 +251,7 @@ impl<L: Leader> Lead<L> {
         match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == ticket) {
             Some((_, Awaited::Save(calls))) => {
                 calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
-                cx.host.reach(Point::AfterSave);
+                cx.reach_once_answered(Point::AfterSave);
             }
             Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
             None => {}

@@ -205,6 +205,7 @@ impl Core for Queue {
         match command {
             QueueCommand::Open { epoch, slot, turns, chained, bases } => {
                 self.open_link(epoch, slot, [&turns, &chained], bases);
+                change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
             QueueCommand::Vote { number, ledger, vote } => {
@@ -297,7 +298,9 @@ impl Queue {
         self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
-        for (id, fate) in decide(&mut link) {
+        let fates = decide(&mut link);
+        change.compare(&fates);
+        for (id, fate) in fates {
             any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
             self.meet_fate(change, number, id, fate);
         }

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
 use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
-use sb_protocol::{Bundle, Genesis, Name, NodeId, Payment, Salt, Status, Step, action::kind, wire};
+use sb_protocol::{
+    Bundle, BundleId, Genesis, Name, NodeId, Payment, Salt, SignedBundle, Status, Step, action::kind, wire,
+};
 use sb_replica::{ReplicaConfig, Standing};
 use sb_service::{Message, Request, Response, SealCheck, Testimony};
 
@@ -89,34 +91,20 @@ fn start(number: u16, odd: u16) -> (Ledger, Machine) {
     (sb_ledger::start(config, disk, &mut machine).unwrap(), machine)
 }
 
-struct Heard {
-    /// The last outcome that each replica gave to a poll.
-    polled: Vec<(u16, Status)>,
-    /// All that leaders have answered when asked for the status.
-    statuses: Vec<Status>,
-    odd_one: Standing,
-}
-
-/// What a gateway hears of an overdraft which replica `odd` lets through.
-fn outcomes_of_an_overdraft(odd: u16) -> Heard {
-    let mut nodes = [0, 1, 2].map(|number| start(number, odd));
-    let expires_at = (START_MS / 1000) as u32 + 20;
-    let overdraft = Bundle { network: NETWORK, steps: pay(&ALICE, 777), expires_at, salt: Salt::default() };
-    let ids = vec![overdraft.id(&network()).unwrap()];
-    let poll = Message::Poll { ids: ids.clone() };
-    let ask =
-        |serial| Message::Call { serial, request: Request::Status { ids: ids.clone(), watch: false }.into() };
-    let request = Request::Save { bundles: vec![ALICE.sign(overdraft)], watch: false, within_ms: Vec::new() };
-    let save = Message::Call { serial: 1, request: request.into() };
-
-    let (mut told, mut statuses) = (BTreeMap::new(), Vec::new());
+/// Runs the ledger for 5 s. Each millisecond, every replica gets what `speak` makes of the uptime and of all
+/// that has been heard from each so far. Returns that, and how the `odd` one stands.
+fn run(
+    odd: u16,
+    mut speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
+) -> (Vec<(u16, Message)>, Standing) {
+    let (mut nodes, mut heard) = ([0, 1, 2].map(|number| start(number, odd)), Vec::new());
     for uptime_ms in 0..5000 {
+        let spoken = speak(uptime_ms, &heard);
         for number in 0..3 {
             let (ledger, machine) = &mut nodes[usize::from(number)];
             machine.uptime_ms = uptime_ms;
-            let message = if uptime_ms == 2500 { &save } else { &poll };
-            for message in [message, &ask(2 + uptime_ms)] {
-                ledger.receive(machine, gateway(), Channel::Service, wire::encode(message).into());
+            for (from, message) in &spoken {
+                ledger.receive(machine, *from, Channel::Service, wire::encode(message).into());
             }
             mem::take(&mut machine.jobs).into_iter().for_each(|job| ledger.complete(machine, job()).unwrap());
             ledger.advance(machine).unwrap();
@@ -124,27 +112,59 @@ fn outcomes_of_an_overdraft(odd: u16) -> Heard {
                 if to.group == CASH {
                     let (ledger, machine) = &mut nodes[usize::from(to.number)];
                     ledger.receive(machine, replica(number), channel, message);
-                } else if let Ok(Message::Polled { outcomes, .. }) = wire::decode(&message) {
-                    told.insert(number, outcomes[0].1);
-                } else if let Ok(Message::Testimony(Testimony::Ask { nonce: Some(nonce), .. })) =
-                    wire::decode(&message)
-                {
-                    let oath = wire::encode(&Message::Testimony(Testimony::Swear { nonce, held: None }));
-                    let (ledger, machine) = &mut nodes[usize::from(number)];
-                    ledger.receive(machine, to, channel, oath.into());
-                } else if let Ok(Message::Answer { response: Response::Statuses(all), .. }) =
-                    wire::decode(&message)
-                {
-                    statuses.extend(all[0]);
+                    continue;
+                }
+                match wire::decode(&message).unwrap() {
+                    Message::Testimony(Testimony::Ask { nonce: Some(nonce), .. }) => {
+                        let oath = wire::encode(&Message::Testimony(Testimony::Swear { nonce, held: None }));
+                        let (ledger, machine) = &mut nodes[usize::from(number)];
+                        ledger.receive(machine, to, channel, oath.into());
+                    }
+                    message => heard.push((number, message)),
                 }
             }
         }
     }
-    Heard {
-        polled: Vec::from_iter(told),
-        statuses,
-        odd_one: nodes[usize::from(odd)].0.status().replica.standing,
+    (heard, nodes[usize::from(odd)].0.status().replica.standing)
+}
+
+fn call(serial: u64, request: Request) -> Message {
+    Message::Call { serial, request: request.into() }
+}
+
+fn bundle_of(steps: Vec<Step>) -> (BundleId, SignedBundle) {
+    let expires_at = (START_MS / 1000) as u32 + 20;
+    let bundle = Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() };
+    (bundle.id(&network()).unwrap(), ALICE.sign(bundle))
+}
+
+struct Heard {
+    /// The last outcome that each replica gave to a poll.
+    polled: Vec<(u16, Status)>,
+    /// All that leaders have said of the status, in answers and in notices.
+    statuses: Vec<Status>,
+    odd_one: Standing,
+}
+
+/// What a gateway hears of an overdraft which replica `odd` lets through.
+fn outcomes_of_an_overdraft(odd: u16) -> Heard {
+    let (id, overdraft) = bundle_of(pay(&ALICE, 777));
+    let save = Request::Save { bundles: vec![overdraft], watch: true, within_ms: Vec::new() };
+    let (heard, odd_one) = run(odd, |uptime_ms, _| {
+        let first = if uptime_ms == 2500 { call(1, save.clone()) } else { Message::Poll { ids: vec![id] } };
+        let ask = call(2 + uptime_ms, Request::Status { ids: vec![id], watch: false });
+        vec![(gateway(), first), (gateway(), ask)]
+    });
+    let (mut polled, mut statuses) = (BTreeMap::new(), Vec::new());
+    for (number, message) in heard {
+        match message {
+            Message::Polled { outcomes, .. } => polled.extend([(number, outcomes[0].1)]),
+            Message::Notice { outcomes, .. } => statuses.push(outcomes[0].1),
+            Message::Answer { response: Response::Statuses(all), .. } => statuses.extend(all[0]),
+            _ => {}
+        }
     }
+    Heard { polled: Vec::from_iter(polled), statuses, odd_one }
 }
 
 #[test]
@@ -154,12 +174,46 @@ fn a_follower_with_another_rule_never_tells_its_outcome() {
     assert_eq!(heard.odd_one, Standing::Diverged);
 }
 
-// Known issue: a leader that diverges gives wrong answers for a moment.
 #[test]
-#[should_panic(expected = "the overdraft is reported as applied")]
 fn a_leader_with_another_rule_never_tells_its_outcome() {
     let heard = outcomes_of_an_overdraft(0);
     assert_eq!(heard.odd_one, Standing::Diverged);
     let is_applied = |status: &Status| matches!(status, Status::Applied { .. });
     assert!(!heard.statuses.iter().any(is_applied), "the overdraft is reported as applied");
+    assert!(matches!(heard.statuses.last(), Some(Status::Failed(_))));
+}
+
+/// Who votes on Alice's purchase of so many `seats`, and with how many vetoes, when the leader is the odd one.
+fn votes_on(seats: u64) -> Vec<(u16, usize)> {
+    let (id, purchase) = bundle_of(checkout(&ALICE, seats));
+    let (heard, odd_one) = run(0, |uptime_ms, heard| {
+        let base = heard.iter().find_map(|(_, message)| match message {
+            Message::Answer { response: Response::Base { base, .. }, .. } => Some(*base),
+            _ => None,
+        });
+        let request = match (uptime_ms, base) {
+            (2500, _) => Request::Stage { bundles: vec![purchase.clone()], forget: Vec::new() },
+            (3000, _) => Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), extra_ms: 0 },
+            (3100 | 4900, Some(base)) => Request::Offer { number: 1, base, parts: vec![id], chained: 0 },
+            _ => return Vec::new(),
+        };
+        vec![(NodeId { group: network().home(&id).unwrap(), number: 0 }, call(uptime_ms, request))]
+    });
+    assert_eq!(odd_one, Standing::Diverged);
+    let vote = |(number, message)| match message {
+        Message::Answer { response: Response::Vote(vote), .. } => Some((number, vote.vetoes.len())),
+        _ => None,
+    };
+    heard.into_iter().filter_map(vote).collect()
+}
+
+#[test]
+fn a_leader_with_another_rule_never_votes_for_what_its_followers_veto() {
+    assert!(matches!(votes_on(9)[..], [(1 | 2, 1)]));
+}
+
+/// Its block is the same as theirs, but it would show the money as free to spend.
+#[test]
+fn a_leader_that_holds_less_than_its_followers_stops_before_it_votes() {
+    assert!(matches!(votes_on(1)[..], [(1 | 2, 0)]));
 }

@@ -4,14 +4,21 @@
 //! replicas that differ, so a leader can commit only with followers that agree with it, and nothing is
 //! committed if no majority agrees. A replica that differs from a majority has *diverged*, and stops.
 //!
-//! Nobody waits for a comparison: a leader acts on an entry before its followers have applied it.
+//! A leader applies an entry as soon as it is committed, but its role must tell nobody of the result until
+//! a majority has *confirmed* it. So that this takes only one more round trip, the leader announces each
+//! commit at once, and each follower its digest: see [`Message::Progress`].
 
 use std::collections::{BTreeMap, VecDeque};
 
+use sb_host::Host;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
-use crate::{Standing, message::Incarnation};
+use crate::{
+    Standing,
+    log::Position,
+    message::{Incarnation, Message},
+};
 
 /// The digests of this many entries are kept, to compare with peers that are behind.
 const MAX_KEPT: usize = 1 << 16;
@@ -23,7 +30,7 @@ const MAX_WAITING: usize = 64;
 pub(crate) struct Digest {
     /// An entry that the sender has applied, usually its last.
     index: u64,
-    /// The store's digest after it.
+    /// The digest of the machine and its store after it.
     value: u64,
     /// The sender knows that a majority had the same state as itself up to this index.
     confirmed: u64,
@@ -37,6 +44,8 @@ pub(super) struct Comparisons {
     peers: BTreeMap<u16, Comparison>,
     /// A majority has had the same state as this replica up to this index.
     confirmed: u64,
+    /// What had been applied when a leader was last sent a [`Message::Progress`].
+    reported: u64,
 }
 
 /// How one incarnation of a peer compares with this replica.
@@ -71,11 +80,35 @@ impl Consensus {
     /// What to tell the peer `number`, if this replica has a machine. One that differs is told of the
     /// entry at which it does, since it is sent no more and may never get as far as this replica.
     pub(super) fn digest_for(&self, number: u16) -> Option<Digest> {
-        let Comparisons { ref own, applied, ref peers, confirmed } = self.comparisons;
+        let Comparisons { ref own, applied, ref peers, confirmed, .. } = self.comparisons;
         let at = |index: u64| {
             Some(Digest { index, value: *own.iter().nth_back((applied - index) as usize)?, confirmed })
         };
         peers.get(&number).and_then(|comparison| at(comparison.differs_at?)).or_else(|| at(applied))
+    }
+
+    /// Tells the peer `number` how far this replica has come.
+    pub(super) fn send_progress(&self, host: &mut dyn Host, number: u16) {
+        let Some(to) = self.incarnation_of(number) else { return };
+        let (commit, digest) = (self.commit_position(), self.digest_for(number));
+        Message::Progress { from: self.incarnation, to, commit, digest }.send(host, self.config.id, number);
+    }
+
+    /// Sends the leader the newest digest. If that is lost, the answer to its next heartbeat has it too.
+    pub(crate) fn report_progress(&mut self, host: &mut dyn Host) {
+        let Comparisons { applied, reported, .. } = self.comparisons;
+        if let Some(leader) = self.leader().filter(|&leader| leader != self.me() && applied > reported) {
+            self.comparisons.reported = applied;
+            self.send_progress(host, leader);
+        }
+    }
+
+    /// Takes the commit of the peer `number`, as an append with no entries would, if that is the leader.
+    pub(super) fn hear_commit(&mut self, number: u16, commit: Position) {
+        if self.leader() == Some(number) && self.may_work_with(number) && self.log().passes_through(commit) {
+            self.raft.raft_log.commit_to(commit.index);
+            self.absorb();
+        }
     }
 
     /// Notes the machine's state. It must be called after each entry that is applied.

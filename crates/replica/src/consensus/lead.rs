@@ -16,7 +16,7 @@ use crate::{
 };
 
 const HEARTBEAT_MS: u64 = 50;
-/// While an entry or a barrier is overdue, heartbeats come this often: their answers reveal a loss.
+/// While an entry, a digest or a barrier is overdue, heartbeats come this often: their answers reveal a loss.
 const HURRIED_HEARTBEAT_MS: u64 = 15;
 /// A leader steps down when it has heard no majority for this much longer than voters would wait for it.
 const QUORUM_SLACK_MS: u64 = 80;
@@ -39,10 +39,12 @@ pub(super) struct Lead {
     followers: BTreeMap<u16, Follower>,
     /// The last index that followers have been offered.
     offered: u64,
+    /// The commit index that they have been told.
+    announced: u64,
     barrier: Option<Barrier>,
     heartbeat_at_ms: u64,
-    /// The commit index and the barriers passed when either last moved or nothing waited, and when.
-    progress: ((u64, u64), u64),
+    /// The commit index, the confirmed one and the barriers passed when any last moved or nothing waited, and when.
+    progress: ([u64; 3], u64),
     barrier_rounds: u64,
     check_quorum_at_ms: u64,
     hand_over_until_ms: Option<u64>,
@@ -91,9 +93,10 @@ impl Consensus {
             opening,
             followers: BTreeMap::new(),
             offered: opening.index,
+            announced: self.commit(),
             barrier: None,
             heartbeat_at_ms: now_ms,
-            progress: ((0, 0), now_ms),
+            progress: ([0; 3], now_ms),
             barrier_rounds: 0,
             check_quorum_at_ms: now_ms + self.quorum_timeout_ms(now_ms) + self.writer.fsync_ms(now_ms),
             hand_over_until_ms: None,
@@ -207,24 +210,28 @@ impl Consensus {
     }
 
     fn awaits_followers(&self) -> bool {
-        self.commit() < self.log().last().index
+        self.confirmed_index() < self.log().last().index
             || self.raft.pending_read_count() > 0
             || self.raft.lead_transferee.is_some()
     }
 
     pub(super) fn advance_lead(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
-        let (commit, awaited) = (self.commit(), self.awaits_followers());
+        let (commit, confirmed, awaited) = (self.commit(), self.confirmed_index(), self.awaits_followers());
         let (last_index, rounds) = (self.log().last().index, self.raft.pending_read_count());
         let Some(lead) = &mut self.lead else { return };
-        let is_idle = rounds == 0 && commit >= lead.offered;
-        if !awaited || is_idle || lead.progress.0 != (commit, lead.barrier_rounds) {
-            lead.progress = ((commit, lead.barrier_rounds), now_ms);
+        let is_idle = rounds == 0 && confirmed >= lead.offered;
+        if !awaited || is_idle || lead.progress.0 != [commit, confirmed, lead.barrier_rounds] {
+            lead.progress = ([commit, confirmed, lead.barrier_rounds], now_ms);
         }
+        let has_committed = mem::replace(&mut lead.announced, commit) < commit;
         let has_news = mem::replace(&mut lead.offered, last_index) < last_index;
         let barrier = lead.barrier.take_if(|_| rounds < MAX_BARRIER_ROUNDS);
         if barrier.is_some() {
             lead.heartbeat_at_ms = now_ms;
+        }
+        if has_committed {
+            self.other_voters().for_each(|voter| self.send_progress(host, voter));
         }
         if has_news {
             self.offer_entries();

@@ -303,7 +303,7 @@ impl<M: Machine> Keeper<M> {
             Payload::Members(members) => running.applied.members = members.clone(),
             Payload::Command(command) => {
                 let applied = running.machine.apply(&mut running.store, command);
-                running.digest = running.store.digest();
+                running.digest = running.machine.digest() ^ running.store.digest();
                 return Some(applied);
             }
         }

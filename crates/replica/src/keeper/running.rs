@@ -13,7 +13,7 @@ pub(super) struct Running<M> {
     pub(super) machine: M,
     pub(super) store: Store,
     pub(super) applied: Anchor,
-    /// The store's, after that entry.
+    /// The machine's and the store's, after that entry.
     pub(super) digest: u64,
     /// The log applied since the last checkpoint was begun, and when that was.
     pub(super) fresh_bytes: u64,
@@ -49,8 +49,8 @@ impl<M: Machine> Running<M> {
         };
         let applied = checkpoint.anchor.clone();
         let running = Self {
+            digest: machine.digest() ^ store.digest(),
             machine,
-            digest: store.digest(),
             store,
             applied,
             fresh_bytes: 0,

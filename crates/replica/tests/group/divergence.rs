@@ -5,7 +5,7 @@ use sb_replica::{Operation, OperationError, Standing};
 use crate::{
     storm::for_seeds,
     tally::{Build, RARE_COMMAND},
-    world::{World, config},
+    world::{Weather, World, config},
 };
 
 /// A group at work, led by replica 0, whose replicas run these builds.
@@ -64,6 +64,40 @@ fn an_odd_leader_acknowledges_at_most_the_next_command() {
         world.load_every_ms = Some(1);
         world.run_until(1_000, |world| world.leader() != Some(0)).unwrap();
         assert!(world.history.acknowledged_ms.len() <= before + 2);
+    });
+}
+
+fn confirmed_index(world: &World) -> u64 {
+    world.replica(0).unwrap().confirmed_index()
+}
+
+#[test]
+fn an_odd_leaders_state_is_never_confirmed() {
+    for_seeds(0..40, |seed| {
+        let builds: &[u64] = [&[1, 0, 0][..], &[1, 0], &[1, 1, 0, 0, 0], &[1, 0, 2]][seed as usize % 4];
+        let mut world = running(seed, builds);
+        world.weather = Weather { loss_percent: seed / 20 * 10, repeat_percent: 10, jitter_ms: seed % 5 };
+        propose_the_rare_command(&mut world);
+        let rare = world.status(0).last_index;
+        assert_eq!(world.run_until(2_000, |world| confirmed_index(world) >= rare), None);
+    });
+}
+
+#[test]
+fn a_sound_leaders_state_is_confirmed_one_round_trip_after_the_commit() {
+    for_seeds(0..20, |seed| {
+        let builds: &[u64] = [&[0][..], &[0, 0], &[0, 0, 0], &[0, 1, 0], &[0, 1, 0, 1, 0]][seed as usize % 5];
+        let mut world = running(seed, builds);
+        world.load_every_ms = None;
+        world.nodes.iter_mut().for_each(|node| node.delay_ms = 4);
+        world.run(1_000);
+        if builds == [0, 0, 0] {
+            world.kill(1);
+        }
+        propose_the_rare_command(&mut world);
+        let rare = world.status(0).last_index;
+        world.run_until(100, |world| world.status(0).commit_index >= rare).unwrap();
+        assert!(world.run_until(10, |world| confirmed_index(world) >= rare).is_some());
     });
 }
 

@@ -28,11 +28,10 @@ pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> Repl
 impl Role {
     pub(super) fn start(
         host: &mut dyn Host,
-        plan: &Plan,
+        (plan, rulebook): (&Plan, Rulebook),
         (id, file): (NodeId, Configuration),
         disk: Arc<MemoryDisk>,
     ) -> Result<Self, Fatal> {
-        let rulebook = Rulebook::standard();
         if id.is_gateway() {
             let config = GatewayConfig { number: id.number, network: file.network, rulebook };
             return Ok(Self::Gateway(Gateway::new(config, host).into()));

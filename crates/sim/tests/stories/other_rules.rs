@@ -1,0 +1,136 @@
+//! One replica of three runs a program whose rules differ.
+
+use std::{cell::Cell, rc::Rc};
+
+use sb_client::api::WaitForOutcome;
+use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
+use sb_host::Point;
+use sb_protocol::{Genesis, Name, Network, NodeId, Payment, Reason, Status, Step, action::kind};
+use sb_replica::Standing;
+use sb_service::{Message, Response};
+use sb_sim::Story;
+
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis, is_certificate, is_offer};
+
+/// Money with which nobody can pay.
+struct Stingy;
+
+impl Rules for Stingy {
+    fn check(&self, step: &Step) -> Result<(), BadStep> {
+        Money::Currency.check(step)
+    }
+
+    fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
+        Money::Currency.keys(step, payment)
+    }
+
+    fn execute(&self, _: &Step, _: Option<Payment>, _: &[Key], _: &mut Access) -> Result<(), Halt> {
+        Err(Reason::InsufficientFunds.into())
+    }
+
+    fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
+        Money::Currency.opening(genesis, ledger)
+    }
+}
+
+/// Replica 1 of `group` is the odd one, and replica `leader` leads it.
+fn start(seed: u64, delay_ms: u64, group: Name, leader: u16) -> Story {
+    let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
+    let mut story = Story::start(seed, network, genesis(2, 100));
+    story.change_rules(NodeId { group, number: 1 }, Rulebook::standard().with(kind::PAYMENTS, Stingy));
+    story.wait_ms(2000);
+    story.make_leader(NodeId { group, number: leader });
+    story.wait_ms(1000);
+    story
+}
+
+/// The first outcome that Alice hears of these steps, and after how long.
+fn outcome(story: &mut Story, steps: Vec<Step>) -> (Status, u64) {
+    story.wait_until_slot_age(10);
+    let (signed, sent_ms) = (story.sign(&Story::user(1), 60, steps), story.now_ms());
+    let id = story.send(&signed).unwrap();
+    let status = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
+    (status, story.now_ms() - sent_ms)
+}
+
+#[test]
+fn a_single_has_its_true_outcome_within_2_s_whichever_replica_has_another_rule() {
+    for (seed, delay_ms, leader) in (0..12).map(|seed| (seed, [1, 20][seed as usize / 6], seed as u16 % 3)) {
+        let mut story = start(seed, delay_ms, CASH, leader);
+        let (status, waited_ms) =
+            outcome(&mut story, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)]);
+        assert!(matches!(status, Status::Applied { .. }), "seed {seed}: {status:?}");
+        assert!(waited_ms <= 2000, "seed {seed}: {waited_ms} ms");
+        story.wait_ms(1000);
+        assert_eq!(story.replica(NodeId { group: CASH, number: 1 }).unwrap().standing, Standing::Diverged);
+    }
+}
+
+#[test]
+fn a_bundle_lands_though_its_ledgers_leader_would_veto_it() {
+    let mut story = start(0, 1, CASH, 1);
+    let (status, _) = outcome(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 30));
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    assert_eq!(story.balance(CASH, SHOP), Ok(30));
+    assert_eq!(story.replica(NodeId { group: CASH, number: 1 }).unwrap().standing, Standing::Diverged);
+}
+
+/// Whether the leader of `group` sends what `tells` picks, if it hears its followers no more once it has come to `point`.
+fn tells_unconfirmed(delay_ms: u64, group: Name, point: Point, tells: fn(Option<&Message>) -> bool) -> bool {
+    let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
+    let (mut story, alice) = (Story::start(0, network, genesis(2, 100)), Story::user(1));
+    story.wait_until_slot_age(300);
+    let sale = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 30));
+    let id = story.send(&sale).unwrap();
+    story.begin(0, WaitForOutcome { id, timeout_ms: None });
+    story.wait_ms(300);
+    let (leader, before) = (story.leader(group), story.times_reached(point));
+    let (is_deaf, has_told) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
+    story.lose({
+        let (is_deaf, has_told) = (is_deaf.clone(), has_told.clone());
+        move |_, from, to, message| {
+            has_told.set(has_told.get() || from == leader && tells(message));
+            is_deaf.get() && to == leader && from.group == group
+        }
+    });
+    story.wait_for("the point", |story| story.times_reached(point) > before);
+    is_deaf.set(true);
+    story.wait_ms(4000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "its successor goes on");
+    has_told.get()
+}
+
+#[test]
+fn a_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed() {
+    assert!(!tells_unconfirmed(20, BUILDER, Point::AfterOpen, is_offer));
+}
+
+#[test]
+fn a_builders_leader_sends_no_certificate_or_outcome_that_its_followers_have_not_confirmed() {
+    assert!(!tells_unconfirmed(20, BUILDER, Point::AfterDecide, is_certificate));
+    let is_notice = |message: Option<&Message>| matches!(message, Some(Message::Notice { .. }));
+    assert!(!tells_unconfirmed(20, BUILDER, Point::AfterDecide, is_notice));
+}
+
+#[test]
+fn a_ledgers_leader_shows_no_base_that_its_followers_have_not_confirmed() {
+    let is_base =
+        |it: Option<&Message>| matches!(it, Some(Message::Answer { response: Response::Base { .. }, .. }));
+    assert!(!tells_unconfirmed(20, CASH, Point::AfterCut, is_base));
+}
+
+// Known issue: where nodes are far apart, bases and offers do not wait for a majority.
+#[test]
+#[should_panic(expected = "it has sent the offer")]
+fn a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed() {
+    assert!(!tells_unconfirmed(30, BUILDER, Point::AfterOpen, is_offer), "it has sent the offer");
+}
+
+// Known issue: what a leader works out alone is not compared.
+#[test]
+#[should_panic(expected = "a good bundle has failed")]
+fn a_builders_leader_with_another_rule_fails_no_good_bundle() {
+    let mut story = start(0, 1, BUILDER, 1);
+    let (status, _) = outcome(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 30));
+    assert!(!matches!(status, Status::Failed(_)), "a good bundle has failed: {status:?}");
+}
