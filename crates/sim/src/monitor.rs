@@ -83,7 +83,10 @@ impl Monitor {
         let has_caught_up = replica.standing == Standing::Good
             && replica.leader.is_some()
             && self.applied.get(&replica.id.group).is_some_and(|&applied| replica.applied_index >= applied);
-        if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
+        if replica.standing == Standing::Retired {
+            // The network file lists it until the operator has seen its removal, but it is part of no majority.
+            self.caught_up_ms.remove(&replica.id);
+        } else if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
             self.caught_up_ms.insert(replica.id, world.now_ms);
         }
     }
