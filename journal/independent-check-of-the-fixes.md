@@ -1,7 +1,7 @@
 # An independent check of the fixes
 
 [`checks/independent`](../checks/independent/README.md) now holds [the list of promises](../checks/independent/PROMISES.md), and seven more trials for the
-faults behind the bugs of `bc5612f`. Every node is its own process, under load. To repeat it, in about fifteen minutes:
+faults behind the bugs of `bc5612f`. Every node is its own process, under load. Four more came [later](#the-second-check). To repeat it, in about twenty minutes:
 
     cargo build --release -p superbuilder
     checks/independent/run target/release/superbuilder --seed 70126
@@ -67,3 +67,55 @@ In `outages`, one single got *outcome unknown* at such a load. The other runs me
 - `replacements` took a new replica for a revoked one whose ports it had been given.
 - `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
 - The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.
+
+## The second check
+
+It ran on 32 cores that other work shared, at load averages that were mostly 100 to 300. **No run lost a bundle, split one, forked or changed a status.**
+After an override, what only the lost replicas knew is still not judged.
+
+### What was missed
+
+| promise | run | cause |
+| --- | --- | --- |
+| B5, T1, F2 | `disks`, seed 134069 | The known issue of ledgers that restart with every gateway while the only builder group is down. They waited 67 s. |
+| T3, T6 | `clocks`, all three runs | The known issue of what has expired and stays pending: up to 330 s. |
+| F15 | `commands`, on `101e9c2` | A refused `add-ledger` or `add-builder-group` left a key file behind. [Fixed](bug-45-operators-small-ones.md), and the trial passes on `bba8901`. |
+| B5, T2, A12 | 33 of the 50 trials on `101e9c2` missed some bound of time, the rows above included | See below. |
+
+**The waits are still not settled.** Singles and swaps took up to 9 s. In 19 records, each late one was set beside the checker's own wake-ups, which wait for no node.
+In every case the checker had been at least 0.25 s late in the same seconds, and several misses came at one moment in separate networks. So in those the machine was starved whenever a bound was missed.
+The eight later trials at a load under 100 had no late single or swap. That is not a whole run on a quiet machine. `cut_off_gateway_lets_go` was missed in every run of `limits`; the calls that were looked at took 0.25 to 0.6 s where 0.25 s is allowed.
+With five replicas, `limits` had one ordinary single refused as overloaded, and `clocks` had six waits of a little over 2 s. Those three were not traced further.
+
+### What ran
+
+| build | seed | trials |
+| --- | --- | --- |
+| `101e9c2` | 150894 | the first fourteen, with the checks as they were before |
+| `101e9c2` | 134069 | all eighteen |
+| `101e9c2` | 150076, five replicas | all but `commands`; `strangers` again after the error below |
+| `bba8901` | 163208 | `replacements`, `hosts` (one single took 2.15 s), `commands` |
+| `ed2d4ae` | 171442 | `storm` and `overrides`, which met every bound at a load under 100; `limits` |
+| `d530855` | 185121 | `overrides`, which met every bound at a load of 29 to 50 |
+| `845c190` | 190377 | `storm`, `backups`, `strangers` and `commands`, which met every bound at a load of 28 to 68 |
+
+Those after `101e9c2` were debug builds.
+
+### Checks that were added
+
+The trials `strangers`, `commands`, `divergence` and `rush` cover B9, F4, F5, F10, F15, F16, S3 and the rest of S6. `answers` now covers A18, A20 and the examples.
+Every trial now checks that only success has a receipt (A7), and that subscribers hear (A10). Each new check catches a planted lie.
+
+- 2007 is now excused only for an id that a new share moves, until that gateway has shown that it and every builder group have the revision. Arrays and subscriptions are judged too.
+  That closes all three allowances that the list above calls too wide.
+- `held` is no longer excused for one transfer of money that the open parts leave covered (A19). The old check missed that lie.
+
+B10, T7, T8, S4, S5 and S9 still have no check here. They need a quiet machine, a program that lies or panics, or a processor that is overloaded on purpose.
+
+### Errors of the check itself
+
+- A node's monitor page had 2 s to answer, counted in the checker's own busy loop, which was up to 2.8 s late. That gave *not ready* for ledgers that sealed a block in every slot (`backups`),
+  and no value for a metric (`backups`, `replacements`, `limits`). The same limit is now counted on a thread, and none of these came again. The knocks of `strangers` had the same fault, and the same cure.
+- The first form of the new check of `held` called four honest failures false in `limits`. The state was over its cap, and open parts decided whether the payee had an account. It now allows that.
+- In `homes`, the planted lie changed nothing if none of a few late ids drew the new group. It now always moves one.
+- On a starved machine many of the SDK's clients in `answers` give up before they send, which tests nothing. In one run 124 clients ended with no effect, where 10 to 30 is usual.
