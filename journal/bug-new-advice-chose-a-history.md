@@ -12,4 +12,15 @@ and that "otherwise the only way on" was to override that same replica. So both 
 
 **Cost.** None.
 
-No independent attempt was made to break this fix.
+## An independent attempt to break it
+
+It read every message that speaks of an override, and found one more. An operator who chose the history with the shorter log, and had not stopped the other replicas, was refused:
+"payments-0/0 holds more of the log than payments-0/1: choose it, or stop it". That showed on real processes, with either history as the longer one.
+The refusal now says that there are two histories, and names no other replica. What is refused has not changed.
+
+    cargo test -p superbuilder --test operations an_override_does_not_choose_between_two_histories_by_their_logs
+
+That failed in three runs of three without the change.
+
+Left as it is, by reading: the command learns of two histories only from a replica that has announced its stop. Before that it gives the old refusal.
+And it accepts the replica with the newest log without asking for the others to be stopped.
