@@ -54,6 +54,8 @@ By reading, no reading of a witness can overflow, be passed off as another's, or
   said *never* of some ids, which closes their seconds. Nothing showed it that its time was wrong, and opening a second again would let such an id land, or an old one land twice.
   Expected failure: `a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catches_up`. The simulator excuses only that refusal, of those seconds, by a group that was founded ahead with most gateways.
 - **While most gateways are behind, a ledger that has had an outage keeps an expired single pending**, past the 2 s. Seed 911400011 showed it. The ledger sees what it would if it had come back at once with its clocks
-  ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind`. The simulator does not time a single with under 2 s to live while most gateways are behind.
+  ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind`.
+  It needs no outage if the builder groups are behind too: `…though_all_its_witnesses_are_behind`. The simulator excuses only an expired single, in these two cases.
+- **A second reader** found both excuses too kind. One covered seconds that the group had not yet run through. The other covered any ledger, and so hid the case with no outage. Both are now as narrow as the known issues.
 - A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and is not final.
 - A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

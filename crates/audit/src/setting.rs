@@ -34,10 +34,10 @@ pub struct Allowances {
     /// The groups whose time may have been further off than that for a while. Only theirs may go back.
     #[serde(default)]
     pub wrong_times: Vec<WrongTime>,
-    /// The times, in Unix ms, that groups which were founded ahead took for true. They may have closed those
-    /// seconds for good, and then refuse what expires in them.
+    /// The periods in which groups that were founded ahead took their time for true. They may have closed the
+    /// seconds that they then ran through for good, and so refuse what expires in them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub closed_expiries: Vec<(Name, Range<u64>)>,
+    pub founded_ahead: Vec<WrongTime>,
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,

@@ -10,6 +10,7 @@ use crate::{
     clients::{Clients, Transaction},
     waits::Wait,
     world::World,
+    wrong_clocks::WrongClocks,
 };
 
 /// Promise 5.
@@ -39,11 +40,14 @@ impl Monitor {
         self.singles.extend(ids.into_iter().filter(|id| id.single_on().is_some()));
     }
 
-    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients) {
+    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients, clocks: &WrongClocks) {
         let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
         if let Some(id) = self.singles.pop_front_if(is_up) {
-            self.judge_wait(world, clients, id);
-            return self.tick(world, clients);
+            let single = &clients.transactions[&id];
+            if single.answered_ms.is_some() || !clocks.may_linger(world, &id, single.sent_ms) {
+                self.judge_wait(world, clients, id);
+            }
+            return self.tick(world, clients, clocks);
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             let replicas: Vec<_> =

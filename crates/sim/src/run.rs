@@ -80,7 +80,7 @@ impl Run {
         Liar::tick(world);
         clients.tick(world);
         operator.tick(world);
-        monitor.tick(world, clients);
+        monitor.tick(world, clients, clocks);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
             bundle_waits.look(world, clients, monitor);
         }
@@ -101,7 +101,6 @@ impl Run {
         } else {
             sent.retain(|id| self.clocks.spares(&self.world, id));
         }
-        sent.retain(|id| !self.clocks.may_linger(&self.world, id, monitor::SINGLE_WITHIN_MS));
         self.monitor.time(sent);
         self.clients.read_traffic(&mut self.world);
         let may_prune_early = self.world.plan.episode.is_some() || !self.world.plan.changes.is_empty();
@@ -249,8 +248,8 @@ impl Run {
         let allowances = Allowances {
             group_clocks_ms: CLOCK_SLACK_MS,
             wrong_times: wrong_times(&world),
-            closed_expiries: clocks.closed_expiries(&world),
             overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
+            founded_ahead: clocks.founded_ahead(&world),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

@@ -3,8 +3,7 @@
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
 //! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
-use std::ops::Range;
-
+use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::{
@@ -15,6 +14,9 @@ use crate::{
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
+
+/// Rule 8's step of 10 s, less the second by which a ledger's gauge of its steps may lag.
+const LEAST_OUTAGE_MS: u64 = 9000;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
@@ -108,28 +110,36 @@ impl WrongClocks {
         self.misled.iter().all(|&group| world.network.home(id) != Some(group))
     }
 
-    /// The times that groups which were founded ahead, together with most gateways, have run through.
-    /// Such a group may refuse what expires in them, even once all clocks are right: a known issue.
-    pub(crate) fn closed_expiries(&self, world: &World) -> Vec<(Name, Range<u64>)> {
+    /// The groups that were founded ahead, together with most gateways. Such a group may refuse what expires
+    /// in the seconds that it has run through, even once all clocks are right: a known issue.
+    pub(crate) fn founded_ahead(&self, world: &World) -> Vec<WrongTime> {
         match world.plan.episode {
-            Some(Episode::Wrong { from_ms: 0, for_ms, error_ms: error_ms @ 1.., .. })
+            Some(Episode::Wrong { from_ms: 0, for_ms, error_ms: ahead_ms @ 1.., .. })
                 if self.has_most_gateways(world) =>
             {
-                let founded_ms = EPOCH_MS + error_ms as u64;
-                let closed_ms = founded_ms..founded_ms + for_ms + NORMAL_WITHIN_MS;
-                self.misled.iter().map(|&group| (group, closed_ms.clone())).collect()
+                let during_ms = EPOCH_MS..EPOCH_MS + for_ms + NORMAL_WITHIN_MS;
+                let of_group = |&group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms };
+                self.misled.iter().map(of_group).collect()
             }
             _ => Vec::new(),
         }
     }
 
-    /// Whether `id` expires within `ms`, while most gateways' clocks are behind.
-    /// It may then stay pending after its expiry: a known issue.
-    pub(crate) fn may_linger(&self, world: &World, id: &BundleId, ms: u64) -> bool {
-        matches!(world.plan.episode, Some(Episode::Wrong { error_ms: ..0, .. }))
+    /// Whether the single `id` has expired, and may stay pending all the same: a known issue. That takes most
+    /// gateways to be behind, and a second source (rule 8): the builder groups, or an outage of its ledger.
+    pub(crate) fn may_linger(&self, world: &World, id: &BundleId, sent_ms: u64) -> bool {
+        let builders = &world.network.builders;
+        let misled_builders = builders.iter().filter(|it| self.misled.contains(&it.name)).count();
+        let has_stepped = |ledger| {
+            let statuses = world.members(ledger).into_iter().filter_map(|id| world.node(id).role()?.status());
+            let mut gauges = statuses.flat_map(|status| status.gauges);
+            gauges.any(|it| it.name == "doubted_time_ms" && it.value > LEAST_OUTAGE_MS)
+        };
+        matches!(world.plan.episode, Some(Episode::Wrong { error_ms: ..-1000, .. }))
             && self.has_most_gateways(world)
-            && !self.has_ended()
-            && id.is_expired_at(EPOCH_MS + world.now_ms + ms)
+            && self.ended_ms.is_none_or(|ended_ms| sent_ms < ended_ms)
+            && id.is_expired_at(EPOCH_MS + world.now_ms)
+            && (2 * misled_builders >= builders.len() || world.network.home(id).is_some_and(has_stepped))
     }
 
     fn has_most_gateways(&self, world: &World) -> bool {

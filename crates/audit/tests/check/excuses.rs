@@ -69,16 +69,19 @@ fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_th
 
 #[test]
 fn a_closed_second_excuses_a_refusal_only_by_its_own_group_and_of_what_expires_in_it() {
-    let passes = |group, from_expiry_ms| {
+    // The group's own time passes the expiry at `passed_ms`, and the refusal comes at 7,000 ms.
+    let passes = |group, (from_ms, until_ms), passed_ms| {
         let mut story = Story::new();
         story.send(7000, vec![pay(Ann, Bob, 1)], Answer::Refused(sb_protocol::Refusal::Expired));
-        let from_ms = u64::from(story.sent.last().unwrap().id.expiry_s()) * 1000 + from_expiry_ms;
-        story.setting.allowances.closed_expiries = vec![(group, from_ms..from_ms + 1000)];
+        let ahead_ms = u64::from(story.sent.last().unwrap().id.expiry_s()) * 1000 - time_ms(passed_ms);
+        story.setting.allowances.founded_ahead = wrong_time(group, from_ms, until_ms, ahead_ms as i64);
         keeps(Promise::HonestFailure, &story.verdict())
     };
-    assert!(passes(PAY, 0));
-    assert!(!passes(TICKETS, 0), "another group has closed it");
-    assert!(!passes(PAY, 1000), "it has closed another second");
+    assert!(passes(PAY, (1000, 3000), 2000));
+    assert!(!passes(TICKETS, (1000, 3000), 2000), "another group has closed it");
+    assert!(!passes(PAY, (1000, 3000), 0), "it has closed only later seconds");
+    assert!(!passes(PAY, (1000, 3000), 4000), "it has closed only earlier seconds");
+    assert!(!passes(PAY, (1000, 20_000), 9000), "it has not come to that second yet");
 }
 
 #[test]

@@ -223,17 +223,14 @@ fn what_expired_during_an_outage_of_the_whole_network_fails_within_30_s() {
     assert!(story.status(id).is_final(), "it expired an hour ago, and is pending");
 }
 
-// Known issue: a ledger that has had an outage does not fail what has expired while most gateways are behind.
-// It sees here what it would see if it had come back at once, with its clocks ahead.
-#[test]
-#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
-fn a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind() {
+/// A ledger is off for `outage_ms`. Then the clocks of `witnesses` are right, or an hour behind.
+fn assert_single_expires_within_2_s(outage_ms: u64, witnesses: &[Name]) {
     for by_ms in [0, -HOUR_MS] {
         let network = Network { slot_ms: 750, ..Story::network(&THREE_LEDGERS) };
         let mut story = Story::start(0, network, genesis(2, 1000));
-        let (replicas, gateways) = (story.members(CASH), story.members(NodeId::GATEWAYS));
-        reboot(&mut story, &replicas, 20_000, 0);
-        reboot(&mut story, &gateways, 0, by_ms);
+        let (replicas, witnesses) = (story.members(CASH), members(&story, witnesses));
+        reboot(&mut story, &replicas, outage_ms, 0);
+        reboot(&mut story, &witnesses, 0, by_ms);
         // It expires at 31,000 ms, and the next cut is at 31,500.
         story.wait_ms(30_800 - story.now_ms());
         let single = pay_on(&mut story, &[CASH], 1);
@@ -242,6 +239,26 @@ fn a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are
         let status = story.status(id);
         assert!(has_expired(status), "with gateways {by_ms} ms off, it is {status:?}");
     }
+}
+
+#[test]
+fn gateways_alone_cannot_keep_an_expired_single_pending() {
+    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS]);
+}
+
+// Known issue: a ledger that has had an outage does not fail what has expired while most gateways are behind.
+// It sees here what it would see if it had come back at once, with its clocks ahead.
+#[test]
+#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
+fn a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind() {
+    assert_single_expires_within_2_s(20_000, &[NodeId::GATEWAYS]);
+}
+
+// Known issue: nor does any ledger while the builder groups are behind too. It may have been founded ahead.
+#[test]
+#[should_panic(expected = "with gateways -3600000 ms off, it is Pending")]
+fn a_single_that_expires_before_its_cut_fails_within_2_s_though_all_its_witnesses_are_behind() {
+    assert_single_expires_within_2_s(0, &[NodeId::GATEWAYS, BUILDER]);
 }
 
 // Known issue: with most of the whole network's clocks behind, a transaction lands after its expiry.
