@@ -7,7 +7,7 @@ the revoked replica, with every disk intact. Commands that ran at once, or a typ
 
 **Fix.** The log decides first. A replica that is being replaced is noted as `leaving` in `deployment.toml`, and *stays in the network file* until a majority
 of the remaining voters know of its removal. So every saved file is safe to give to any node. Gateways are revoked at once.
-A replica that is not removed within 3 s and two slots may lead, and be a thief's or out of reach. If its peers could elect alone, the command tells them to ignore it, and any other that is leaving
+A replica that is not removed within 3 s and two slots may lead, and be a thief's or out of reach. If its peers could elect alone, the command tells them to ignore it, and any other that is leaving or does not answer
 (`Operation::Ignore`), and they elect another leader, which removes it. To the group that is a cut link, which is always safe. It is kept in memory only and ends after 3 s unless the command repeats it,
 so a peer that restarts still gets that replica's answer.
 An override now asks a leaving replica for its log, and may choose it, also if its log ends with its own uncommitted removal.
@@ -32,3 +32,6 @@ until that group serves again or is overridden. Nor is one that leads peers whic
 
 **An independent attempt to break it**, before `Ignore` was added, ran random commands under load with 30,190 transactions, and no group stopped. With the old order put back, `a_group_outlasts_a_restart_while…`,
 `hosts_that_are_given_their_folders…` and `a_replaced_machine_that_comes_back…` fail. An override that chose the leaving replica let the waiting command [say "Done."](bug-18-done-with-work-undone.md).
+
+**A second attempt**, on `Ignore`, found that another replica which led and did not answer the operator put the revocation off for ever, in a group of five. It is now ignored too:
+`a_leader_that_does_not_answer_the_operator_cannot_keep_another…`. By reading, `Ignore` cannot lose data or give two leaders, since it only drops messages, and only the operator can ask for it.
