@@ -20,7 +20,11 @@ the file that it was started with, which never changes, so all honest replicas d
 - A seal that was a keyed hash, which only the operator could check. The operator's revision leapt over a forged one, by 2^24 at most. A stolen leader could still end the changes of its own group,
   by a revision that was further ahead or that contradicted the operator's file.
 
-**What is left.** The replicas of a group [trust each other](../docs/security.md) in all else. A thief with a program of its own can still stop its group. A replica that fetches the thief's checkpoint
-takes the revision in it on trust, with the rest of that state.
+**What is left.** The replicas of a group [trust each other](../docs/security.md) in all else. A thief with a program of its own can still stop its group,
+or hand a peer a false checkpoint, with any revision in it.
 
 **An independent attempt to break it** was made on the keyed hash. It checked that the seal covers the number too, so that a thief cannot put a true seal on a higher one.
+
+**A second attempt** broke the signed seal with the unchanged program. The thief's replica kept its own revision, and the digests that replicas compare did not cover that. A peer that had lost its disk
+then fetched the thief's checkpoint, and went by revision 1,000,000. The digest now covers each revision that is taken, so the thief's replica diverges and stops:
+`a_replica_that_has_lost_its_disk_does_not_fetch_a_thiefs_file`. The tests of a stolen leader now wait 30 s for its first checkpoint, without which it diverges before it can lead.
