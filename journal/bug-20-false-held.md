@@ -49,3 +49,5 @@ With `may_overwrite` planted as false in `run_single`, it passed all 200 histori
   such a chain and the cut must end in its slot. Expected failure: `a_single_is_not_held_for_the_length_of_another_chain`.
 - A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds. Expected failure: `a_single_that_reads_what_an_open_part_writes_…`.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate.
+
+**A second reader** judged `every_fate.rs` stricter now that its oracle denies open reads: a single that is held for one fails the test.

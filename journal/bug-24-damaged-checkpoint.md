@@ -40,3 +40,5 @@ For each group that stopped, a tool put all its disks together, to see whether s
   `a_replica_whose_checkpoint_is_damaged_keeps_all_the_entries_that_its_files_hold` fails without that. It costs up to two files of log in memory while a replica loads or fetches.
 - In 3 all three disks were harmed in the group's first seconds, and the log still reached back to the founding. The state could have been computed again from the genesis, which a replica with a
   damaged checkpoint never tries. That was left: such a group stops as rule 9 says, and a real one drops the start of its log after its first checkpoints.
+
+**A second reader** saw that test fail on 24 of its 40 seeds without the fix. The log cannot grow for it, since nothing past the replica's own checkpoint was ever dropped.

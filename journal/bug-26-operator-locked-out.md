@@ -14,3 +14,5 @@ The edit is now carried into the revision after it: `an_edit_after_a_command_was
 
 **What is left.** The exchange is Linux's `RENAME_EXCHANGE`. On a file system without it, such as NFS, the file is written over as before, and only `flock operator` protects an edit.
 An editor that saves an old copy *after* the command has changed the file is refused, like any other bad edit.
+
+**A second attempt**, on the exchange, followed a kill at each step by reading, and found no edit lost. The three tests fail without it. What is left on NFS stays a known issue.

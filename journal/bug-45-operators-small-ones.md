@@ -13,3 +13,4 @@
 **Cost.** Prometheus must scrape a gateway's monitor port, as it does every other node's.
 
 **An independent attempt to break it** checked that the counters which the public port no longer serves are still tested on the monitor port, by `every_alert_watches_metrics…`.
+A second one saw `a_mistyped_command_changes_nothing` fail with a ledger's key drawn first.

@@ -24,3 +24,4 @@ After that the refusal is still a breach.
 draw other steps than those with which they failed.
 
 **An independent attempt to break it** read these changes, and found no check weaker but for the excuse above.
+A second reader judged the harm during changes of members to be only stricter: it adds faults, and no excuse.

@@ -64,6 +64,8 @@ In `outages`, one single got *outcome unknown* at such a load. The other runs me
   before the addition, whose home must never change, and `homes_stay` sees only moves to the new group. That is mended, and was tried on made-up records, not in a trial. It is still a little wider than needed in two ways.
   Its window is the whole command and the 8 s of notice after it, since the record does not say when the group was confirmed. And it compares homes in the final network, so for an id whose expiry lies
   in a still later group's share it can name the wrong addition. Wider than either is an older allowance: 2007 for a new group's own ids has no end.
+  These allowances now end once that gateway says that it and the builder groups have the revision. A second reader judged that stricter, by reading, and so the narrower `held`.
+  `subscribers_hear` now also excuses a closed connection, which the client sees as the end of its subscription.
 - `replacements` took a new replica for a revoked one whose ports it had been given.
 - `overrides` believed an acknowledgement that a second override had lost, if the first had lost the same bundle.
 - The last statuses are fetched for 30 s. Once, at a load average near 300, that was too short, and `saved` reported ids with no status. The limit is unchanged.

@@ -9,7 +9,7 @@ or where one allows what was refused before.
 | --- | --- | --- |
 | An override of a builder group with two histories split bundles | The inquiry went by link numbers, which such a group has used twice. | [Fixed](bug-new-override-of-two-histories.md). |
 | Old disks of a builder group decide an open link a second time | A new leader offers the link again, and the ledgers no longer have their votes. | [A known issue](bug-new-override-of-two-histories.md), with an expected failure. |
-| A builder group and a ledger that lie together could crash any gateway | The receipt of a lost link takes the bundle from a ledger, and one with no steps has no first ledger. | Fixed: such a body is refused, at no cost. `a_builder_and_a_ledger_cannot_stop_a_gateway_with_a_bundle_that_has_no_steps` panics without that. |
+| A builder group and a ledger that lie together could crash any gateway | The receipt of a lost link takes the bundle from a ledger, and one with no steps has no first ledger. | Fixed: such a body is refused, at no cost. `a_builder_and_a_ledger_cannot_stop_a_gateway_with_a_bundle_that_has_no_steps` panics without that, as a second reader confirmed. |
 | The test of every fate had lost a check | Its judge of `held` had begun to use the code under test. | [Mended](bug-20-false-held.md). |
 
 ## Where it found nothing
