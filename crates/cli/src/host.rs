@@ -74,8 +74,9 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
         );
         replicas.push(node);
     }
+    // A host of gateways alone founds nothing, and may well be started after the groups.
     ensure!(
-        !folder.has_founded(&file)?,
+        replicas.is_empty() || !folder.has_founded(&file)?,
         "this network has been founded already: --found is for its very first start, and a host that has lost its data is started without it. Only if the network has never served, remove {}",
         folder.founded_file().display()
     );
