@@ -69,10 +69,31 @@ matter. The effect on throughput was not measured. A majority that restarts whil
 `superbuilder sim --from 7200000 --seeds 300` passed. `checks/independent/run BINARY --seed 2 --trials disks backups` kept every check of safety. `backups` missed its bounds of 2 s, by up to 1.4 s,
 at a load average of 174 to 276 on 32 cores, and one recovery there took 80 s. With the three rules switched off, all nine stories of these fixes that demand a refusal fail.
 
+## An independent attempt to break these two
+
+**A builder group's calls had no mark.** One ledger had settled a link, and told a client so. The builder group then came back on disks from a moment before its decision, and went on,
+though every gateway and ledger still ran. It could decide that link a second time. The window was the 100 ms between a gateway's pings, or half a second with the gateways cut off from the builders.
+Each call of a builder group now carries a mark, which the ledger's leader keeps. `old_disks_do_not_lose_a_decision_that_one_ledger_has_settled_a_moment_ago` fails without that.
+It costs about 85 bytes a call, and a builder's leader now signs a mark for almost every entry of its log.
+
+**Left: a gateway that is heard too late may never stop the group.** A mark from a follower, or from a lead that has yet to check the held one, is shown only to replicas that start. A later lead's mark
+takes its place. The data is lost by then, as known issue 1 says, but the loss stays unnoticed. A witness would have to keep a mark for each unchecked lead; that was not tried.
+`old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead` is the expected failure.
+
+**What held.**
+
+- Intact disks neither stopped nor waited in 100 seeds of six power cuts each, many just after the founding, an added group or an override: `intact_disks_go_on_by_themselves_after_any_power_cuts`.
+- By reading: a mark is only ever of applied entries, so a deposed leader's is true too. An answer that waits for a majority's digest gets its mark when it is sent, which is the same or later.
+  No signature is checked when a mark is received. A gateway can make a replica sign once for each poll that names a final bundle.
+- The changes to existing tests only follow the new fields, or turn an expected failure into an ordinary test. The argument below holds.
+- The recovery of 80 s is not from these fixes: a run before them had one of 93 s. Its logs show a leader after 13 s. The rest passed in the checker, which asks the nodes in turn, wants all
+  ready in one pass, and was starved; why five nodes did not count as ready in its last pass is not known. At a load average of 15 to 63, `--seed 2 --only backups` took 12.1 s before the fixes and 12.6 s with them.
+  That is [a second for each replica that is asked](bug-25-missed-replacement.md) for the restored one's peers.
+
 ## Why the rest cannot be fixed
 
 **Left.** A write is lost if half of a group or more come back on old disks, no other replica holds it, and no node that has seen a mark of it is heard in time. So the gateway that passed it on has restarted
-or is cut off, and the witness groups had not logged it (the last 2 s), or were down, lie, or have gone back too. The group stops once a better witness is heard.
+or is cut off, and the witness groups had not logged it (the last 2 s), or were down, lie, or have gone back too. The group stops once a better witness is heard, but for [one case](#an-independent-attempt-to-break-these-two).
 `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` is the expected failure.
 
 Take two runs that are the same until a moment at which the builder groups are down or cut off.

@@ -79,6 +79,21 @@ And a script with `--found` in it founded a whole network again once its data wa
 **Cost.** A new network begins only when every group's replicas run, where one ledger and one builder group used to be enough. `admin vouch` gets a group past that. The second round takes up to 100 ms.
 `status` now writes one file for each host, once.
 
+**An independent attempt to break this** found two ways past the second round. In both, a ledger served from its genesis while the group that had its disks was down.
+
+- One builder replica was started empty, beside two founders. It fetched their genesis, and swore for its group without any round. Now a replica answers the second round only if it has had
+  the first, or its log shows a leader: `an_empty_replica_beside_founders_does_not_vouch_in_their_place`.
+- The founders were given a later revision, as by `admin finish`, and took themselves for added groups. An oath now says whether its group has been led, and only such a one spares an added
+  group the rounds: `groups_that_are_founded_again_still_wait_once_they_have_a_later_revision`. That costs a byte in each oath.
+
+Both tests fail without their fix. `a_new_network_begins_though_it_was_revised_first_or_a_replica_came_empty` and `a_group_that_is_added_does_not_wait_for_a_witness_that_is_down` show that neither hangs.
+
+The file `founded` also refused the true first start of a host that has only gateways, if `status` had run before it. Such a host founds nothing, and is now let through:
+`a_host_of_gateways_alone_can_have_its_first_start_after_the_groups`. Both tests of that file fail without their clause.
+
+By reading: a `--found` that is killed half way is refused when it is repeated, as before, and the messages say what to remove. A group that was added later is not in the founders' first
+network file, so its disks stop nothing. The argument below holds.
+
 ## Why the rest cannot be fixed
 
 If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets

@@ -228,6 +228,12 @@ impl<L: Leader> Context<'_, L> {
         self.office.desk.mark = SignedMark::renew(last, key, self.network, self.replica);
     }
 
+    /// The mark of all that is applied.
+    pub fn mark(&mut self) -> Option<SignedMark> {
+        self.renew_mark();
+        self.office.desk.mark
+    }
+
     /// Answers a call with what `read` finds, on another thread.
     pub fn answer_from_disk(
         &mut self,

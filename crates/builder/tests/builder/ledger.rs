@@ -86,7 +86,7 @@ impl Ledger {
     pub(crate) fn receive(&mut self, wall_ms: u64, message: Message) -> Option<Message> {
         let time_ms = wall_ms.saturating_add_signed(self.ahead_ms);
         match message {
-            Message::Call { serial, request } => {
+            Message::Call { serial, request, .. } => {
                 self.calls.insert(serial, (time_ms, Request::clone(&request)));
                 None
             }

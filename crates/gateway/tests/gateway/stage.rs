@@ -371,7 +371,7 @@ impl Stage {
                 self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
             }
             _ if !leader.is_up || leader.number != number => {}
-            Message::Call { serial, request } => {
+            Message::Call { serial, request, .. } => {
                 leader.inbox.push(Asked {
                     group,
                     serial,

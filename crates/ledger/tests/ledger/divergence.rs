@@ -116,7 +116,11 @@ fn run(
                 }
                 match wire::decode(&message).unwrap() {
                     Message::Testimony(Testimony::Ask { nonce: Some(nonce), .. }) => {
-                        let oath = wire::encode(&Message::Testimony(Testimony::Swear { nonce, held: None }));
+                        let oath = wire::encode(&Message::Testimony(Testimony::Swear {
+                            nonce,
+                            held: None,
+                            has_been_led: true,
+                        }));
                         let (ledger, machine) = &mut nodes[usize::from(number)];
                         ledger.receive(machine, to, channel, oath.into());
                     }
@@ -129,7 +133,7 @@ fn run(
 }
 
 fn call(serial: u64, request: Request) -> Message {
-    Message::Call { serial, request: request.into() }
+    Message::Call { serial, request: request.into(), mark: None }
 }
 
 fn bundle_of(steps: Vec<Step>) -> (BundleId, SignedBundle) {

@@ -129,7 +129,7 @@ impl Net {
 
     pub(crate) fn send(&mut self, from: NodeId, ledger: Name, request: Request) -> Asked {
         self.serial += 1;
-        let call = Message::Call { serial: self.serial, request: request.into() };
+        let call = Message::Call { serial: self.serial, request: request.into(), mark: None };
         self.node(ledger).receive(from, &call);
         Asked(ledger, self.serial)
     }

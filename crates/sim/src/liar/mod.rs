@@ -322,8 +322,8 @@ impl Liar {
             if dice.percent(70) { self.altered(network, to, example, habit) } else { example.encode() };
         // A call is served only once under each serial.
         let bytes = match wire::decode(&bytes) {
-            Ok(Message::Call { request, .. }) => {
-                wire::encode(&Message::Call { serial: self.dice.roll(), request })
+            Ok(Message::Call { request, mark, .. }) => {
+                wire::encode(&Message::Call { serial: self.dice.roll(), request, mark })
             }
             _ => bytes,
         };
@@ -350,7 +350,7 @@ impl Liar {
             let requests: Vec<_> =
                 stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group)).collect();
             for request in requests {
-                let call = Message::Call { serial: self.dice.roll(), request: Arc::new(request) };
+                let call = Message::Call { serial: self.dice.roll(), request: Arc::new(request), mark: None };
                 world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
             }
         }

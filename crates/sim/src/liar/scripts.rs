@@ -44,7 +44,7 @@ impl Scripts {
             Message::Answer { response: Response::Saved(verdicts), .. } => {
                 self.foreign.extend(verdicts.iter().flatten().map(|&saved| (to, saved)));
             }
-            Message::Call { serial, request } if to.group == self.group => match &**request {
+            Message::Call { serial, request, .. } if to.group == self.group => match &**request {
                 Request::Stage { bundles, .. } => self.ledgers.extend(
                     bundles
                         .iter()
@@ -259,7 +259,11 @@ mod tests {
         });
         let mut scripts = Scripts::new(group);
         for request in [offer, instalment] {
-            scripts.note_sent(&wire::encode(&Message::Call { serial: 0, request: Arc::new(request) }));
+            scripts.note_sent(&wire::encode(&Message::Call {
+                serial: 0,
+                request: Arc::new(request),
+                mark: None,
+            }));
         }
 
         let decisions = |request| match request {
