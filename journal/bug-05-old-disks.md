@@ -80,6 +80,9 @@ It costs about 85 bytes a call, and a builder's leader now signs a mark for almo
 takes its place. The data is lost by then, as known issue 1 says, but the loss stays unnoticed. A witness would have to keep a mark for each unchecked lead; that was not tried.
 `old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead` is the expected failure.
 
+**A test was wrong.** `disks_from_before_a_group_grew_wait_for_its_newer_replicas` failed on a busy machine. It stopped first the two replicas of five that keep their disks. The other three could
+then commit an entry, and lose it with their disks. A pong's mark now shows that, and the group rightly stopped. The test now stops those three first, and demands all that it did.
+
 **What held.**
 
 - Intact disks neither stopped nor waited in 100 seeds of six power cuts each, many just after the founding, an added group or an override: `intact_disks_go_on_by_themselves_after_any_power_cuts`.

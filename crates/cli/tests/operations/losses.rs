@@ -130,7 +130,8 @@ async fn disks_from_before_a_group_grew_wait_for_its_newer_replicas() {
     let load = Load::start(fleet.client()).await;
     let ended = load.check().await;
 
-    stop(&mut fleet, (0..5).rev()).await;
+    // The three that lose their disks go first. They are a majority, and would commit what the other two never get.
+    stop(&mut fleet, 0..5).await;
     [Some(backup), None, None]
         .into_iter()
         .zip(0..)
