@@ -159,6 +159,7 @@ async def harm(nemesis, clients, options):
         start, nodes = time.time(), await leader_first(network.groups[group], dice)
         refusals = {"its group has a leader": await override(network, nodes[0])}
         survivor, fault = await story(network, clients, nodes, dice)
+        fault["overridden"] = time.time()
         await network.recovered([survivor])
         await asyncio.sleep(2)
         if len(network.groups[group]) == 1:

@@ -209,7 +209,7 @@ def honest_failure(history):
             case "expired": honest = history.may_have_expired(id, end) or history.has_had_its_life(id, end)
             case "cancelled": honest = any(time < end for time in cancelled[id])
             case "overridden": honest = any("override" in fault["what"] and fault.get("group") == history.home(id)
-                                            and start < fault["end"] and fault["start"] < end for fault in history.faults)
+                                            and start < fault.get("overridden", fault["end"]) and fault["start"] < end for fault in history.faults)
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(

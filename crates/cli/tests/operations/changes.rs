@@ -206,13 +206,14 @@ async fn an_override_revives_a_group_that_has_lost_its_majority() {
     let stepped_down =
         async || fleet.statuses().await.iter().all(|status| !status.role.leading).then_some(());
     eventually("the lone leaders step down", stepped_down).await;
+    let leaderless_at = std::time::Instant::now();
     for survivor in &survivors {
         assert!(fleet.run_admin(&format!("override {survivor}")).await.unwrap_err().contains("WARNING"));
         fleet.run_admin(&format!("override {survivor} --accept-data-loss")).await.unwrap();
         assert_eq!(fleet.voters(survivor.group).await, [survivor.number]);
     }
     load.flows().await;
-    load.check_after_override().await;
+    load.check_after_override(Some(leaderless_at)).await;
 
     let output = fleet.run("admin grow payments-0 --replicas 3 --patience-s 3").await.unwrap_err();
     assert!(output.contains("may be down"), "{output}");

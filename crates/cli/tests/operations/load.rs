@@ -1,7 +1,7 @@
 //! Steady traffic for a network that is being changed, and the check that none of it was lost or repeated.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use sb_client::{ApiError, Client, api};
 use sb_lab::workload::user;
@@ -24,6 +24,7 @@ pub(crate) struct Ended {
     pub(crate) id: BundleId,
     bundle: SignedBundle,
     status: Status,
+    sent_at: Instant,
 }
 
 /// 200 transactions a second: singles that pay a merchant, and bundles that buy one of its tickets.
@@ -74,16 +75,16 @@ impl Load {
     /// Stops sending, sends everything once more, and checks that every outcome still stands and
     /// that the ledgers show each success exactly once.
     pub(crate) async fn check(self) -> Vec<Ended> {
-        let ended = self.check_after_override().await;
-        assert!(!ended.iter().any(|it| has_failed_as(it.status, Reason::Overridden)));
-        ended
+        self.check_after_override(None).await
     }
 
-    /// The same after an override of a builder group, which fails the bundles that were pending.
-    pub(crate) async fn check_after_override(self) -> Vec<Ended> {
+    /// The same after an override of a builder group, which can fail only bundles sent before it was `leaderless_at`.
+    pub(crate) async fn check_after_override(self, leaderless_at: Option<Instant>) -> Vec<Ended> {
         self.stop.send_replace(true);
         self.sending.await.unwrap();
         let ended = self.ended.lock().unwrap().clone();
+        let mut overridden = ended.iter().filter(|it| has_failed_as(it.status, Reason::Overridden));
+        assert!(overridden.all(|it| leaderless_at.is_some_and(|at| it.sent_at < at)));
         Self::still_stands(&self.client, self.money, &ended).await;
         ended
     }
@@ -92,7 +93,7 @@ impl Load {
     pub(crate) async fn still_stands(client: &Client, money: Name, ended: &[Ended]) {
         for chunk in ended.chunks(100) {
             let mut checks = JoinSet::new();
-            for Ended { id, bundle, status } in chunk.iter().cloned() {
+            for Ended { id, bundle, status, .. } in chunk.iter().cloned() {
                 let client = client.clone();
                 checks.spawn(async move {
                     assert_eq!(client.send(bundle).await, Ok(id));
@@ -119,7 +120,7 @@ async fn send(client: Client, money: Name, ended: Arc<Mutex<Vec<Ended>>>, stoppe
     while !*stopped.borrow() {
         ticks.tick().await;
         let bundle = transaction(network, money, rand::random());
-        let (client, ended) = (client.clone(), ended.clone());
+        let (client, ended, sent_at) = (client.clone(), ended.clone(), Instant::now());
         clients.spawn(async move {
             let id = client
                 .send(bundle.clone())
@@ -130,7 +131,7 @@ async fn send(client: Client, money: Name, ended: Arc<Mutex<Vec<Ended>>>, stoppe
             let is_overridden = has_failed_as(status, Reason::Overridden) && id.single_on().is_none();
             let is_excused = has_failed_as(status, Reason::Expired) || is_overridden;
             assert!(matches!(status, Status::Applied { .. }) || is_excused, "{id} ended as {status:?}");
-            ended.lock().unwrap().push(Ended { id, bundle, status });
+            ended.lock().unwrap().push(Ended { id, bundle, status, sent_at });
         });
         while let Some(outcome) = clients.try_join_next() {
             outcome.unwrap();
