@@ -133,6 +133,28 @@ The other way was to tell *applied* only once a ledger has settled. That adds tw
 **The cost.** A new reason in the API, and a field in a builder's checkpoint. An override fails all pending bundles, even if it loses nothing. The reason of a failure can change to `overridden`.
 A void bundle can fail or be cancelled only a pulse later, about 100 ms, and not at all while none of its ledgers is heard. A link with such bundles adds a few small entries to the log.
 
+## An independent check of these fixes
+
+Three stories in `lost_links` broke them. Each failed before its fix.
+
+| What went wrong | Fix | Cost |
+| --- | --- | --- |
+| A lost leader's certificate reached a ledger's *next* leader after the inquiry, and split a purchase. Only the leader that was asked knew the retired replicas. `..._comes_to_a_ledgers_next_leader_...` | The ledger logs them before it answers. | A command, and a field in its checkpoint. An inquiry begins 200 ms later. |
+| A purchase was told as `overridden` though its payment had landed. The other ledger had lost its part, and was heard first. `..._on_the_word_of_another` | A bundle that was pending fails so only once all its ledgers are heard. It is never linked meanwhile. | While one is down it stays pending, until it expires. |
+| A new void bundle could not expire while a lost link stayed open on its ledgers, because a third was silent. Links are released only in order. `..._while_a_lost_link_stays_open_...` | During an inquiry the leader logs which later links each ledger has settled. | A command, logged five times a second while such bundles wait. |
+
+The second fix does not cover a bundle that expires or is cancelled before the other ledger is heard. It then reads as failed until that ledger answers. That takes a ledger that has lost its part, or two histories.
+
+These held. With one ledger down or its votes lost, a void bundle expires and can be cancelled (`..._while_one_of_its_ledgers_is_down`). A bundle that has failed since the override does not land
+(`..._has_failed_since_the_override_...`, which fails without that guard). The random stories now also compare each ending with what the lost leader had told.
+The API's reference and the Rust client know `overridden`, and the SDK's type of a reason is any string.
+
+The changed tests were read a second time. The stories and `seeds.rs` are as strict as they were, and so is the audit. Three things were tightened:
+
+- The test on real processes allowed `overridden` for any bundle. Now it must have been sent before the group lost its leader.
+- The independent check allowed it for some seconds after the override. Now the bundle must have been sent before that trial's story ended. That trial was not run again.
+- The model's fingerprint left out two fields. They are always empty there, and are back in. So the model does not cover the wait of void bundles: only stories do.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -147,6 +169,5 @@ A void bundle can fail or be cancelled only a pulse later, about 100 ms, and not
 - **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
   and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
-- By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
 
-The first three have expected failures in `lost_links`.
+All three have expected failures in `lost_links`.

@@ -59,8 +59,8 @@ pub(super) struct Inquiry {
     first: u64,
     /// The latest expiry that a bundle which a lost leader saved can have.
     last_lost_expiry_s: u64,
-    /// The bundles with earlier turns were saved before the override.
-    first_new_turn: u64,
+    /// The bundles with earlier turns were saved before the override, and are never linked again.
+    pub(super) first_new_turn: u64,
     /// The ledgers that have not been heard, and those that have parts of such links open, with their ids.
     ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
     /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
@@ -123,6 +123,8 @@ impl Queue {
             self.decided.put(change.store, number, wire::encode(&link).into());
         }
         head.line.values_mut().for_each(|pending| pending.linked = false);
+        // The ledgers will say which of these they have open.
+        head.unsettled_voids.clear();
         self.linked_weight = 0;
     }
 
@@ -162,7 +164,11 @@ impl Queue {
             (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
-        let cleared = inherited.filter(|it| !it.linked && !inquiry.doubts(&it.bundle));
+        // One ledger's word is not enough for a new failure: it may have lost its part, or not be searched far enough yet.
+        let is_awaited = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
+            !inquiry.failures.contains_key(id) && bundle.ledgers().iter().any(|it| inquiry.awaits(it, id))
+        };
+        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle) && !is_awaited(&it.bundle));
         for (id, status) in cleared.map(ending).collect::<Vec<_>>() {
             self.take(&id);
             self.head.inquiry.failures.remove(&id);
@@ -181,10 +187,9 @@ impl Queue {
                 }
     }
 
-    /// Its [head](sb_service::Core::head), without what only an override or pruning needs.
+    /// Its [head](sb_service::Core::head), without what only an override needs.
     pub fn head_without_tail(&self) -> impl Serialize {
-        let (tail, unsettled_voids, unreleased) = Default::default();
-        Head { tail, unsettled_voids, unreleased, ..self.head.clone() }
+        Head { tail: Tail::default(), ..self.head.clone() }
     }
 
     /// Whether a link with this `number` could only have been opened before `epoch` began.

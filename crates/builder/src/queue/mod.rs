@@ -65,6 +65,8 @@ pub enum QueueCommand {
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
+    /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
+    Settled(Vec<(Name, u64)>),
     /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
     Listed { ledger: Name, epoch: u64 },
 }
@@ -224,6 +226,7 @@ impl Core for Queue {
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
+            QueueCommand::Settled(ledgers) => self.settled(&ledgers),
             QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other
@@ -261,7 +264,7 @@ impl Queue {
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
     fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
-        for turn in turns {
+        for turn in turns.iter().filter(|&&turn| turn >= self.head.inquiry.first_new_turn) {
             if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free(&self.head.inquiry)) {
                 self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
@@ -375,6 +378,7 @@ impl Queue {
 
     /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
     pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
+        let turn = turn.max(self.head.inquiry.first_new_turn);
         let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }

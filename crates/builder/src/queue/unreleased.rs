@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{LinkAt, Name};
+use sb_protocol::{LinkAt, Name, Step};
 use sb_service::Request;
 use sb_store::{Found, Store, StoreError};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,15 @@ impl Queue {
         Arc::make_mut(aside).retain(|_, link| link.ledgers().any(may_lack));
         unsettled_voids.retain(|id, &mut number| {
             self.turns.get(id).is_some_and(|turn| line[turn].may_be_open_in(number, unreleased))
+        });
+    }
+
+    pub(super) fn settled(&mut self, ledgers: &[(Name, u64)]) {
+        let Head { unsettled_voids, line, .. } = &mut self.head;
+        unsettled_voids.retain(|id, &mut number| {
+            let has_settled =
+                |step: &Step| ledgers.iter().any(|&(it, below)| it == step.ledger && number < below);
+            self.turns.get(id).is_some_and(|turn| !line[turn].bundle.bundle.steps.iter().any(has_settled))
         });
     }
 

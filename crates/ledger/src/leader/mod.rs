@@ -47,8 +47,8 @@ pub struct LedgerLeader {
     room: Room,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(Ticket, Hash, Call)>,
-    /// The replicas that each overridden builder group has said are no longer its own, with the revision of that time.
-    retired: BTreeMap<Name, (u64, BTreeSet<u16>)>,
+    /// Each builder group whose retired replicas are on their way through the log.
+    retiring: BTreeMap<Name, Option<Ticket>>,
     /// The release of each builder group that is on its way through the log.
     releasing: BTreeMap<Name, Option<Ticket>>,
     refused_certificates: LogLimit,
@@ -68,7 +68,7 @@ impl Leader for LedgerLeader {
             readers: Readers::default(),
             room: Room::new(cx),
             settling: Vec::new(),
-            retired: BTreeMap::new(),
+            retiring: BTreeMap::new(),
             releasing: BTreeMap::new(),
             refused_certificates: LogLimit::default(),
         }
@@ -141,6 +141,7 @@ impl Leader for LedgerLeader {
                 return self.slot.was_cut(cx);
             }
             ChainEvent::Released => return self.releasing.retain(|_, releasing| *releasing != ticket),
+            ChainEvent::Retired => return self.retiring.retain(|_, retiring| *retiring != ticket),
             ChainEvent::Overridden => return,
             ChainEvent::Sealed => self.slot.was_sealed(cx),
             ChainEvent::Settled { link, void, open } => {
@@ -206,15 +207,20 @@ impl LedgerLeader {
     /// Once the network has been revised, only that says who is shut out. So a thief's word ends with its revocation.
     fn is_retired(&self, cx: &Context, id: NodeId) -> bool {
         let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(id);
-        self.retired
-            .get(&id.group)
+        cx.core()
+            .retired(id.group)
             .is_some_and(|(revision, retired)| retired.contains(&id.number) && !is_stale(*revision))
     }
 
-    /// Takes no more certificates from the `retired` replicas of `group`. Says whether the last of
-    /// theirs has been applied: one that came after an answer could commit what the group then voids elsewhere.
-    fn shut_out(&mut self, cx: &Context, group: Name, retired: &[u16]) -> bool {
-        self.retired.insert(group, (cx.network.revision, retired.iter().copied().collect()));
+    /// Takes no more certificates from the `retired` replicas of `group`. Says whether that is in the log, for the next
+    /// leader, and the last of theirs has been applied: one that came after an answer could contradict the group's next.
+    fn shut_out(&mut self, cx: &mut Context, group: Name, retired: &[u16]) -> bool {
+        let (revision, replicas) = (cx.network.revision, BTreeSet::from_iter(retired.iter().copied()));
+        if cx.core().retired(group).map_or(!replicas.is_empty(), |it| it.0 != revision || it.1 != replicas) {
+            let retire = ChainCommand::Retire { group, revision, replicas };
+            self.retiring.entry(group).or_insert_with(|| cx.propose(retire));
+            return false;
+        }
         !self.settling.iter().any(|(.., call)| self.is_retired(cx, call.from))
     }
 

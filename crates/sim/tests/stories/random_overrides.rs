@@ -101,7 +101,9 @@ fn tell(seed: u64) {
     let mut story = Story::start(seed, network.clone(), genesis(12, 6));
     let survivor =
         if dice.below(2) == 0 { story.leader(BUILDER) } else { dice.pick(&story.members(BUILDER)) };
+    let has_led = story.leader(BUILDER) == survivor;
     let (ids, bundles): (Vec<_>, Vec<_>) = send_until_the_end(&mut story, dice, survivor).into_iter().unzip();
+    let told = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.heal();
     story.wait_ms(dice.pick(&[3000, 3000, 40_000]));
@@ -117,7 +119,8 @@ fn tell(seed: u64) {
     assert!(story.operate(survivor, Operation::Override));
     story.wait_ms(dice.below(3000));
     let early = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
-    match dice.below(4) {
+    let sequel = dice.below(4);
+    match sequel {
         0 => drop(story.send_all(&bundles)),
         1 => override_again(&mut story, dice, survivor),
         _ => {}
@@ -131,6 +134,15 @@ fn tell(seed: u64) {
     story.wait_ms(13_000);
     story.heal();
     story.wait_ms(30_000);
+    for (&id, told) in ids.iter().zip(told) {
+        let has_landed = matches!(story.status(id), Status::Applied { .. });
+        // The exceptions are known issues: a deposed leader's voids, and a failed bundle that is sent again.
+        match told.0.map(|report| report.status) {
+            Ok(Status::Applied { .. }) => assert!(has_landed || has_led, "it was told as applied"),
+            Ok(Status::Failed(_)) => assert!(!has_landed || sequel == 0, "it was told as failed"),
+            _ => {}
+        }
+    }
     for ((id, bundle), early) in ids.into_iter().zip(bundles).zip(early) {
         check(&mut story, &network, (id, &bundle), early.0.ok().map(|report| report.status));
     }

@@ -5,14 +5,14 @@
 
 use sb_client::api::{GetPart, GetReceipt, SendBundle};
 use sb_host::MemoryDisk;
-use sb_protocol::{Address, BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_protocol::{Address, BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_replica::{Operation, probe::Loss};
 use sb_service::{Message, Response};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, TICKETS, buy_seats, genesis, is_certificate,
-    random_overrides::Dice,
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    is_certificate, random_overrides::Dice,
 };
 
 /// The user with this number buys the seat with it, and hears that it is applied.
@@ -39,10 +39,17 @@ fn is_testimony(message: Option<&Message>) -> bool {
 
 /// Has the group go on from `backups`, unseen by its witnesses. Returns the disks that it had.
 fn go_back(story: &mut Story, backups: &[MemoryDisk]) -> Vec<MemoryDisk> {
+    go_back_unheard_by(story, backups, None)
+}
+
+/// The same, while no certificate reaches the `deaf` ledger.
+fn go_back_unheard_by(story: &mut Story, backups: &[MemoryDisk], deaf: Option<Name>) -> Vec<MemoryDisk> {
     let members = story.members(BUILDER);
     members.iter().for_each(|&id| story.kill(id));
     story.wait_ms(100);
-    story.lose(|_, _, _, message| is_testimony(message));
+    story.lose(move |_, _, to, message| {
+        is_testimony(message) || Some(to.group) == deaf && is_certificate(message)
+    });
     let had = members.iter().zip(backups).map(|(&id, backup)| story.swap_disk(id, backup)).collect();
     members.iter().for_each(|&id| story.boot(id));
     story.wait_ms(1000);
@@ -112,10 +119,8 @@ fn an_override_that_keeps_the_later_history_splits_no_bundle_of_the_earlier() {
     }
 }
 
-// Known issue: a builder group that goes on from old disks decides a link that they have open a second time.
-#[test]
-#[should_panic(expected = "the payment and the ticket")]
-fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
+/// The backups have the purchase in an open link. It is then committed, and `TICKETS` does not hear of that.
+fn back_up_an_open_link() -> (Story, Vec<MemoryDisk>, BundleId) {
     let (mut story, _) = start();
     story.wait_until_slot_age(500);
     story.lose(|_, _, _, message| {
@@ -129,11 +134,153 @@ fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     buy(&mut story, 3);
     assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    (story, backups, id)
+}
 
+// Known issue: a builder group that goes on from old disks decides a link that they have open a second time.
+#[test]
+#[should_panic(expected = "the payment and the ticket")]
+fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
+    let (mut story, backups, id) = back_up_an_open_link();
     go_back(&mut story, &backups);
     let survivor = stop(&mut story);
     override_on(&mut story, survivor);
     assert_whole(&mut story, id);
+}
+
+/// The second decision has reached no ledger by the time that the group stops.
+#[test]
+fn an_override_finishes_a_link_that_was_decided_twice_as_a_ledger_has_settled_it() {
+    for links_after in [0, 2] {
+        let (mut story, backups, id) = back_up_an_open_link();
+        go_back_unheard_by(&mut story, &backups, Some(TICKETS));
+        (4..4 + links_after).for_each(|number| _ = buy(&mut story, number));
+        let survivor = stop(&mut story);
+        override_on(&mut story, survivor);
+        assert_whole(&mut story, id);
+    }
+}
+
+/// The backups have the purchase pending. It is then committed, and only `CASH` settles it.
+fn back_up_a_pending_purchase(story: &mut Story, lifetime_s: u32) -> (Vec<MemoryDisk>, BundleId) {
+    story.wait_until_slot_age(500);
+    let buyer = Story::user(1);
+    let purchase = story.sign(&buyer, lifetime_s, buy_seats(buyer.address(), CASH, 1, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(100);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    (backups, id)
+}
+
+fn three_ledgers(retention_s: Option<u32>) -> Story {
+    Story::start(0, Network { retention_s, ..Story::network(&THREE_LEDGERS) }, genesis(12, 100))
+}
+
+/// The user with this number pays on `CASH` and `FEES`, in a link of its own.
+fn pay_twice(story: &mut Story, number: u64) {
+    let payer = Story::user(number);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1));
+    let payments = story.sign(&payer, 10, steps.into());
+    let id = story.send(&payments).unwrap();
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+}
+
+/// The group goes on from `backups`, and never reaches `TICKETS`. It gives `CASH` some links `meanwhile`, and is overridden.
+fn override_without_tickets(story: &mut Story, backups: &[MemoryDisk], meanwhile: impl Fn(&mut Story)) {
+    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    go_back(story, backups);
+    meanwhile(story);
+    let survivor = story.leader(BUILDER);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.heal();
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(1000);
+}
+
+/// Starts `TICKETS` again, and says whether the first user has paid and has the seat.
+fn paid_and_seated(story: &mut Story, id: BundleId) -> [bool; 2] {
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(8000);
+    let ticket = story.ask(0, GetPart { ledger: TICKETS, id }).expect("no hold stays");
+    [story.balance(CASH, Story::user(1).address()) == Ok(99), matches!(ticket, PartStatus::Included { .. })]
+}
+
+/// The search of `CASH` ends above the purchase, and goes on only when `TICKETS` shows it open.
+#[test]
+fn a_bundle_of_the_earlier_history_is_not_called_overridden_before_all_its_ledgers_are_heard() {
+    let mut story = three_ledgers(None);
+    let (backups, id) = back_up_a_pending_purchase(&mut story, 60);
+    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 2));
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+/// `CASH` is searched back to a link that `FEES` has open, past a later one that only `TICKETS` has open.
+#[test]
+fn a_search_that_has_passed_a_link_before_any_ledger_showed_it_open_splits_nothing() {
+    let mut story = three_ledgers(None);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group != CASH && is_certificate(message));
+    pay_twice(&mut story, 2);
+    let id = buy(&mut story, 1);
+    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 3));
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
+}
+
+// Known issue: an override that keeps the later history does not find what the earlier one had wholly settled.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn a_bundle_that_the_earlier_history_had_settled_everywhere_reads_as_applied() {
+    let (mut story, backups) = start();
+    let id = buy(&mut story, 2);
+    go_back(&mut story, &backups);
+    buy(&mut story, 3);
+    let survivor = stop(&mut story);
+    override_on(&mut story, survivor);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "it has landed");
+}
+
+// Known issue: a group that has gone back lets a ledger prune the certificate of a link that it does not know.
+#[test]
+#[should_panic(expected = "she has paid and has no seat")]
+fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole_retention() {
+    let mut story = three_ledgers(Some(15));
+    let (backups, _) = back_up_a_pending_purchase(&mut story, 10);
+    override_without_tickets(&mut story, &backups, |story| {
+        (0..30).for_each(|round| pay_twice(story, 2 + round % 10));
+    });
+    let paid = story.balance(CASH, Story::user(1).address()) == Ok(99);
+    assert!(paid, "the story needs a payment");
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(8000);
+    let buyer = Story::user(11);
+    let rival = story.sign(&buyer, 10, buy_seats(buyer.address(), CASH, 1, 1));
+    let rival = story.send(&rival).unwrap();
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[rival]), [("seat_taken", 1)].into(), "she has paid and has no seat");
+}
+
+// Known issue: the search for a link of another history ends at the first link of an earlier slot.
+#[test]
+#[should_panic(expected = "she has paid and has no seat")]
+fn a_link_of_the_earlier_history_stays_whole_though_the_clocks_have_stepped_back_since() {
+    let mut story = three_ledgers(None);
+    let nodes = [BUILDER, CASH, FEES, TICKETS, NodeId::GATEWAYS].map(|group| story.members(group)).concat();
+    nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
+    story.wait_ms(40_000);
+    let (backups, id) = back_up_a_pending_purchase(&mut story, 500);
+    nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
+    override_without_tickets(&mut story, &backups, |story| {
+        story.wait_ms(40_000);
+        (2..5).for_each(|number| pay_twice(story, number));
+    });
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2], "she has paid and has no seat");
 }
 
 const LEDGERS: [Name; 4] = [CASH, FEES, Name::new("payments-2"), Name::new("payments-3")];
