@@ -57,7 +57,12 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 45: [Small faults of the API](bug-45-small-faults-of-the-api.md)
 - 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
 - 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
+- new: [A group with two histories told its operator to give up the one that it had been serving](bug-new-advice-chose-a-history.md)
+- new: [An overridden ledger lost parts of bundles, and nothing said which](bug-new-a-ledgers-lost-parts.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
+- new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
+- new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
+- new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
 ## Designs, measurements and reviews
 
@@ -107,6 +112,7 @@ Each is true of the code at the time that it was written.
 - [Rejoining on a disk that cannot be trusted](rejoining.md)
 - [A leader that is cut off from its callers](relaying.md)
 - [An independent review of the checks that changed](review-of-changed-checks.md)
+- [A review of the fixes together](review-of-the-fixes-together.md)
 - [One read for all subscribers](shared-reads.md)
 - [Sharing waits and reads](sharing.md)
 - [The simulator](simulator.md)

@@ -59,6 +59,37 @@ It read the code against the other fixes, and wrote a story for each doubt. Thes
 It found nothing where the fix meets `never`, expiry, the limit on open links or the screening of backlogs; that was by reading. The model's fingerprint leaves out the unconfirmed tail,
 which only the inquiry's command reads, and the model never logs that. So it hides no state, but the model does not cover overrides.
 
+## A ledger that lacks the same link
+
+Bob buys a seat with money that Alice's bundle brings him. The ticket ledger has applied his bundle when the builder group is lost. A ledger that only her bundle touches then denies the link, or has lost it too.
+Her bundle lacked a vote and was voided, and his payment with it. He had his seat for nothing.
+
+**The cause.** The group voided whatever could not land, even what it knew to be committed.
+
+**The fix.**
+
+1. A bundle that a ledger has applied is *owed*, and so is all that it comes after. If an owed part cannot land, the group makes no certificate for that link. It searches the link's ledgers again every 2 s.
+2. A link in question is never called lost, even to a ledger that has been heard. That would have voided the part which it had denied. If it shows open parts later, the inquiry waits for those too.
+3. A ledger logs the slot of its own override. For links up to that slot it vouches without a record, and the other ledgers finish what is owed.
+   So the operator needs no new command to give a link up. The result is the same as if only the ledger had been overridden.
+
+**Ways not taken**, by reasoning.
+
+| way | why not |
+| --- | --- |
+| Keep the votes with each settled certificate | Bob's certificate has no vote on Alice's bundle. Each certificate would need every ledger's whole vote, in every slot. |
+| Commit on another ledger's word that it has applied | A lying builder could then land any part without its votes, by chaining a bundle to it. |
+| Hold only the owed parts, and void the rest of the link | The liar may have hidden one of their lenders. Once that is void, mending the liar no longer helps. |
+
+**Tests**, in `lost_links`: `a_ledger_that_denies_...` (now four lies, and both bundles must end whole), `a_ledger_that_has_lost_a_lost_link_too_...`, `a_link_that_a_ledger_lacks_is_held_...`
+and `an_overridden_ledger_vouches_for_no_part_of_a_later_slot_...`.
+
+**The cost.** One log command and one field in a ledger's checkpoint. A held link keeps its keys held and its block unreadable, and stops those ledgers' pruning, until an operator acts. Any ledger can cause that by a lie after an override.
+An overridden ledger's word on earlier slots is worth less: see [`security.md`](../docs/security.md).
+
+**What it cannot mend** is a part that a ledger has really lost. Alice's bundle stays half applied, as it would after an override of that ledger alone. The ledger goes on with singles, which may spend what the part needs, so running it again cannot always work.
+Until the link is finished, a bundle that touches such a ledger can also read as unknown or failed, because that ledger has ruled it out.
+
 ## An attempt to keep a cancelled bundle from landing
 
 A bundle from before the override was not linked again unless a ledger had it open, so it could only expire or be cancelled. That kept the cancelled one from landing, through a resend and a restart.
@@ -75,7 +106,54 @@ It was undone, for these reasons.
 - **One that the survivor never had still landed when it was sent again.** An id shows its expiry, but not when it was signed. So by reading, the group would have to refuse all that expires within
   ten minutes of the override: new bundles too, and the acknowledged ones that clients must send again.
 
-Not tried: to fail those bundles at once. No present reason would be true, so that takes a new one in the API. It would mend the first point only.
+## Outcomes that only the lost replicas had told
+
+A bundle that was told as cancelled landed after the override. One that was told as applied was voided, if no certificate had reached a ledger.
+
+**The cause.** The survivor could not tell what had been said of a bundle, and its two guesses could both be wrong: link again what is pending, and void what nobody has settled.
+
+**The fix** makes both answers follow from what the ledgers hold.
+
+1. *Applied* is told only when all of a bundle's ledgers have sealed it. So the inquiry now commits whatever all its ledgers have open, with its lenders, unless the survivor's own log has voided or failed it.
+2. That alone would land a bundle that a lost leader had voided for late votes, and then failed. So such a bundle cannot fail until one of its ledgers has settled the void, or sealed without it.
+   The leader sees that in the ledgers' pulses, and logs it with the command that already releases links.
+3. Every other bundle that the survivor has pending may have been told as failed, so it fails at once, with the new reason `overridden`.
+
+The other way was to tell *applied* only once a ledger has settled. That adds two commits to every bundle's wait, and was not built. This way only void bundles wait.
+
+**Tests**, in `lost_links`: `a_bundle_that_was_told_as_applied_lands_...`, `a_void_bundle_does_not_fail_until_...` and `a_bundle_that_a_lost_leader_has_cancelled_...`.
+
+**Tests that were changed.**
+
+- Three stories demanded the old guesses: a pending bundle that is linked again (twice), and an unsettled one that is void. Each now demands the new outcome, as exactly.
+- The story of the late certificate needs one that contradicts the survivor, which is now a void.
+- The audit and the independent check believe `overridden` only if the bundle's home was overridden while it was pending. One test on real processes allows it too.
+- The model releases every link at once, so it explores all the failures that it did.
+
+**The cost.** A new reason in the API, and a field in a builder's checkpoint. An override fails all pending bundles, even if it loses nothing. The reason of a failure can change to `overridden`.
+A void bundle can fail or be cancelled only a pulse later, about 100 ms, and not at all while none of its ledgers is heard. A link with such bundles adds a few small entries to the log.
+
+## An independent check of these fixes
+
+Three stories in `lost_links` broke them. Each failed before its fix.
+
+| What went wrong | Fix | Cost |
+| --- | --- | --- |
+| A lost leader's certificate reached a ledger's *next* leader after the inquiry, and split a purchase. Only the leader that was asked knew the retired replicas. `..._comes_to_a_ledgers_next_leader_...` | The ledger logs them before it answers. | A command, and a field in its checkpoint. An inquiry begins 200 ms later. |
+| A purchase was told as `overridden` though its payment had landed. The other ledger had lost its part, and was heard first. `..._on_the_word_of_another` | A bundle that was pending fails so only once all its ledgers are heard. It is never linked meanwhile. | While one is down it stays pending, until it expires. |
+| A new void bundle could not expire while a lost link stayed open on its ledgers, because a third was silent. Links are released only in order. `..._while_a_lost_link_stays_open_...` | During an inquiry the leader logs which later links each ledger has settled. | A command, logged five times a second while such bundles wait. |
+
+The second fix does not cover a bundle that expires or is cancelled before the other ledger is heard. It then reads as failed until that ledger answers. That takes a ledger that has lost its part, or two histories.
+
+These held. With one ledger down or its votes lost, a void bundle expires and can be cancelled (`..._while_one_of_its_ledgers_is_down`). A bundle that has failed since the override does not land
+(`..._has_failed_since_the_override_...`, which fails without that guard). The random stories now also compare each ending with what the lost leader had told.
+The API's reference and the Rust client know `overridden`, and the SDK's type of a reason is any string.
+
+The changed tests were read a second time. The stories and `seeds.rs` are as strict as they were, and so is the audit. Three things were tightened:
+
+- The test on real processes allowed `overridden` for any bundle. Now it must have been sent before the group lost its leader.
+- The independent check allowed it for some seconds after the override. Now the bundle must have been sent before that trial's story ended. That trial was not run again.
+- The model's fingerprint left out two fields. They are always empty there, and are back in. So the model does not cover the wait of void bundles: only stories do.
 
 ## What it cost
 
@@ -86,12 +164,10 @@ Not tried: to fail those bundles at once. No present reason would be true, so th
 
 ## What is left
 
-- **A failure that only the lost replicas knew is forgotten**, so a cancelled bundle can land. No copy of it exists.
-  For the same reason a link that no ledger has settled is voided whole, even if it was told as applied.
-  A fix was tried and undone, as told above.
-- **A ledger that has lost the same link, or denies it, splits its bundles and those chained to them.** Its vote exists nowhere, and the other ledger commits nothing without it.
-  Holding those parts would be safer against a ledger that only denies it and is mended later. But the group cannot tell that from a loss, after which the hold and its unreadable block would stay for ever.
-  So it would take a command by which the operator gives a link up, and there is none. The group logs each id.
-- By reading: a ledger's new leader does not know the retired replicas until it is asked, or has the new network file.
+- **A failed bundle that the survivor never had lands if it is sent again.** The survivor sees the same as if it were sent for the first time: an id shows its expiry, and not when it was signed.
+  It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
+- **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
+  and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
+- **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-The first two have expected failures in `lost_links`.
+All three have expected failures in `lost_links`.

@@ -159,6 +159,7 @@ async def harm(nemesis, clients, options):
         start, nodes = time.time(), await leader_first(network.groups[group], dice)
         refusals = {"its group has a leader": await override(network, nodes[0])}
         survivor, fault = await story(network, clients, nodes, dice)
+        fault["overridden"] = time.time()
         await network.recovered([survivor])
         await asyncio.sleep(2)
         if len(network.groups[group]) == 1:
@@ -206,6 +207,7 @@ def forget_what_has_no_copy(record):
                 del call["result"]
             elif call["method"] == "sb_outcomes" and any(map(is_lost, answers)):
                 call["result"] = [report for report in answers if not is_lost(report)]
+                call.setdefault("forgotten", []).extend(filter(is_lost, answers))
             else:
                 continue
             record["forgotten"] += 1

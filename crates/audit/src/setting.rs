@@ -34,9 +34,16 @@ pub struct Allowances {
     /// The groups whose time may have been further off than that for a while. Only theirs may go back.
     #[serde(default)]
     pub wrong_times: Vec<WrongTime>,
+    /// The periods in which groups that were founded ahead took their time for true. They may have closed the
+    /// seconds that they then ran through for good, and so refuse what expires in them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founded_ahead: Vec<WrongTime>,
     /// Clocks have been wrong, and nobody recorded when or how far. So any ledger's time may go back.
     #[serde(default)]
     pub unrecorded_clocks: bool,
+    /// Each override of a group, with its time by the clients' clock.
+    #[serde(default)]
+    pub overrides: Vec<(Name, u64)>,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sb_host::Host;
+use sb_host::{Host, Point};
 use sb_protocol::{
     Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
     WaitingFor, wire,
@@ -11,8 +11,8 @@ use sb_replica::{Machine, Replica, Ticket};
 use sb_store::{Store, StoreError};
 
 use crate::{
-    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, Statuses, Verdicts,
-    checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
+    Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, SignedMark, Statuses,
+    Verdicts, checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
     reads::DiskReads,
 };
 
@@ -168,6 +168,11 @@ impl<L: Leader> Context<'_, L> {
         self.replica.epoch()
     }
 
+    /// The epoch of each group that this one witnesses, by that group's own word.
+    pub fn witnessed_epochs(&self) -> impl Iterator<Item = (Name, u64)> {
+        self.machine().0.marks.iter().map(|(&group, mark)| (group, mark.epoch()))
+    }
+
     /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
     pub fn doubts(&self, id: &BundleId) -> bool {
         self.machine().0.doubts(self.epoch(), id)
@@ -192,9 +197,41 @@ impl<L: Leader> Context<'_, L> {
         self.replica.propose(wire::encode(&(self.time_ms(), command)))
     }
 
-    /// Answers a call.
+    /// The index of the last entry that the core has applied.
+    pub fn applied_index(&self) -> u64 {
+        self.replica.applied_index()
+    }
+
+    /// The index up to which a majority has had the same state. Of a later one, nobody may be told.
+    pub fn confirmed_index(&self) -> u64 {
+        self.replica.confirmed_index()
+    }
+
+    /// Answers a call, as soon as a majority has had the present state.
     pub fn answer(&mut self, call: Call, response: Response) {
-        self.office.desk.answer(self.host, call, response);
+        self.renew_mark();
+        if response.awaits_confirmation(self.network) {
+            self.office.desk.answer(self.replica.applied_index(), call, response);
+        } else {
+            self.office.desk.answer_unconfirmed(self.host, call, response);
+        }
+    }
+
+    /// Reaches `point` when the answers that have been given so far are sent.
+    pub fn reach_once_answered(&mut self, point: Point) {
+        self.office.desk.reach(self.replica.applied_index(), point);
+    }
+
+    /// Has the desk's stamps cover all that is applied. Call it before the desk tells anyone anything.
+    pub(crate) fn renew_mark(&mut self) {
+        let (last, key) = (self.office.desk.mark, L::key(self.core()));
+        self.office.desk.mark = SignedMark::renew(last, key, self.network, self.replica);
+    }
+
+    /// The mark of all that is applied.
+    pub fn mark(&mut self) -> Option<SignedMark> {
+        self.renew_mark();
+        self.office.desk.mark
     }
 
     /// Answers a call with what `read` finds, on another thread.

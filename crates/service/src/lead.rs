@@ -74,7 +74,7 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         Self {
             role: L::new(cx),
-            witness: Witness { marks: cx.machine().0.marks.clone() },
+            witness: Witness::new(cx.machine().0.marks.clone()),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -240,7 +240,10 @@ impl<L: Leader> Lead<L> {
         if let Some(event) = applied.event {
             self.role.applied(cx, event, ticket);
         }
-        cx.office.desk.notify(cx.host, &applied.outcomes);
+        if !applied.outcomes.is_empty() {
+            cx.renew_mark();
+        }
+        cx.office.desk.notify(cx.replica.applied_index(), &applied.outcomes);
         for (id, status) in &applied.outcomes {
             tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
         }
@@ -248,7 +251,7 @@ impl<L: Leader> Lead<L> {
         match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == ticket) {
             Some((_, Awaited::Save(calls))) => {
                 calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
-                cx.host.reach(Point::AfterSave);
+                cx.reach_once_answered(Point::AfterSave);
             }
             Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
             None => {}
@@ -359,6 +362,7 @@ impl<L: Leader> Lead<L> {
         let healthy = cx.replica.healthy_members();
         let pulse =
             Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
+        cx.renew_mark();
         cx.office.desk.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
     }
 

@@ -10,6 +10,7 @@ use crate::{
     clients::{Clients, Transaction},
     waits::Wait,
     world::World,
+    wrong_clocks::WrongClocks,
 };
 
 /// Promise 5.
@@ -39,11 +40,14 @@ impl Monitor {
         self.singles.extend(ids.into_iter().filter(|id| id.single_on().is_some()));
     }
 
-    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients) {
+    pub(crate) fn tick(&mut self, world: &mut World, clients: &Clients, clocks: &WrongClocks) {
         let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
         if let Some(id) = self.singles.pop_front_if(is_up) {
-            self.judge_wait(world, clients, id);
-            return self.tick(world, clients);
+            let single = &clients.transactions[&id];
+            if single.answered_ms.is_some() || !clocks.may_linger(world, &id, single.sent_ms) {
+                self.judge_wait(world, clients, id);
+            }
+            return self.tick(world, clients, clocks);
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             let replicas: Vec<_> =
@@ -83,7 +87,10 @@ impl Monitor {
         let has_caught_up = replica.standing == Standing::Good
             && replica.leader.is_some()
             && self.applied.get(&replica.id.group).is_some_and(|&applied| replica.applied_index >= applied);
-        if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
+        if replica.standing == Standing::Retired {
+            // The network file lists it until the operator has seen its removal, but it is part of no majority.
+            self.caught_up_ms.remove(&replica.id);
+        } else if is_voter && has_caught_up && self.well_since_ms(world, replica.id).is_none() {
             self.caught_up_ms.insert(replica.id, world.now_ms);
         }
     }

@@ -3,12 +3,20 @@
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
 //! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
+use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
 
-use crate::{Focus, dice::Dice, world::World};
+use crate::{
+    Focus,
+    dice::Dice,
+    world::{EPOCH_MS, World},
+};
 
 /// How soon after the clocks are right again service must be normal.
 pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
+
+/// Rule 8's step of 10 s, less the second by which a ledger's gauge of its steps may lag.
+const LEAST_OUTAGE_MS: u64 = 9000;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
@@ -100,6 +108,42 @@ impl WrongClocks {
     /// Whether it leaves most clocks of the home of `id` alone.
     pub(crate) fn spares(&self, world: &World, id: &BundleId) -> bool {
         self.misled.iter().all(|&group| world.network.home(id) != Some(group))
+    }
+
+    /// The groups that were founded ahead, together with most gateways. Such a group may refuse what expires
+    /// in the seconds that it has run through, even once all clocks are right: a known issue.
+    pub(crate) fn founded_ahead(&self, world: &World) -> Vec<WrongTime> {
+        match world.plan.episode {
+            Some(Episode::Wrong { from_ms: 0, for_ms, error_ms: ahead_ms @ 1.., .. })
+                if self.has_most_gateways(world) =>
+            {
+                let during_ms = EPOCH_MS..EPOCH_MS + for_ms + NORMAL_WITHIN_MS;
+                let of_group = |&group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms };
+                self.misled.iter().map(of_group).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the single `id` has expired, and may stay pending all the same: a known issue. That takes most
+    /// gateways to be behind, and a second source (rule 8): the builder groups, or an outage of its ledger.
+    pub(crate) fn may_linger(&self, world: &World, id: &BundleId, sent_ms: u64) -> bool {
+        let builders = &world.network.builders;
+        let misled_builders = builders.iter().filter(|it| self.misled.contains(&it.name)).count();
+        let has_stepped = |ledger| {
+            let statuses = world.members(ledger).into_iter().filter_map(|id| world.node(id).role()?.status());
+            let mut gauges = statuses.flat_map(|status| status.gauges);
+            gauges.any(|it| it.name == "doubted_time_ms" && it.value > LEAST_OUTAGE_MS)
+        };
+        matches!(world.plan.episode, Some(Episode::Wrong { error_ms: ..-1000, .. }))
+            && self.has_most_gateways(world)
+            && self.ended_ms.is_none_or(|ended_ms| sent_ms < ended_ms)
+            && id.is_expired_at(EPOCH_MS + world.now_ms)
+            && (2 * misled_builders >= builders.len() || world.network.home(id).is_some_and(has_stepped))
+    }
+
+    fn has_most_gateways(&self, world: &World) -> bool {
+        2 * self.nodes.iter().filter(|node| node.is_gateway()).count() > world.network.gateways.len()
     }
 
     /// Call it before each millisecond.

@@ -9,7 +9,7 @@ use std::{
     ops::Range,
 };
 
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
@@ -59,8 +59,8 @@ pub(super) struct Inquiry {
     first: u64,
     /// The latest expiry that a bundle which a lost leader saved can have.
     last_lost_expiry_s: u64,
-    /// The bundles with earlier turns were saved before the override.
-    first_new_turn: u64,
+    /// The bundles with earlier turns were saved before the override, and are never linked again.
+    pub(super) first_new_turn: u64,
     /// The ledgers that have not been heard, and those that have parts of such links open, with their ids.
     ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
     /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
@@ -123,6 +123,8 @@ impl Queue {
             self.decided.put(change.store, number, wire::encode(&link).into());
         }
         head.line.values_mut().for_each(|pending| pending.linked = false);
+        // The ledgers will say which of these they have open.
+        head.unsettled_voids.clear();
         self.linked_weight = 0;
     }
 
@@ -145,20 +147,29 @@ impl Queue {
         pruned_s: Option<u32>,
     ) {
         let inquiry = &mut self.head.inquiry;
-        if inquiry.ledgers.remove(&ledger).is_none() {
+        // One that was done with may have been searched again, and shown what it had denied.
+        let before = inquiry.ledgers.remove(&ledger);
+        if before.is_none() && (open.is_empty() || inquiry.ledgers.is_empty()) {
             return;
         }
         inquiry.ledgers.extend((!open.is_empty()).then_some((ledger, Some(open))));
-        inquiry.pruned.extend(pruned_s.map(|expiry_s| (ledger, expiry_s)));
+        // What it has pruned since its first answer is in the log already.
+        inquiry.pruned.extend(pruned_s.filter(|_| before == Some(None)).map(|expiry_s| (ledger, expiry_s)));
 
+        // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
             let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));
-            let failure = inquiry.failures.get(&bundle.id).copied().map(Status::Failed);
-            Some((bundle.id, if is_pruned { Status::Pruned } else { failure? }))
+            let failure =
+                inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
+            (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
-        let cleared = inherited.filter(|it| !it.linked && !inquiry.doubts(&it.bundle));
-        for (id, status) in cleared.filter_map(ending).collect::<Vec<_>>() {
+        // One ledger's word is not enough for a new failure: it may have lost its part, or not be searched far enough yet.
+        let is_awaited = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
+            !inquiry.failures.contains_key(id) && bundle.ledgers().iter().any(|it| inquiry.awaits(it, id))
+        };
+        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle) && !is_awaited(&it.bundle));
+        for (id, status) in cleared.map(ending).collect::<Vec<_>>() {
             self.take(&id);
             self.head.inquiry.failures.remove(&id);
             change.finish(id, status);

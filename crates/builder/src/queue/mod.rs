@@ -65,6 +65,10 @@ pub enum QueueCommand {
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
+    /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
+    Settled(Vec<(Name, u64)>),
+    /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
+    Listed { ledger: Name, epoch: u64 },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -104,8 +108,15 @@ struct Head {
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
     aside: Aside,
+    /// The pending bundles that were void without a veto, in the link with this number, which none of their ledgers is
+    /// known to have settled. An override could still land one, so it must not fail yet.
+    unsettled_voids: BTreeMap<BundleId, u64>,
     tail: Tail,
     inquiry: Inquiry,
+    /// For each first link after an override, the number of the link before it.
+    jumps: BTreeMap<u64, u64>,
+    /// The epoch up to which each overridden ledger's lost parts have been listed.
+    listed: BTreeMap<Name, u64>,
 }
 
 /// A builder group's pending bundles and links.
@@ -182,7 +193,7 @@ impl Core for Queue {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
-        let expired = expired.filter(|pending| !self.head.inquiry.doubts(&pending.bundle));
+        let expired = expired.filter(|pending| !self.may_have_landed(&pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
             let (pending, failure) =
                 (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
@@ -196,6 +207,7 @@ impl Core for Queue {
         match command {
             QueueCommand::Open { epoch, slot, turns, chained, bases } => {
                 self.open_link(epoch, slot, [&turns, &chained], bases);
+                change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
             QueueCommand::Vote { number, ledger, vote } => {
@@ -205,6 +217,7 @@ impl Core for Queue {
             QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
+            QueueCommand::Listed { ledger, epoch } => drop(self.head.listed.insert(ledger, epoch)),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
                     if self.take_to_fail(&id, failure) {
@@ -213,6 +226,7 @@ impl Core for Queue {
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
+            QueueCommand::Settled(ledgers) => self.settled(&ledgers),
             QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other
@@ -234,9 +248,14 @@ impl Queue {
         Some(pending)
     }
 
+    /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
+    fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
+        self.head.unsettled_voids.contains_key(&bundle.id) || self.head.inquiry.doubts(bundle)
+    }
+
     /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
     fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
-        let is_doubted = self.pending(id).is_some_and(|bundle| self.head.inquiry.doubts(bundle));
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(bundle));
         let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
         taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
     }
@@ -245,7 +264,7 @@ impl Queue {
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
     fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
-        for turn in turns {
+        for turn in turns.iter().filter(|&&turn| turn >= self.head.inquiry.first_new_turn) {
             if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free(&self.head.inquiry)) {
                 self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
@@ -266,6 +285,7 @@ impl Queue {
             let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
+            self.head.jumps.extend((number > self.head.last.0 + 1).then_some((number, self.head.last.0)));
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
         }
@@ -281,7 +301,9 @@ impl Queue {
         self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
         let mut any_missed = false;
-        for (id, fate) in decide(&mut link) {
+        let fates = decide(&mut link);
+        change.compare(&fates);
+        for (id, fate) in fates {
             any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
             self.meet_fate(change, number, id, fate);
         }
@@ -305,24 +327,29 @@ impl Queue {
         // One miss keeps the turn. More would let a ledger that never votes stay first in line for other ledgers' keys.
         let pending = self.head.line.get_mut(turn).expect("a turn is in the line");
         pending.void_lenders = pending.void_lenders.saturating_add((fate == Fate::LenderVoid).into());
-        if matches!(fate, Fate::Missed | Fate::LenderVoid) && !pending.was_missed {
+        let is_missed = matches!(fate, Fate::Missed | Fate::LenderVoid);
+        if is_missed && pending.may_be_open_in(number, &self.head.unreleased) {
+            self.head.unsettled_voids.insert(id, number);
+        }
+        if is_missed && !pending.was_missed {
             self.linked_weight -= pending.linked_weight();
             (pending.linked, pending.was_missed) = (false, true);
             return;
         }
         let pending = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(_, Veto::NotNow) => {
-                self.push(Pending { linked: false, was_missed: false, ..pending })
-            }
-            Fate::Vetoed(ledger, veto) => {
+            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && !self.may_have_landed(&pending.bundle) => {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 let failure = Failure::at(step, ledger, reason);
                 self.head.tail.note_end(pending, Some(failure));
                 change.finish(id, Status::Failed(failure));
             }
+            Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
+                self.push(Pending { linked: false, was_missed: false, ..pending })
+            }
             Fate::Committed => {
+                self.head.unsettled_voids.remove(&id);
                 self.head.tail.note_end(pending, None);
                 change.finish(id, Status::Applied { at: number });
             }
@@ -351,6 +378,7 @@ impl Queue {
 
     /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
     pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
+        let turn = turn.max(self.head.inquiry.first_new_turn);
         let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
@@ -390,6 +418,21 @@ impl Queue {
         self.head.last.1
     }
 
+    /// The number of the link before the one with this `number`, or 0.
+    pub(crate) fn link_before(&self, number: u64) -> u64 {
+        self.head.jumps.get(&number).copied().unwrap_or(number - 1)
+    }
+
+    /// The same, of the links that are set aside.
+    pub(crate) fn aside_before(&self, number: u64) -> u64 {
+        self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
+    }
+
+    /// The epoch up to which the parts that `ledger` has lost have been listed.
+    pub(crate) fn listed(&self, ledger: Name) -> u64 {
+        self.head.listed.get(&ledger).copied().unwrap_or(0)
+    }
+
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
         Archive(self.decided.reader(store), self.read_lately.clone(), self.head.aside.clone())
@@ -403,6 +446,12 @@ impl Pending {
 
     fn linked_weight(&self) -> usize {
         if self.linked { self.weight() } else { 0 }
+    }
+
+    /// Whether none of its ledgers is known to be done with the link that has this `number`.
+    fn may_be_open_in(&self, number: u64, unreleased: &BTreeMap<Name, Unreleased>) -> bool {
+        let mut steps = self.bundle.bundle.steps.iter();
+        steps.all(|step| unreleased.get(&step.ledger).is_some_and(|it| it.may_lack(number)))
     }
 
     fn is_free(&self, inquiry: &Inquiry) -> bool {

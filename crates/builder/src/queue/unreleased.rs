@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{LinkAt, Name};
+use sb_protocol::{LinkAt, Name, Step};
 use sb_service::Request;
 use sb_store::{Found, Store, StoreError};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,10 @@ pub(super) struct Unreleased {
 }
 
 impl Unreleased {
+    pub(super) fn may_lack(&self, number: u64) -> bool {
+        self.first <= number
+    }
+
     fn first_on_shelf(&self) -> Option<u64> {
         Some(self.first.max(self.first_on_shelf)).filter(|&first| first <= self.last.number)
     }
@@ -52,14 +56,36 @@ impl Queue {
     }
 
     pub(super) fn release(&mut self, ledgers: Vec<(Name, u64)>) {
-        let Head { unreleased, aside, .. } = &mut self.head;
+        let Head { unreleased, aside, unsettled_voids, line, .. } = &mut self.head;
         for (ledger, below) in ledgers {
             unreleased.entry(ledger).and_modify(|it| it.first = it.first.max(below));
         }
         unreleased.retain(|_, it| it.first <= it.last.number);
         let may_lack =
-            |(ledger, at): (Name, LinkAt)| unreleased.get(&ledger).is_some_and(|it| it.first <= at.number);
+            |(ledger, at): (Name, LinkAt)| unreleased.get(&ledger).is_some_and(|it| it.may_lack(at.number));
         Arc::make_mut(aside).retain(|_, link| link.ledgers().any(may_lack));
+        unsettled_voids.retain(|id, &mut number| {
+            self.turns.get(id).is_some_and(|turn| line[turn].may_be_open_in(number, unreleased))
+        });
+    }
+
+    pub(super) fn settled(&mut self, ledgers: &[(Name, u64)]) {
+        let Head { unsettled_voids, line, .. } = &mut self.head;
+        unsettled_voids.retain(|id, &mut number| {
+            let has_settled =
+                |step: &Step| ledgers.iter().any(|&(it, below)| it == step.ledger && number < below);
+            self.turns.get(id).is_some_and(|turn| !line[turn].bundle.bundle.steps.iter().any(has_settled))
+        });
+    }
+
+    /// Whether some bundle cannot fail until one of its ledgers is released.
+    pub(crate) fn awaits_release(&self) -> bool {
+        !self.head.unsettled_voids.is_empty()
+    }
+
+    /// Whether it is news that `ledger` lacks no certificate on a link `below` that number.
+    pub(crate) fn is_unreleased(&self, ledger: Name, below: u64) -> bool {
+        self.head.unreleased.get(&ledger).is_some_and(|it| it.first < below)
     }
 
     pub(super) fn set_aside(&mut self, ledger: Name, links: Vec<Arc<Link>>, below: u64) {
@@ -117,11 +143,12 @@ impl Queue {
     }
 
     /// The numbers of the links that some ledger may not have settled, in order. Only the last range has no end,
-    /// and no link in question is in it.
-    pub(crate) fn needed(&self) -> Vec<Range<u64>> {
-        let mut needed: Vec<_> = self.head.aside.keys().map(|&number| number..number + 1).collect();
+    /// and no link in question is in it. Those that ledgers have `open` may be of a history that this group has lost.
+    pub(crate) fn needed(&self, open: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        let named = self.head.aside.keys().copied().chain(open);
+        let mut needed: Vec<_> = named.map(|number| number..number.saturating_add(1)).collect();
         let on_shelf = self.first_needed_on_shelf();
-        needed.extend(self.in_question().map(|it| it.start.min(on_shelf)..it.end));
+        needed.extend(self.in_question().map(|it| 0..it.end));
         let recent = on_shelf.max(self.in_question().map_or(0, |it| it.end));
         needed.retain(|it| it.start < recent);
         needed.sort_by_key(|it| it.start);

@@ -79,14 +79,14 @@ impl Ledger {
     }
 
     fn stamp(&self) -> Stamp {
-        Stamp { session: self.id.number.into(), notices: 0 }
+        Stamp { session: self.id.number.into(), ..Stamp::default() }
     }
 
     /// Takes a call, or answers a ping.
     pub(crate) fn receive(&mut self, wall_ms: u64, message: Message) -> Option<Message> {
         let time_ms = wall_ms.saturating_add_signed(self.ahead_ms);
         match message {
-            Message::Call { serial, request } => {
+            Message::Call { serial, request, .. } => {
                 self.calls.insert(serial, (time_ms, Request::clone(&request)));
                 None
             }
