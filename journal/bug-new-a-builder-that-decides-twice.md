@@ -51,6 +51,16 @@ None of these was built.
 | 1, in part | The same, among four or more builder groups of separate owners. | It outlasts one liar of four, and not a party that owns two. Every bundle needs three groups to be up. |
 | 1, in part | Before it takes *void*, a ledger asks the others for a while whether they were told *committed*. | The liar waits until that is over, or for a slow link. It stops only a careless one. |
 
+## An independent check
+
+A second reader went through each case, and found the argument sound. But it shows a trade, and not that the bug has no fix.
+
+- It rests on 2. That is rule 8's promise that a bundle is final soon after its expiry though a ledger stays down, and the promise that holds end.
+  It is not one of [the eight](../docs/protocol.md#promises): a single that meets a hold fails in time, and holds already last for as long as their builder group is down.
+- So the first row of the table is a fix, at a cost in availability. It has not been tried. It would also need a signed refusal for a block that was sealed without the link,
+  a proof for a chained bundle whose lender is void, and some way to void the links that an override has lost.
+- It says nothing of a network that may count on other ledgers being up and honest. There the second row is a fix.
+
 ## What there is
 
 The lie cannot be hidden: each ledger keeps the signed certificate, and [the two together prove it](../docs/security.md#whom-each-party-must-trust).

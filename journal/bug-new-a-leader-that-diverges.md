@@ -19,7 +19,8 @@ Nothing that is made from a leader's state leaves it until a majority has had th
 - A leader announces each commit at once, and a follower sends its digest as soon as it has applied. Both use one new message, `Progress`. Lost ones are made up for by hurried heartbeats.
 - The digest now also covers which bundles were saved, each vote with its holds, each link as it is opened, and each decision.
 
-Three answers do not wait, since a wrong one only costs a bundle a slot or has a call repeated: *staged*, *missed* and *unavailable*. Pongs do not wait either.
+Three answers do not wait, since a wrong one only costs a bundle a slot or has a call repeated: *staged*, *missed* and *unavailable*. Pongs do not wait either,
+but those to a builder show only a confirmed height, and still list a link as open until its settling is confirmed.
 
 Followers now catch up sooner, and `a_majority_of_empty_disks_stops_the_group_until_one_comes_back` then found a replica that had a leader again and still said that its group had stopped.
 It took that back only at its next ping. It now does so at once.
@@ -60,9 +61,26 @@ That is why bases and offers wait only where `delayMs` is at most a fortieth of 
 A follower of a group of three could work out a commit by itself, if it were told what the leader has on disk. That would cost no round trip. It changes the rule by which entries are committed,
 on which rejoining and reads rest, and was not tried.
 
+## An independent check
+
+It found two bugs, which are fixed. Each test is in `other_rules`, and failed before its fix.
+
+- **A pulse could still split a bundle.** An odd leader vetoed a sale, and its pulse showed the block with nothing open. The builder released the link. The next leader voted for the sale,
+  which was committed. The certificate did not get through for longer than the retention, the builder changed its leader, and the new one voided the pruned link: a ticket had no payment.
+  The test is `an_odd_leaders_pulse_does_not_have_a_link_pruned_that_its_ledger_has_open`. The fix has a builder hear of a seal or a settling up to two round trips later.
+- **With slots of 8 s and 200 ms each way, no bundle landed.** Bases and offers waited there, but a slot's deadlines had no room for that, and do not grow with the slot.
+  They now allow for all of each round trip beyond 50 ms. Up to 25 ms each way they are as they were. The test is `a_long_slots_deadlines_leave_room_for_confirming`.
+
+Reading found no way for sound replicas to come to different digests, for a held answer to be stale or out of order, or for what is held to grow without bound.
+With nothing held back, three of the ledger's tests and four stories fail. `a_bundle_lands_though_its_ledgers_leader_would_veto_it` does not, since such a veto only costs a slot.
+With nothing added to the digest, `a_leader_that_holds_less_than_its_followers_stops_before_it_votes` fails.
+The harness in the ledger's `divergence.rs` is as strict as it was: it hears all that it did, and notices too. `after_save`, `after_read` and `after_vote` still come after their answers.
+Where bases do not wait, `after_read` comes up to a round trip after its answer.
+
 ## What is left
 
 - What only a leader works out is compared with nothing: whether to take a transaction, a builder's simulation, and the reading of a value that is damaged in memory.
   `a_builders_leader_with_another_rule_fails_no_good_bundle` is expected to fail.
+- A certificate is written by one leader and checked by one. A fault just there has the effect of [a lie](bug-new-a-builder-that-decides-twice.md).
 - Where nodes are further apart, a wrong base can fail a good bundle, and a wrong offer can leave parts held. `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
 - Two replicas with the same fault still outvote a sound one.

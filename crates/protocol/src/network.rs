@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BundleId, Name, NodeId, PublicKey, action::kind};
 
+/// A slot's usual deadlines have room for a majority to take this long to confirm each step.
+const USUAL_CONFIRMING_MS: u64 = 50;
+
 /// One ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
@@ -217,17 +220,21 @@ impl Network {
         let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
             (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
         };
-        let (read_ms, grace_ms) = (allow(200 + extra_ms / 2, 4, 45), allow(400 + extra_ms, 7, 85));
-        let overtime_ms = allow(470 + extra_ms, 7, 85);
+        // A vote waits a round trip to be confirmed, and so may the base and the offer before it.
+        let vote_ms = (2 * self.delay_ms).saturating_sub(USUAL_CONFIRMING_MS);
+        let base_ms = if self.has_time_to_confirm_links() { vote_ms } else { 0 };
+        let read_ms = allow(200 + extra_ms / 2 + base_ms, 4, 45);
+        let grace_ms = allow(400 + extra_ms + 2 * base_ms, 7, 85);
+        let overtime_ms = allow(470 + extra_ms + 2 * base_ms, 7, 85);
         // After the reads the link must be logged and reach the ledgers. That takes its delays and
         // its share of `extra_ms` as ever, but gets only half of the usual time to spare.
-        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + extra_ms / 2) / 2;
+        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + base_ms + extra_ms / 2) / 2;
         Timing {
             read_ms,
             last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
             grace_ms,
             overtime_ms,
-            close_ms: allow(600 + extra_ms, 10, 150),
+            close_ms: allow(600 + extra_ms + 2 * base_ms + vote_ms, 10, 150),
         }
     }
 }

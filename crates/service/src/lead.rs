@@ -68,6 +68,9 @@ pub(crate) struct Lead<L> {
     tidied_ms: u64,
     /// The seconds of expiry that the next housekeeping is to close.
     to_close: BTreeSet<u32>,
+    /// The core's pulse in a state that a majority has had, and the next that waits for that, with its index.
+    confirmed_pulse: Pulse,
+    next_pulse: Option<(u64, Pulse)>,
 }
 
 impl<L: Leader> Lead<L> {
@@ -86,6 +89,8 @@ impl<L: Leader> Lead<L> {
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
             tidied_ms: cx.host.uptime_ms(),
             to_close: BTreeSet::new(),
+            confirmed_pulse: Pulse::default(),
+            next_pulse: None,
         }
     }
 
@@ -360,13 +365,33 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>, can_serve: bool) {
         let healthy = cx.replica.healthy_members();
-        let pulse =
+        let mut pulse =
             Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
+        // A builder lets go of a link once a pulse shows its block with nothing of it open. A majority must bear that out.
+        if !to.peer.is_gateway() {
+            let Pulse { height, ref open, .. } = self.confirmed_pulse;
+            let just_settled = Vec::from_iter(open.iter().filter(|link| !pulse.open.contains(link)));
+            pulse.open.extend(just_settled);
+            pulse.height = height;
+        }
         cx.renew_mark();
         cx.office.desk.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
     }
 
+    fn confirm_pulse(&mut self, cx: &Context<L>) {
+        let (applied, confirmed) = (cx.applied_index(), cx.confirmed_index());
+        if confirmed >= applied {
+            (self.confirmed_pulse, self.next_pulse) = (L::pulse(cx.core()), None);
+            return;
+        }
+        if let Some((_, pulse)) = self.next_pulse.take_if(|(index, _)| *index <= confirmed) {
+            self.confirmed_pulse = pulse;
+        }
+        self.next_pulse.get_or_insert_with(|| (applied, L::pulse(cx.core())));
+    }
+
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
+        self.confirm_pulse(cx);
         let checks_ms = cx.advance_checks();
         let wakes =
             [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];

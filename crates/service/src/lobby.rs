@@ -27,8 +27,11 @@ impl Lobby {
         pulse: &Pulse,
     ) -> Self {
         let desk = Desk::new(host);
-        callers(network, group)
-            .for_each(|caller| desk.pong(host, &caller, Vec::new(), (term, false), pulse.clone()));
+        for caller in callers(network, group) {
+            // No majority has confirmed this state yet, so a builder must not take any block for settled.
+            let height = if caller.peer.is_gateway() { pulse.height } else { 0 };
+            desk.pong(host, &caller, Vec::new(), (term, false), Pulse { height, ..pulse.clone() });
+        }
         Self { term, desk, calls: Vec::new() }
     }
 

@@ -10,7 +10,7 @@ use sb_replica::Standing;
 use sb_service::{Message, Response};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis, is_certificate, is_offer};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, buy_seats, genesis, is_certificate, is_offer};
 
 /// Money with which nobody can pay.
 struct Stingy;
@@ -133,4 +133,59 @@ fn a_builders_leader_with_another_rule_fails_no_good_bundle() {
     let mut story = start(0, 1, BUILDER, 1);
     let (status, _) = outcome(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 30));
     assert!(!matches!(status, Status::Failed(_)), "a good bundle has failed: {status:?}");
+}
+
+/// The odd leader vetoes the sale, so its pulse shows the block with nothing open. Its successor votes for it.
+#[test]
+fn an_odd_leaders_pulse_does_not_have_a_link_pruned_that_its_ledger_has_open() {
+    for seed in 0..4 {
+        let ledgers = [(kind::PAYMENTS, 0), (kind::PAYMENTS, 1), (kind::PAYMENTS, 2), (kind::TICKETING, 0)];
+        let network = Network { delay_ms: 10 + seed, retention_s: Some(1), ..Story::network(&ledgers) };
+        let (mut story, alice) = (Story::start(seed, network, genesis(2, 100)), Story::user(1));
+        let odd = NodeId { group: CASH, number: 1 };
+        story.change_rules(odd, Rulebook::standard().with(kind::PAYMENTS, Stingy));
+        story.wait_ms(2000);
+        story.make_leader(odd);
+
+        // A bundle that is void on two silent ledgers makes the builder heed every pulse at once.
+        let silent = [FEES, Name::new("payments-2")];
+        let mut has_offered = false;
+        story.lose(move |_, from, to, message| {
+            has_offered |= is_offer(message);
+            let is_cut_off = has_offered && from.group == BUILDER && silent.contains(&to.group);
+            is_cut_off || to.group == CASH && is_certificate(message)
+        });
+        let void =
+            story.sign(&alice, 60, silent.map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into());
+        story.send(&void).unwrap();
+        story.wait_ms(3000);
+
+        let (status, _) = outcome(&mut story, buy_seats(alice.address(), CASH, 1, 30));
+        assert!(matches!(status, Status::Applied { .. }), "seed {seed}: {status:?}");
+        // The builder keeps its last link in memory, so there must be another.
+        let (status, _) = outcome(&mut story, buy_seats(alice.address(), CASH, 31, 1));
+        assert!(matches!(status, Status::Applied { .. }), "seed {seed}: {status:?}");
+        story.wait_ms(20_000);
+        // Its leader has the certificate in a call, which ends with the lead.
+        let number = (story.leader(BUILDER).number + 1) % 3;
+        story.make_leader(NodeId { group: BUILDER, number });
+        story.heal();
+        story.wait_ms(3000);
+        assert_eq!(story.balance(CASH, SHOP), Ok(31), "seed {seed}: a ticket has no payment");
+    }
+}
+
+#[test]
+fn a_long_slots_deadlines_leave_room_for_confirming() {
+    for (slot_ms, delay_ms) in [(1000, 25), (4000, 100), (8000, 200), (20_000, 500)] {
+        let network = Network { slot_ms, delay_ms, ..Story::network(&CASH_AND_TICKETS) };
+        let (mut story, alice) = (Story::start(0, network, genesis(2, 100)), Story::user(1));
+        story.wait_ms(slot_ms);
+        story.wait_until_slot_age(slot_ms / 4);
+        let sale = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 30));
+        let id = story.send(&sale).unwrap_or_else(|error| panic!("{delay_ms} ms each way: {error:?}"));
+        story.wait_ms(slot_ms * 3 / 2);
+        let status = story.status(id);
+        assert!(matches!(status, Status::Applied { .. }), "{delay_ms} ms each way: {status:?}");
+    }
 }
