@@ -113,7 +113,7 @@ in A, for ever, though nothing is wrong there. So one of three things has to giv
 | A power cut needs no operator | Every restart of a majority with the gateways waits for a person, whose word can be wrong too. |
 | Old disks never lose anything unnoticed | Known issue 1. |
 
-The same two runs show known issue 9. Let the builder be up in both, and go down only as the power fails. In B it has logged the payment's mark, but until it is back the ledger sees the same in both.
+The same two runs show known issue 10. Let the builder be up in both, and go down only as the power fails. In B it has logged the payment's mark, but until it is back the ledger sees the same in both.
 So the ledger either waits in A, or spends a balance twice in B.
 
 Only something that a restore does not take back can tell A from B. These were weighed by reasoning, and not built:
