@@ -82,6 +82,7 @@ takes its place. The data is lost by then, as known issue 1 says, but the loss s
 
 **A test was wrong.** `disks_from_before_a_group_grew_wait_for_its_newer_replicas` failed on a busy machine. It stopped first the two replicas of five that keep their disks. The other three could
 then commit an entry, and lose it with their disks. A pong's mark now shows that, and the group rightly stopped. The test now stops those three first, and demands all that it did.
+An independent reader agrees: no assertion or limit has changed, and the old order could lose every copy of an entry.
 
 **What held.**
 

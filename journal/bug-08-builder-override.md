@@ -144,6 +144,7 @@ Three stories in `lost_links` broke them. Each failed before its fix.
 | A new void bundle could not expire while a lost link stayed open on its ledgers, because a third was silent. Links are released only in order. `..._while_a_lost_link_stays_open_...` | During an inquiry the leader logs which later links each ledger has settled. | A command, logged five times a second while such bundles wait. |
 
 The second fix does not cover a bundle that expires or is cancelled before the other ledger is heard. It then reads as failed until that ledger answers. That takes a ledger that has lost its part, or two histories.
+Two stories show it with a lost part: see [what is left](#what-is-left).
 
 These held. With one ledger down or its votes lost, a void bundle expires and can be cancelled (`..._while_one_of_its_ledgers_is_down`). A bundle that has failed since the override does not land
 (`..._has_failed_since_the_override_...`, which fails without that guard). The random stories now also compare each ending with what the lost leader had told.
@@ -154,6 +155,8 @@ The changed tests were read a second time. The stories and `seeds.rs` are as str
 - The test on real processes allowed `overridden` for any bundle. Now it must have been sent before the group lost its leader.
 - The independent check allowed it for some seconds after the override. Now the bundle must have been sent before that trial's story ended. That trial was not run again.
 - The model's fingerprint left out two fields. They are always empty there, and are back in. So the model does not cover the wait of void bundles: only stories do.
+
+An independent reader found that the first two only narrow what is allowed. So does the comparison in `random_overrides`, which keeps its draws and all its earlier checks.
 
 ## What it cost
 
@@ -168,6 +171,8 @@ The changed tests were read a second time. The stories and `seeds.rs` are as str
   It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
 - **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
   and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
+- **A bundle expires or is cancelled on the word of a ledger that has lost its part**, while the ledger that applied it is not heard. It reads as applied once that one answers.
+  Waiting for all its ledgers should cure that, but then no bundle from before the override could end while one of its ledgers is down. That was not tried.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-All three have expected failures in `lost_links`.
+All four have expected failures in `lost_links`.

@@ -16,3 +16,4 @@ The edit is now carried into the revision after it: `an_edit_after_a_command_was
 An editor that saves an old copy *after* the command has changed the file is refused, like any other bad edit.
 
 **A second attempt**, on the exchange, followed a kill at each step by reading, and found no edit lost. The three tests fail without it. What is left on NFS stays a known issue.
+Its expected failure is `an_edit_that_meets_a_save_is_kept_where_files_cannot_be_exchanged`, in which a seccomp filter refuses the exchange. It was not run on NFS itself.

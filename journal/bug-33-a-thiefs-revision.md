@@ -28,4 +28,5 @@ or hand a peer a false checkpoint, with any revision in it.
 **A second attempt** broke the signed seal with the unchanged program. The thief's replica kept its own revision, and the digests that replicas compare did not cover that. A peer that had lost its disk
 then fetched the thief's checkpoint, and went by revision 1,000,000. The digest now covers each revision that is taken, so the thief's replica diverges and stops:
 `a_replica_that_has_lost_its_disk_does_not_fetch_a_thiefs_file`. The tests of a stolen leader now wait 30 s for its first checkpoint, without which it diverges before it can lead.
+An independent reader found their assertions unchanged, and `after_a_theft` a little kinder: it takes any divergence as proof that the thief's file is in the log.
 With the check of the seal switched off, `a_stolen_leader_does_not_end…` fails. By reading, an older sealed revision cannot be replayed, since a group takes only later ones.

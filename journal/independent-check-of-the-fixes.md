@@ -121,3 +121,9 @@ B10, T7, T8, S4, S5 and S9 still have no check here. They need a quiet machine, 
 - The first form of the new check of `held` called four honest failures false in `limits`. The state was over its cap, and open parts decided whether the payee had an account. It now allows that.
 - In `homes`, the planted lie changed nothing if none of a few late ids drew the new group. It now always moves one.
 - On a starved machine many of the SDK's clients in `answers` give up before they send, which tests nothing. In one run 124 clients ended with no effect, where 10 to 30 is usual.
+
+An independent reader compared three changed checks with what they replaced.
+
+- The monitor page's limit is a little kinder. Its 2 s now apply to the connection and to each read, and no longer to all of them together.
+- `subscribers_hear` now runs in every trial, and tells subscriptions apart by connection. It also excuses one whose connection closed, as the promise does. `outages` and `fsyncs` did not excuse that before.
+- The simulator rightly no longer counts a removed replica as healthy. It still counts it as a member, which is [kinder than it need be](open.md#checks-that-are-still-kind).
