@@ -124,6 +124,6 @@ B10, T7, T8, S4, S5 and S9 still have no check here. They need a quiet machine, 
 
 An independent reader compared three changed checks with what they replaced.
 
-- The monitor page's limit is a little kinder. Its 2 s now apply to the connection and to each read, and no longer to all of them together.
+- The monitor page's limit was a little kinder: its 2 s applied to the connection and to each read. They now apply to all of them together again.
 - `subscribers_hear` now runs in every trial, and tells subscriptions apart by connection. It also excuses one whose connection closed, as the promise does. `outages` and `fsyncs` did not excuse that before.
 - The simulator rightly no longer counts a removed replica as healthy. It still counts it as a member, which is [kinder than it need be](open.md#checks-that-are-still-kind).

@@ -1,6 +1,6 @@
 # What the fixes cost in time
 
-`bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has them but for the last few mends. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
+The newest runs are [further down](#after-the-later-fixes), and are worse. First, `bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has the first fix of each. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
 Signatures were checked by `libsecp256k1`, the default, and each run drew its own seed. Every run is here, and none was repeated.
 **None had a violation, lost a transaction or left anything unchecked.**
 
@@ -59,6 +59,35 @@ One run of each at `1bd6431`, on another machine of the same kind. **Each met al
 
 `overload` has [its own runs](bug-37-late-singles-under-overload.md), and misses its bound. Capacity, the soak, the attacks and the other scenarios were not timed here.
 What a fix costs in availability, or on disk and on the wire, is in its own file.
+
+## After the later fixes
+
+Since then a leader [waits for its followers' digests](bug-new-a-leader-that-diverges.md) before it answers, and [every answer carries a signed mark](bug-05-old-disks.md). The same kind of machine ran
+`bc5612f` and `b2978b9` alternately. No run had a violation or lost a transaction, and none was repeated.
+
+| | `bc5612f` | `b2978b9` |
+| --- | --- | --- |
+| `tidewell`, bundles' p99 (bound 1,100) | 1,017 / **1,260** / 1,018 | 1,025 / 1,025 / 1,023 |
+| `tidewell`, CPU, µs a transaction | 463 / 622 / 450 | 518 / 510 / 497 |
+| `on-sale`, bundles' p99 (bound 1,300) | **3,707 / 2,421 / 1,340** | **2,146 / 3,636 / 3,496** |
+| `on-sale`, bundles refused (bound 0) | **121,234 / 768,213** / 0 | **26,809 / 95,069 / 84,811** |
+| `on-sale`, singles refused (bound 0) | **9,096 / 21,484** / 0 | 0 |
+| seconds that the vCPUs waited for the host | 49 / 1,028 / 20 | 25 / 26 / 25 |
+
+- `tidewell` pays about 7 ms and a tenth more CPU.
+- **`on-sale` has most likely become worse.** The one run of `bc5612f` on a host as quiet refused nothing. Its two others were contended, so the runs do not prove it.
+- Each pair of runs of `b2978b9` took about 50 s longer than those of `bc5612f`, though the nodes were ready as soon. Some other runs of both this build and older ones did too. That was not traced.
+
+One run of each other scenario at `f150f90` is in [`docs/testing.md`](../docs/testing.md#runs-on-real-processes). Their seeds, in that order: 2513694371, 3221894833, 2753222989, 3715695685, 235115037, 4021150054 and 413696999.
+**`federation` missed two bounds**: healthy bundles' median was 756 ms, and 533 were refused. It was then run alternately from before and after those two fixes, on a busier host. All six runs missed, so they do not tell what the fixes cost it.
+
+| `federation` | `101e9c2` | `6ca8e89` |
+| --- | --- | --- |
+| healthy bundles' median | 1,238 / 891 / 776 | 897 / 836 / 847 |
+| their p99 | 16,475 / 5,356 / 1,575 | 5,903 / 1,574 / 5,339 |
+| healthy bundles refused | 15,857 / 3,715 / 1,226 | 4,244 / 5 / 3,177 |
+| healthy singles refused | 35,823 / 1,048 / 0 | 0 |
+| seconds that the vCPUs waited for the host | 442 / 284 / 4 | 67 / 72 / 84 |
 
 ## The commands
 
