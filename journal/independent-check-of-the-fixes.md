@@ -127,3 +127,15 @@ An independent reader compared three changed checks with what they replaced.
 - The monitor page's limit was a little kinder: its 2 s applied to the connection and to each read. They now apply to all of them together again.
 - `subscribers_hear` now runs in every trial, and tells subscriptions apart by connection. It also excuses one whose connection closed, as the promise does. `outages` and `fsyncs` did not excuse that before.
 - The simulator rightly no longer counts a removed replica as healthy. It still counts it as a member, which is [kinder than it need be](open.md#checks-that-are-still-kind).
+
+## The third check
+
+All eighteen trials ran at `6ca8e89`, after the last change to the nodes: seed 125306, three replicas, at a load average of 9 to 18 on 32 cores. Misses first:
+
+- **`overrides` broke `recovers`**: [`grow` stalled](bug-new-grow-stalls-after-an-override.md).
+- `clocks` broke `expired_within_30_s`, as before.
+
+Every other check of safety and of time held, and the other sixteen trials passed. An odd seed and five replicas were not run on this build.
+
+On the same build, 2,800 fresh seeds of the simulator with right clocks passed, from 950000000 on, with bad disks, disasters, overrides and changes of members. Of 1,250 with `--wrong-clocks`, **three failed**:
+950900175, 951000083 and 951100022. One single was late, and two good transactions were refused as expired. They are expected failures in `crates/sim/tests/seeds.rs`, with their options, and have not been traced.

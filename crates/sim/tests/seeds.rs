@@ -79,9 +79,41 @@ fn the_seeds_that_ever_failed_pass() {
 #[test]
 fn the_seeds_that_ever_failed_with_options_pass() {
     for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
-        let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
-        pass(seeds.into_iter(), &Focus::from_arg_matches(&matches).expect("they have been parsed"));
+        pass(seeds.into_iter(), &focus_of(options));
     }
+}
+
+/// What these options of `superbuilder sim` ask for.
+fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
+    let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
+    Focus::from_arg_matches(&matches).expect("they have been parsed")
+}
+
+// Known issue: wrong clocks during changes of members delay a single. It has not been traced.
+#[test]
+#[should_panic(expected = "is not final: sent at 32999 ms to a healthy ticketing-0")]
+fn wrong_clocks_during_changes_of_members_delay_no_single() {
+    let options =
+        "--wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody";
+    pass([950_900_175].into_iter(), &focus_of(options.split(' ')));
+}
+
+// Known issue: wrong clocks during changes have a good transaction refused. It has not been traced.
+#[test]
+#[should_panic(expected = "wrongly refused it: the bundle has expired")]
+fn wrong_clocks_during_many_changes_have_nothing_refused_as_expired() {
+    let options = "--wrong-clocks --liar nobody \
+        --changes add-ledger,replace-machine,add-builder,raise-retention,replace-in-outage";
+    pass([951_000_083].into_iter(), &focus_of(options.split(' ')));
+}
+
+// Known issue: the same, with bad disks too.
+#[test]
+#[should_panic(expected = "wrongly refused it: the bundle has expired")]
+fn wrong_clocks_during_changes_on_bad_disks_have_nothing_refused_as_expired() {
+    let options = "--wrong-clocks --changes override,add-ledger,replace-machine --disaster --hang-ups \
+        --faults wipe,roll-back,corrupt,unreadable,full-disk,power-loss,clock-jump,cut";
+    pass([951_100_022].into_iter(), &focus_of(options.split(' ')));
 }
 
 #[test]
