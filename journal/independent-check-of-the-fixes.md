@@ -137,5 +137,10 @@ All eighteen trials ran at `6ca8e89`, after the last change to the nodes: seed 1
 
 Every other check of safety and of time held, and the other sixteen trials passed. An odd seed and five replicas were not run on this build.
 
-On the same build, 2,800 fresh seeds of the simulator with right clocks passed, from 950000000 on, with bad disks, disasters, overrides and changes of members. Of 1,250 with `--wrong-clocks`, **three failed**:
-950900175, 951000083 and 951100022. One single was late, and two good transactions were refused as expired. They are expected failures in `crates/sim/tests/seeds.rs`, with their options, and have not been traced.
+On the same build 5,850 fresh seeds of the simulator ran, from 950000000 on, in 21 mixes of bad disks, disasters, overrides, changes of members, wrong clocks and liars. **Five failed, and none has been traced.**
+They are expected failures in `crates/sim/tests/seeds.rs`, with their options.
+
+- **951500264**, with a lying gateway, a retention of 4 s and a builder group's override. The audit never got the blocks of one ledger, and reports applied bundles that are in no block. No fault touched that
+  ledger's disks. Its blocks may have been pruned before the audit read them, which would be the simulator's error. That is a guess, so trace this one first.
+- **951800103**, with a builder group that lies through its own override. Links stayed open on one ledger.
+- **950900175, 951000083 and 951100022**, of 1,250 with `--wrong-clocks`. One single was late, and two good transactions were refused as expired.
