@@ -143,8 +143,7 @@ Three stories in `lost_links` broke them. Each failed before its fix.
 | A purchase was told as `overridden` though its payment had landed. The other ledger had lost its part, and was heard first. `..._on_the_word_of_another` | A bundle that was pending fails so only once all its ledgers are heard. It is never linked meanwhile. | While one is down it stays pending, until it expires. |
 | A new void bundle could not expire while a lost link stayed open on its ledgers, because a third was silent. Links are released only in order. `..._while_a_lost_link_stays_open_...` | During an inquiry the leader logs which later links each ledger has settled. | A command, logged five times a second while such bundles wait. |
 
-The second fix does not cover a bundle that expires or is cancelled before the other ledger is heard. It then reads as failed until that ledger answers. That takes a ledger that has lost its part, or two histories.
-Two stories show it with a lost part: see [what is left](#what-is-left).
+The second fix did not cover a bundle that expired or was cancelled before the other ledger was heard. [That was fixed later](#one-ledgers-word-let-a-bundle-fail).
 
 These held. With one ledger down or its votes lost, a void bundle expires and can be cancelled (`..._while_one_of_its_ledgers_is_down`). A bundle that has failed since the override does not land
 (`..._has_failed_since_the_override_...`, which fails without that guard). The random stories now also compare each ending with what the lost leader had told.
@@ -157,6 +156,23 @@ The changed tests were read a second time. The stories and `seeds.rs` are as str
 - The model's fingerprint left out two fields. They are always empty there, and are back in. So the model does not cover the wait of void bundles: only stories do.
 
 An independent reader found that the first two only narrow what is allowed. So does the comparison in `random_overrides`, which keeps its draws and all its earlier checks.
+
+## One ledger's word let a bundle fail
+
+Alice had paid, and was told *expired* or *cancelled*. The ticket ledger had lost its part by an override of its own, and the builder group had not yet heard the ledger that had applied hers.
+The same happened to a bundle that the survivor never had, when it was sent again.
+
+**The cause.** Any one ledger could rule a bundle out, except for the reason `overridden`.
+
+**The fix** is one rule in place of two. While any of its ledgers has yet to say what became of it, a pending bundle is not linked, does not end, and has no status.
+It holds for new bundles too, since the group cannot tell them from those that are sent again.
+
+**Tests**, in `lost_links`: the four `..._on_the_word_of_another...`. Each failed before the fix.
+
+**Tests that were changed.** Two stories demanded *pending* for such a bundle, which had been told as applied. They now demand `in_doubt`.
+In `a_bundle_that_has_failed_since_the_override_...` both ledgers now deny the link, since one is no longer enough to fail it.
+
+**The cost.** While a ledger has not answered since the override, all pending bundles that touch it read `in_doubt`, and fill its backlog without expiring.
 
 ## What it cost
 
@@ -171,8 +187,6 @@ An independent reader found that the first two only narrow what is allowed. So d
   It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
 - **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
   and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
-- **A bundle expires or is cancelled on the word of a ledger that has lost its part**, while the ledger that applied it is not heard. It reads as applied once that one answers.
-  Waiting for all its ledgers should cure that, but then no bundle from before the override could end while one of its ledgers is down. That was not tried.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-All four have expected failures in `lost_links`.
+All three have expected failures in `lost_links`.

@@ -81,13 +81,10 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// Whether a lost leader may have committed it, and some ledger is still to say. Any one of its ledgers can rule that out.
+    /// Whether a lost leader may have committed it, and one of its ledgers is still to say. The word of the others
+    /// is not enough: they may have lost their parts. A bundle that seems new may be an old one that was sent again.
     pub(super) fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
-        !self.ledgers.is_empty() && {
-            let ledgers = bundle.ledgers();
-            ledgers.iter().all(|it| self.awaits(it, id) || self.may_have_pruned(it, id))
-                && ledgers.iter().any(|it| self.awaits(it, id))
-        }
+        !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
     }
 
     /// The same of a bundle of which only the id is known. It has two ledgers at least.
@@ -164,11 +161,7 @@ impl Queue {
             (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
-        // One ledger's word is not enough for a new failure: it may have lost its part, or not be searched far enough yet.
-        let is_awaited = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
-            !inquiry.failures.contains_key(id) && bundle.ledgers().iter().any(|it| inquiry.awaits(it, id))
-        };
-        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle) && !is_awaited(&it.bundle));
+        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));
         for (id, status) in cleared.map(ending).collect::<Vec<_>>() {
             self.take(&id);
             self.head.inquiry.failures.remove(&id);

@@ -216,7 +216,7 @@ fn a_bundle_of_the_earlier_history_is_not_called_overridden_before_all_its_ledge
     let mut story = three_ledgers(None);
     let (backups, id) = back_up_a_pending_purchase(&mut story, 60);
     override_without_tickets(&mut story, &backups, |story| pay_twice(story, 2));
-    assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+    assert_eq!(story.ask(0, sb_client::api::GetStatus { id }), Err(sb_client::ApiError::InDoubt));
     assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
