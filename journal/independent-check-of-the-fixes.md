@@ -126,7 +126,7 @@ An independent reader compared three changed checks with what they replaced.
 
 - The monitor page's limit was a little kinder: its 2 s applied to the connection and to each read. They now apply to all of them together again.
 - `subscribers_hear` now runs in every trial, and tells subscriptions apart by connection. It also excuses one whose connection closed, as the promise does. `outages` and `fsyncs` did not excuse that before.
-- The simulator rightly no longer counts a removed replica as healthy. It still counts it as a member, which is [kinder than it need be](open.md#checks-that-are-still-kind).
+- The simulator rightly no longer counts a removed replica as healthy. It still counted it as a member, which is [since mended](five-seeds.md#two-checks-that-were-too-kind).
 
 ## The third check
 
@@ -137,10 +137,10 @@ All eighteen trials ran at `6ca8e89`, after the last change to the nodes: seed 1
 
 Every other check of safety and of time held, and the other sixteen trials passed. An odd seed and five replicas were not run on this build.
 
-On the same build 5,850 fresh seeds of the simulator ran, from 950000000 on, in 21 mixes of bad disks, disasters, overrides, changes of members, wrong clocks and liars. **Five failed, and none has been traced.**
-They are expected failures in `crates/sim/tests/seeds.rs`, with their options.
+On the same build 5,850 fresh seeds of the simulator ran, from 950000000 on, in 21 mixes of bad disks, disasters, overrides, changes of members, wrong clocks and liars. **Five failed.**
+They have [since been traced](five-seeds.md), and are in `crates/sim/tests/failed-seeds.txt` with their options.
 
 - **951500264**, with a lying gateway, a retention of 4 s and a builder group's override. The audit never got the blocks of one ledger, and reports applied bundles that are in no block. No fault touched that
-  ledger's disks. Its blocks may have been pruned before the audit read them, which would be the simulator's error. That is a guess, so trace this one first.
+  ledger's disks.
 - **951800103**, with a builder group that lies through its own override. Links stayed open on one ledger.
 - **950900175, 951000083 and 951100022**, of 1,250 with `--wrong-clocks`. One single was late, and two good transactions were refused as expired.

@@ -33,6 +33,8 @@ pub(crate) struct Monitor {
     applied: BTreeMap<Name, u64>,
     /// When each replica was first seen to have caught up, after the last fault on it.
     caught_up_ms: BTreeMap<NodeId, u64>,
+    /// Each group's voters as its last leader had them, and when those were first seen.
+    voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
 }
 
 impl Monitor {
@@ -50,16 +52,20 @@ impl Monitor {
             return self.tick(world, clients, clocks);
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
-            let replicas: Vec<_> =
-                world.ids().into_iter().filter_map(|id| world.node(id).replica()).collect();
-            for replica in &replicas {
-                self.compare(world, replica);
-                self.note_health(world, replica);
-            }
-            for ReplicaStatus { id, applied_index, .. } in replicas {
-                let applied = self.applied.entry(id.group).or_default();
-                *applied = applied_index.max(*applied);
-            }
+            self.look(world);
+        }
+    }
+
+    fn look(&mut self, world: &mut World) {
+        let replicas: Vec<_> = world.ids().into_iter().filter_map(|id| world.node(id).replica()).collect();
+        for replica in &replicas {
+            self.compare(world, replica);
+            self.note_health(world, replica);
+        }
+        world.network.groups().for_each(|group| self.note_voters(world, group));
+        for ReplicaStatus { id, applied_index, .. } in replicas {
+            let applied = self.applied.entry(id.group).or_default();
+            *applied = applied_index.max(*applied);
         }
     }
 
@@ -95,6 +101,16 @@ impl Monitor {
         }
     }
 
+    fn note_voters(&mut self, world: &World, group: Name) {
+        let Some(leader) = world.leader(group).and_then(|id| world.node(id).replica()) else { return };
+        let voters =
+            leader.members.iter().filter(|it| it.voter).map(|it| NodeId { group, number: it.number });
+        let voters: Vec<_> = voters.collect();
+        if self.voters.get(&group).is_none_or(|(known, _)| *known != voters) {
+            self.voters.insert(group, (voters, world.now_ms));
+        }
+    }
+
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
         let undisturbed_ms = world.node(id).undisturbed_since_ms?;
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
@@ -102,12 +118,21 @@ impl Monitor {
 
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
     pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
-        let members = world.members(group);
-        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= sent.sent_ms;
-        let well = members.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count();
-        2 * well > members.len()
+        self.has_had_majority(world, group, sent.sent_ms)
             && world.plan.lying_group() != Some(group)
             && !sent.hindrance.excuses(world.now_ms)
+    }
+
+    /// Whether most of the replicas that the network file lists have been well since before `sent_ms`, or most of the
+    /// voters if those have not changed since. The file also lists replicas that are removed, or are yet to vote.
+    fn has_had_majority(&self, world: &World, group: Name, sent_ms: u64) -> bool {
+        let is_in_time = |since_ms: &u64| since_ms + HEALTHY_BEFORE_MS <= sent_ms;
+        let are_most_well = |ids: &[NodeId]| {
+            2 * ids.iter().filter_map(|&id| self.well_since_ms(world, id)).filter(is_in_time).count()
+                > ids.len()
+        };
+        let voters = self.voters.get(&group).filter(|(_, since_ms)| *since_ms <= sent_ms);
+        are_most_well(&world.members(group)) || voters.is_some_and(|(voters, _)| are_most_well(voters))
     }
 
     fn judge_wait(&mut self, world: &mut World, clients: &Clients, id: BundleId) {
@@ -151,4 +176,36 @@ pub(crate) fn unrest(world: &World) -> Option<String> {
         Some(format!("{id} to have {awaited}"))
     };
     world.ids().into_iter().find_map(unrest_of)
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::action::kind::PAYMENTS;
+    use sb_replica::Operation;
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn two_voters_of_three_are_healthy_though_the_file_still_lists_a_fourth() {
+        let mut network = Story::network(&[(PAYMENTS, 0)]);
+        network.ledgers[0].members.push(3);
+        let ledger = network.ledgers[0].name;
+        let (mut story, mut monitor) = (Story::start(0, network, Story::genesis(1, 1)), Monitor::default());
+        let mut is_healthy_after = |story: &mut Story, duration_ms| {
+            for _ in 0..duration_ms / LOOK_EVERY_MS {
+                story.wait_ms(LOOK_EVERY_MS);
+                monitor.look(&mut story.world);
+            }
+            monitor.has_had_majority(&story.world, ledger, story.now_ms())
+        };
+        let [first, second, third, fourth] = story.members(ledger).try_into().unwrap();
+        story.make_leader(first);
+        assert!(story.operate(first, Operation::RemoveMember(fourth.number)));
+        assert!(is_healthy_after(&mut story, 3000));
+        story.kill(third);
+        assert!(is_healthy_after(&mut story, 1000));
+        story.kill(second);
+        assert!(!is_healthy_after(&mut story, 1000), "a removed replica makes no majority");
+    }
 }

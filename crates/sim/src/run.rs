@@ -250,6 +250,7 @@ impl Run {
             wrong_times: wrong_times(&world),
             overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
             founded_ahead: clocks.founded_ahead(&world),
+            witnesses_ahead: clocks.witnesses_ahead(&world),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

@@ -3,12 +3,15 @@
 //! Some seeds have one such episode, on top of their other faults. Until [`NORMAL_WITHIN_MS`] after its end,
 //! nothing is timed but the singles of ledgers that are left a majority of right clocks. If every group is, all is timed.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use sb_audit::WrongTime;
 use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::{
     Focus,
     dice::Dice,
+    monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
 };
 
@@ -17,6 +20,10 @@ pub(crate) const NORMAL_WITHIN_MS: u64 = 30_000;
 
 /// Rule 8's step of 10 s, less the second by which a ledger's gauge of its steps may lag.
 const LEAST_OUTAGE_MS: u64 = 9000;
+/// That gauge shows an outage this long after the group's return at most.
+const GAUGE_LAG_MS: u64 = 2000;
+/// A group goes by a gateway's last word on the time for this long.
+const HEARD_FOR_MS: u64 = 3000;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
@@ -87,6 +94,10 @@ pub(crate) struct WrongClocks {
     nodes: Vec<NodeId>,
     /// The groups of which those are a majority. Fewer cannot move a group's time (rule 8).
     misled: Vec<Name>,
+    /// The groups that had logged a time before any clock went wrong.
+    founded_right: BTreeSet<Name>,
+    /// When each group whose witnesses were founded ahead was first seen to have had an outage.
+    stepped_ms: BTreeMap<Name, u64>,
     ended_ms: Option<u64>,
     /// How far some wallets' clocks are ahead now.
     pub(crate) wallets_ahead_ms: i64,
@@ -114,14 +125,49 @@ impl WrongClocks {
     /// in the seconds that it has run through, even once all clocks are right: a known issue.
     pub(crate) fn founded_ahead(&self, world: &World) -> Vec<WrongTime> {
         match world.plan.episode {
-            Some(Episode::Wrong { from_ms: 0, for_ms, error_ms: ahead_ms @ 1.., .. })
+            Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms @ 1.., .. })
                 if self.has_most_gateways(world) =>
             {
-                let during_ms = EPOCH_MS..EPOCH_MS + for_ms + NORMAL_WITHIN_MS;
+                let during_ms = EPOCH_MS + from_ms..EPOCH_MS + from_ms + for_ms + NORMAL_WITHIN_MS;
                 let of_group = |&group| WrongTime { group, during_ms: during_ms.clone(), ahead_ms };
-                self.misled.iter().map(of_group).collect()
+                self.misled.iter().filter(|it| !self.founded_right.contains(it)).map(of_group).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// The groups that have had an outage while most gateways were ahead, and whose witness groups were mostly
+    /// founded ahead. Such a group refuses what has expired by their time: a known issue.
+    pub(crate) fn witnesses_ahead(&self, world: &World) -> Vec<WrongTime> {
+        let Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms, .. }) = world.plan.episode else {
+            return Vec::new();
+        };
+        let until_ms = EPOCH_MS + from_ms + for_ms + HEARD_FOR_MS;
+        let of_group = |(&group, &seen_ms): (&Name, &u64)| {
+            let since_ms = seen_ms.saturating_sub(GAUGE_LAG_MS).max(from_ms);
+            WrongTime { group, during_ms: EPOCH_MS + since_ms..until_ms, ahead_ms }
+        };
+        self.stepped_ms.iter().map(of_group).collect()
+    }
+
+    /// Notes what those two go by.
+    fn look(&mut self, world: &World) {
+        let Some(Episode::Wrong { from_ms, for_ms, .. }) = world.plan.episode else { return };
+        if world.now_ms <= from_ms {
+            let unsure = world.network.groups().filter(|it| !self.founded_right.contains(it));
+            let founded: Vec<_> = unsure.filter(|&it| has_kept_time(world, it)).collect();
+            self.founded_right.extend(founded);
+        } else if world.now_ms <= from_ms + for_ms + GAUGE_LAG_MS
+            && world.now_ms.is_multiple_of(LOOK_EVERY_MS)
+        {
+            let (ahead, network) = (self.founded_ahead(world), &world.network);
+            for group in network.groups() {
+                let is_witness = |it: &Name| network.ledger(*it).is_some() != network.ledger(group).is_some();
+                let wrong = ahead.iter().map(|it| it.group).filter(is_witness).count();
+                if 2 * wrong > network.groups().filter(is_witness).count() && has_stepped(world, group) {
+                    self.stepped_ms.entry(group).or_insert(world.now_ms);
+                }
+            }
         }
     }
 
@@ -130,16 +176,12 @@ impl WrongClocks {
     pub(crate) fn may_linger(&self, world: &World, id: &BundleId, sent_ms: u64) -> bool {
         let builders = &world.network.builders;
         let misled_builders = builders.iter().filter(|it| self.misled.contains(&it.name)).count();
-        let has_stepped = |ledger| {
-            let statuses = world.members(ledger).into_iter().filter_map(|id| world.node(id).role()?.status());
-            let mut gauges = statuses.flat_map(|status| status.gauges);
-            gauges.any(|it| it.name == "doubted_time_ms" && it.value > LEAST_OUTAGE_MS)
-        };
         matches!(world.plan.episode, Some(Episode::Wrong { error_ms: ..-1000, .. }))
             && self.has_most_gateways(world)
             && self.ended_ms.is_none_or(|ended_ms| sent_ms < ended_ms)
             && id.is_expired_at(EPOCH_MS + world.now_ms)
-            && (2 * misled_builders >= builders.len() || world.network.home(id).is_some_and(has_stepped))
+            && (2 * misled_builders >= builders.len()
+                || world.network.home(id).is_some_and(|it| has_stepped(world, it)))
     }
 
     fn has_most_gateways(&self, world: &World) -> bool {
@@ -148,6 +190,7 @@ impl WrongClocks {
 
     /// Call it before each millisecond.
     pub(crate) fn tick(&mut self, world: &mut World) {
+        self.look(world);
         match world.plan.episode {
             Some(Episode::WeekOff) if world.now_ms > world.plan.storm_ms && !self.has_ended() => {
                 self.strike(world, world.ids());
@@ -232,6 +275,12 @@ fn draw_nodes(world: &World) -> Vec<NodeId> {
 fn has_kept_time(world: &World, group: Name) -> bool {
     let status = world.leader(group).and_then(|leader| world.node(leader).role()?.status());
     status.is_some_and(|status| status.pulse.time_ms > 0)
+}
+
+fn has_stepped(world: &World, group: Name) -> bool {
+    let statuses = world.members(group).into_iter().filter_map(|id| world.node(id).role()?.status());
+    let mut gauges = statuses.flat_map(|status| status.gauges);
+    gauges.any(|it| it.name == "doubted_time_ms" && it.value > LEAST_OUTAGE_MS)
 }
 
 fn reboot(world: &mut World, nodes: &[NodeId]) {

@@ -89,48 +89,6 @@ fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     Focus::from_arg_matches(&matches).expect("they have been parsed")
 }
 
-// Known issue: wrong clocks during changes of members delay a single. It has not been traced.
-#[test]
-#[should_panic(expected = "is not final: sent at 32999 ms to a healthy ticketing-0")]
-fn wrong_clocks_during_changes_of_members_delay_no_single() {
-    let options =
-        "--wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody";
-    pass([950_900_175].into_iter(), &focus_of(options.split(' ')));
-}
-
-// Known issue: wrong clocks during changes have a good transaction refused. It has not been traced.
-#[test]
-#[should_panic(expected = "wrongly refused it: the bundle has expired")]
-fn wrong_clocks_during_many_changes_have_nothing_refused_as_expired() {
-    let options = "--wrong-clocks --liar nobody \
-        --changes add-ledger,replace-machine,add-builder,raise-retention,replace-in-outage";
-    pass([951_000_083].into_iter(), &focus_of(options.split(' ')));
-}
-
-// Known issue: the same, with bad disks too.
-#[test]
-#[should_panic(expected = "wrongly refused it: the bundle has expired")]
-fn wrong_clocks_during_changes_on_bad_disks_have_nothing_refused_as_expired() {
-    let options = "--wrong-clocks --changes override,add-ledger,replace-machine --disaster --hang-ups \
-        --faults wipe,roll-back,corrupt,unreadable,full-disk,power-loss,clock-jump,cut";
-    pass([951_100_022].into_iter(), &focus_of(options.split(' ')));
-}
-
-// Known issue: with a lying gateway and an override, the audit never gets a ledger's blocks. It has not been traced.
-#[test]
-#[should_panic(expected = "still waiting for the blocks of ticketing-0 up to 355")]
-fn a_lying_gateway_and_an_override_lose_no_block() {
-    let options = "--stall-one-in 20 --hang-ups --changes replace-machine,override";
-    pass([951_500_264].into_iter(), &focus_of(options.split(' ')));
-}
-
-// Known issue: a builder group that lies through its override leaves links open. It has not been traced.
-#[test]
-#[should_panic(expected = "still waiting for marketplace-0/0 to have the links")]
-fn a_builder_group_that_has_lied_through_its_override_leaves_no_link_open() {
-    pass([951_800_103].into_iter(), &focus_of("--liar builder --changes override,add-ledger".split(' ')));
-}
-
 #[test]
 fn no_group_is_stopped_by_restarts_while_its_machines_are_replaced() {
     let faults = Some(vec![FaultKind::Kill, FaultKind::PowerLoss, FaultKind::CrashAtPoint]);

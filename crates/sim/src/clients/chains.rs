@@ -55,3 +55,31 @@ impl Clients {
         self.put_off(world.now_ms, Errand::Fetch(ledger));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::{Network, action::kind::PAYMENTS};
+
+    use super::*;
+    use crate::{Focus, LiarRole, Plan, Story, liar::LiarPlan};
+
+    #[test]
+    fn blocks_are_fetched_no_slower_for_a_lying_gateway() {
+        let [honest_ms, lied_to_ms] = [LiarRole::Nobody, LiarRole::Gateway].map(|role| {
+            let mut network = Network { slot_ms: 100, gateways: vec![0], ..Story::network(&[(PAYMENTS, 0)]) };
+            let liar = LiarPlan::draw(0, &Focus { liar: Some(role), ..Focus::default() }, &mut network);
+            let ledger = network.ledgers[0].name;
+            let mut story = Story::of(Plan { liar, ..Plan::calm(0, network, Story::genesis(1, 1)) });
+            story.wait_ms(10_000);
+            let (began_ms, world) = (story.now_ms(), &mut story.world);
+            let mut clients = Clients::new(world.plan.clone());
+            clients.follow_chains(world);
+            while !clients.chains[&ledger].reaches(100) {
+                world.tick();
+                clients.tick(world);
+            }
+            world.now_ms - began_ms
+        });
+        assert!(lied_to_ms < honest_ms * 3 / 2, "{lied_to_ms} ms against {honest_ms} ms");
+    }
+}

@@ -151,6 +151,10 @@ impl Clients {
             gateways.clone_from(&world.network.gateways);
             gateways.retain(|&number| world.node(NodeId::gateway(number)).role().is_some());
         }
+        if matches!(errand, Errand::Fetch(_)) {
+            // A liar's blocks are not believed, and a fetch that waits for them falls behind the pruning.
+            gateways.retain(|&number| !world.plan.is_lying_gateway(number));
+        }
         if gateways.is_empty() {
             self.put_off(world.now_ms + RETRY_MS, errand);
             return None;

@@ -27,7 +27,7 @@ pub(crate) struct Transaction {
     pub(crate) gateway: Option<u16>,
     pub(crate) hindrance: Hindrance,
     pub(crate) outcome: Option<Status>,
-    /// When it was last sent.
+    /// When it was last sent, or acknowledged as pending.
     pub(super) attempted_ms: u64,
     /// When it was first refused for a real reason, or its outcome told.
     pub(crate) answered_ms: Option<u64>,
@@ -153,6 +153,10 @@ impl Clients {
         });
         let answer = match given {
             Ok(given) => {
+                if self.transactions[&id].outcome.is_none() {
+                    // It may have been on its way at a cut, and so have room in the block after.
+                    self.transaction(id).attempted_ms = world.now_ms;
+                }
                 if notify {
                     self.subscribed.push((call.gateway, id));
                 } else {
@@ -265,4 +269,42 @@ fn known_network(world: &World) -> &Network {
     let gateways = world.members(NodeId::GATEWAYS).into_iter().map(|id| world.node(id));
     let known = gateways.filter(|node| node.is_informed).map(|node| &node.file.network);
     known.min_by_key(|network| network.revision).expect("some gateway hears of every revision")
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_ledger::{BlockSize, StandardPolicy};
+    use sb_protocol::{Address, Step, action::kind::PAYMENTS};
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_single_that_was_on_its_way_at_a_cut_counts_towards_the_next_block() {
+        let (network, user) = (Story::network(&[(PAYMENTS, 0)]), Story::user(1));
+        let ledger = network.ledgers[0].name;
+        let policy = StandardPolicy { block_size: BlockSize { singles: 1, parts: 1 }, ..Default::default() };
+        let mut story = Story::start_with_policy(0, network, Story::genesis(2, 2), (ledger, policy));
+        let pay = vec![Step::transfer(ledger, user.address(), Address([7; 20]), 1)];
+        let [first, second] = [(); 2].map(|()| story.sign(&user, 60, pay.clone()));
+        story.delay_by(|_, _| 20);
+        story.wait_until_slot_age(990);
+        let (mut clients, world) = (Clients::new(story.world.plan.clone()), &mut story.world);
+        let mut send_and_wait = |signed, duration_ms, was_refused_before: bool| {
+            let id = clients.send(world, signed, None);
+            clients.transaction(id).answered_ms = was_refused_before.then_some(0);
+            for _ in 0..duration_ms {
+                world.tick();
+                clients.tick(world);
+            }
+            (clients.transactions[&id].outcome, clients.transactions[&id].answered_ms)
+        };
+
+        assert_eq!(send_and_wait(first, 1005, true).0, None);
+        let (outcome, answered_ms) = send_and_wait(second, 300, false);
+        assert!(
+            outcome.is_none() && answered_ms.is_some(),
+            "its refusal is an answer, since the block is full"
+        );
+    }
 }

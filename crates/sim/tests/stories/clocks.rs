@@ -408,6 +408,47 @@ fn a_network_that_was_founded_ahead_takes_good_singles_when_the_true_time_catche
     assert_good_singles_land(&mut story);
 }
 
+// Known issue: the same holds for a ledger that is added while the network's clocks are ahead.
+// It sees here what it would see if the others had been off for two minutes, and all clocks were right.
+#[test]
+#[should_panic(expected = "it was added while the clocks were ahead, and refuses good singles")]
+fn a_ledger_that_was_added_while_all_were_ahead_takes_good_singles_when_the_true_time_catches_up() {
+    for (wait_ms, when) in [(3000, "before"), (0, "while")] {
+        let mut network = Story::network(&THREE_LEDGERS);
+        network.ledgers.rotate_left(1);
+        let cash = network.ledgers.pop().unwrap();
+        let mut story = Story::start(0, network, genesis(2, 1000));
+        story.revise(|network| network.ledgers.push(cash));
+        story.wait_ms(wait_ms);
+        let nodes = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &nodes, 0, 120_000);
+        story.wait_ms(10_000);
+        assert_eq!(pay_each_second(&mut story, 20, 130).len(), 20, "the ledger serves");
+        story.wait_ms(50_000);
+        nodes.iter().for_each(|&id| story.move_clock(id, -120_000));
+        story.wait_ms(60_000);
+        assert_eq!(pay_each_second(&mut story, 1, 300).len(), 1, "the ledger serves");
+        let taken = pay_each_second(&mut story, 5, 5).len();
+        assert_eq!(taken, 5, "it was added {when} the clocks were ahead, and refuses good singles");
+    }
+}
+
+// Known issue: a builder group refuses good bundles when its witnesses agree on a time that is ahead.
+// It sees here what it would see after an outage of an hour more, with its own clocks an hour behind.
+#[test]
+#[should_panic(expected = "after an outage of 30000 ms, a good bundle is refused: Some(Refused(Expired))")]
+fn a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead() {
+    let mut story = founded_ahead(&[CASH, FEES, TICKETS, NodeId::GATEWAYS]);
+    for off_ms in [0, 30_000] {
+        let replicas = story.members(BUILDER);
+        reboot(&mut story, &replicas, off_ms, 0);
+        story.wait_ms(3000);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+        let error = story.send(&bundle).err();
+        assert!(error.is_none(), "after an outage of {off_ms} ms, a good bundle is refused: {error:?}");
+    }
+}
+
 // Known issue: a group whose own clocks are ahead refuses good transactions.
 #[test]
 #[should_panic(expected = "good singles are refused")]
