@@ -1,14 +1,28 @@
 # `grow` stalled after an override of a builder group
 
-**It is open, and its cause has not been found.** Nothing was lost or answered wrongly.
+Nothing was lost or answered wrongly.
 
-**How it showed.** In `checks/independent/run BINARY --seed 125306`, at `6ca8e89`, the trial `overrides` broke `recovers`. A builder group had been overridden for the fourth time in a minute, and was cut off from
-ledgers. `admin grow` added two replicas. Each fetched a checkpoint and took the new revision, and neither was ready two minutes later. The survivor led alone. No node logged a warning.
+**How it showed.** In `checks/independent/run BINARY --seed 125306`, the trial `overrides` broke `recovers`. A builder group had been overridden, and was cut off from ledgers.
+`admin grow` added two replicas, and neither was ready two minutes later. The survivor led alone. No node logged a warning. It showed in two of about 130 such grows.
 
-**Attempts to repeat it.** Three more runs of that trial and seed did not show it. Six runs of just that kind of story, twelve times each, showed it once. Together they grew a builder group about 130 times.
-In the second case the replicas were voters in good standing by about the time that the trial mended the cut. The survivor had also just written a checkpoint, so either may have ended it. Their status during the stall was not captured.
+A loop of just that story (kill two, cut, override, grow) stalled once in about 140 grows, and `status --json` was taken meanwhile. Both new replicas were in good standing and knew no leader.
+The leader heard their pings, and had not had one entry acknowledged by either.
 
-**Leads, none tested.** A new replica that has never served asks its witnesses for marks, and leaves its group if a mark seems to show a loss. Gateways now hold
-[fresher marks](bug-05-old-disks.md), and the checkpoint that it has fetched can be from before several overrides. It is not known whether the bug is older than those marks.
+**Cause.** A leader confirms a read with a round of heartbeats, so it counted each read as a heartbeat. But a lone voter confirms a read by itself, and sends nothing.
+So while clients asked it something at least every 50 ms, it sent no heartbeats at all.
 
-**Test.** None yet. It needs a story in the simulator.
+Raft sends a new replica one message of entries, and sends it again only when a heartbeat is answered. A new replica drops all such messages until it has a floor. With a ledger cut off, it gets
+that late: from the leader's admission, or after waiting half a second for the silent witnesses. So the one message was dropped, and nothing followed until the clients paused.
+
+The override mattered only because it leaves one voter. A ledger or builder group that was founded with one replica had the same bug. The first guesses, fresher marks and an old checkpoint, were wrong.
+
+**Fix.** A read counts as a heartbeat only where there is more than one voter (`consensus/lead.rs`).
+
+**Tests.** Both fail without the fix, with the same status as the real processes had.
+
+- `a_survivor_that_is_cut_off_from_the_ledgers_grows_while_a_client_keeps_asking`, a story of `sb-sim`.
+- `a_lone_voter_that_is_read_without_a_pause_can_grow`, in `sb-replica`.
+
+**Why the simulator had missed it.** Its leaders keep only 8 KiB of log behind a checkpoint. A new replica soon falls off the end of that, fetches a checkpoint, and is sent entries again. Real nodes keep 128 MiB.
+
+**Cost.** None.

@@ -227,7 +227,8 @@ impl Consensus {
         let has_committed = mem::replace(&mut lead.announced, commit) < commit;
         let has_news = mem::replace(&mut lead.offered, last_index) < last_index;
         let barrier = lead.barrier.take_if(|_| rounds < MAX_BARRIER_ROUNDS);
-        if barrier.is_some() {
+        // A barrier is confirmed by a heartbeat. But a lone voter needs none, and its learners still do.
+        if barrier.is_some() && self.members.voters.len() > 1 {
             lead.heartbeat_at_ms = now_ms;
         }
         if has_committed {

@@ -141,6 +141,25 @@ fn an_override_lets_the_last_replica_carry_on_and_grow_again() {
     world.assert_recovers();
 }
 
+/// The new replica misses the leader's first entries, and only a heartbeat makes the leader send them again.
+#[test]
+fn a_lone_voter_that_is_read_without_a_pause_can_grow() {
+    for seed in 0..10 {
+        let mut world = World::running(seed, 1);
+        let new = world.add_node();
+        world.run(500);
+
+        world.cuts.insert((0, new));
+        world.operate(0, Operation::AddMember(new)).unwrap();
+        world.run(100);
+        world.cuts.clear();
+
+        let is_promoted = world.run_until(300, |world| voters(world).contains(&new)).is_some();
+        assert!(is_promoted, "seed {seed}: {:?}", world.status(new));
+        world.assert_recovers();
+    }
+}
+
 /// A fetch would keep its frames, so there must be no way back into the group for that disk.
 #[test]
 fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {

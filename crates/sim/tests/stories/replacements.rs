@@ -1,11 +1,11 @@
 //! Groups that have lost machines, and are being mended.
 
-use sb_client::api::{ApiError, SendBundle};
+use sb_client::api::{ApiError, GetStatus, SendBundle};
 use sb_protocol::{NodeId, Refusal, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{CASH, CASH_AND_TICKETS, SHOP, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis};
 
 const HOUR_MS: i64 = 3_600_000;
 const REPLICAS: [NodeId; 3] =
@@ -120,4 +120,36 @@ fn a_ledger_of_two_comes_back_from_the_future_once_both_clocks_are_right() {
     story.move_clock(REPLICAS[1], -HOUR_MS);
     story.wait_ms(30_000);
     assert_a_single_lands(&mut story);
+}
+
+/// With no ledger to vouch for them, the new replicas drop all that the leader sends until it has admitted them.
+#[test]
+fn a_survivor_that_is_cut_off_from_the_ledgers_grows_while_a_client_keeps_asking() {
+    let mut story = start();
+    let [survivor, lost @ ..] = [0, 1, 2].map(|number| NodeId { group: BUILDER, number });
+    lost.into_iter().for_each(|id| story.kill(id));
+    story.lose(|_, from, to, _| !from.is_gateway() && !to.is_gateway() && from.group != to.group);
+    story.wait_ms(1000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(1000);
+    let alice = Story::user(1);
+    let sale = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 1));
+    let id = story.send(&sale).unwrap();
+    let keep_asking = |story: &mut Story, duration_ms: u64| {
+        for _ in 0..duration_ms / 20 {
+            story.begin(0, GetStatus { id });
+            story.wait_ms(20);
+        }
+    };
+
+    story.revise(|network| network.builders[0].members = vec![0, 3, 4]);
+    keep_asking(&mut story, 100);
+    for number in [3, 4] {
+        assert!(story.operate(survivor, Operation::AddMember(number)));
+        keep_asking(&mut story, 20);
+    }
+    keep_asking(&mut story, 1000);
+
+    let members = story.replica(survivor).unwrap().members;
+    assert_eq!(members.iter().filter(|member| member.voter).count(), 3, "{members:?}");
 }
