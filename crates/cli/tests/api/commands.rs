@@ -4,11 +4,16 @@ use serde_json::{Value, json};
 
 use crate::network::*;
 
-/// Runs the command with `--json` in the network's folder. Returns its exit status and what it printed.
-fn run(running: &Running, arguments: &[&str]) -> (i32, Value) {
+/// The command, in the network's folder.
+fn command(running: &Running) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_superbuilder"));
     command.current_dir(&running.folder).env("SUPERBUILDER_GATEWAY", running.local.gateway_urls().join(","));
-    let output = command.args(arguments).arg("--json").output().unwrap();
+    command
+}
+
+/// Runs the command with `--json`. Returns its exit status and what it printed.
+fn run(running: &Running, arguments: &[&str]) -> (i32, Value) {
+    let output = command(running).args(arguments).arg("--json").output().unwrap();
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
 }
 
@@ -63,4 +68,17 @@ async fn a_new_key_is_funded_buys_a_ticket_and_proves_it_offline() {
     assert_eq!(verify(&receipt), (0, json!(true)));
     receipt["bundle"]["steps"][1]["seat"] = 1.into();
     assert_eq!(verify(&receipt), (1, json!(false)));
+}
+
+#[tokio::test]
+async fn send_prints_a_refusal_once() {
+    let running = Running::start(1).await;
+    let key = const_hex::encode_prefixed(alice().secret());
+    let step = format!("payments-9 transfer to={} amount=1", merchant().address());
+
+    let output = command(&running).args(["send", "--key", &key, &step]).output().unwrap();
+
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert_eq!(complaint.matches("unknown ledger").count(), 1, "{complaint}");
 }
