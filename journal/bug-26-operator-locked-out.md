@@ -12,8 +12,21 @@
 **An independent attempt to break it** found that a command which was killed in the middle of its save left a file that the next command put over any edit made since, however much later.
 The edit is now carried into the revision after it: `an_edit_after_a_command_was_killed_in_the_middle_of_its_save_is_kept`.
 
-**What is left.** The exchange is Linux's `RENAME_EXCHANGE`. On a file system without it, such as NFS, the file is written over as before, and only `flock operator` protects an edit.
 An editor that saves an old copy *after* the command has changed the file is refused, like any other bad edit.
 
-**A second attempt**, on the exchange, followed a kill at each step by reading, and found no edit lost. The three tests fail without it. What is left on NFS stays a known issue.
-Its expected failure is `an_edit_that_meets_a_save_is_kept_where_files_cannot_be_exchanged`, in which a seccomp filter refuses the exchange. It was not run on NFS itself.
+**A second attempt**, on the exchange, followed a kill at each step by reading, and found no edit lost. The three tests fail without it.
+
+## On NFS an edit could still be lost
+
+**Cause.** The exchange is Linux's `RENAME_EXCHANGE`. On a file system without it, the file was written over. That was left because an editor takes no lock, but no lock is needed.
+
+**Fix.** There the exchange takes two steps, and neither can destroy a file. Whatever is in place is moved to `replaced/`. The new file is then put in only if the place is still free, with
+`RENAME_NOREPLACE` or else a hard link. If an editor was quicker, both steps are repeated. A command that is killed between them leaves no `network.toml`, so the next one starts from `network.saved.toml`.
+
+A hard link to the old file, and then a rename over it, would leave no gap. But it loses the edit of an editor that renames its own file in between.
+
+**Tests.** `an_edit_that_meets_a_save_is_kept_where_files_cannot_be_exchanged`, which was the expected failure, and in which a seccomp filter refuses `renameat2`. For a kill between the steps:
+`an_edit_is_kept_though_a_command_is_killed_between_the_steps_…` and `a_command_that_was_killed_with_no_network_file_in_place_…`. Nothing was run on NFS itself.
+
+**Cost.** Only where there is no exchange: a command that reads the file without the lock, such as `status`, fails if it meets that gap. On a file system that has neither hard links
+nor `RENAME_NOREPLACE`, `init` and every change are refused.

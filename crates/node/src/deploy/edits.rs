@@ -2,10 +2,12 @@
 //!
 //! An editor takes no lock. It may save between a command's last look at the file and the command's own save,
 //! or write to the old file afterwards, through a handle that it had opened before. So the old file is never
-//! written over. It is moved to `replaced/` in the same step, and each turn looks there for edits.
+//! written over. It is moved to `replaced/`, and each turn looks there for edits.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -13,8 +15,8 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sb_protocol::Hash;
 
-use super::SAVED_NETWORK;
 use crate::files::{self, InFile};
+use crate::operator::SAVED_NETWORK;
 use crate::{NetworkFile, OperatorFolder};
 
 /// Each file in it is named by the time of its replacement, in nanoseconds since 1970.
@@ -29,12 +31,11 @@ pub(super) fn replace(operator: &OperatorFolder, file: &NetworkFile) -> Result<(
         return Ok(());
     }
     let folder = operator.path().join(REPLACED);
-    let aside = folder.join(format!("{}.toml", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()));
+    let aside = new_name(&folder)?;
     file.save(&aside)?;
     match renameat_with(CWD, &aside, CWD, &path, RenameFlags::EXCHANGE) {
-        Err(Errno::NOENT) if fs::hard_link(&aside, &path).is_ok() => files::remove(&aside)?,
-        // The file system has no exchange, as NFS has not. There, only `flock` protects an edit.
-        Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => fs::rename(&aside, &path).in_file(&path)?,
+        // There is no old file, or the file system has no exchange, as NFS has not.
+        Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => exchange_in_steps(&aside, &path, &folder)?,
         exchanged => exchanged.in_file(&path)?,
     }
     for folder in [&folder, operator.path()] {
@@ -43,11 +44,44 @@ pub(super) fn replace(operator: &OperatorFolder, file: &NetworkFile) -> Result<(
     Ok(())
 }
 
+fn new_name(folder: &Path) -> Result<PathBuf> {
+    Ok(folder.join(format!("{}.toml", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos())))
+}
+
+/// Moves whatever is at `path` to `folder`, until `new` finds the place free. For a moment there is no file.
+fn exchange_in_steps(new: &Path, path: &Path, folder: &Path) -> Result<()> {
+    // A file system that cannot do this must fail before the old file has been moved.
+    let ready = new_name(folder)?;
+    move_if_free(new, &ready).in_file(new).context("use a file system that has hard links")?;
+    loop {
+        match move_if_free(&ready, path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            moved => return Ok(moved.in_file(path)?),
+        }
+        match fs::rename(path, new_name(folder)?) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            moved => moved.in_file(path)?,
+        }
+    }
+}
+
+/// Renames a file, but never over another.
+fn move_if_free(from: &Path, to: &Path) -> io::Result<()> {
+    match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
+        Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(from, to).and_then(|()| fs::remove_file(from)),
+        moved => Ok(moved?),
+    }
+}
+
 /// Carries an edit that went to a replaced file into the next revision. A file holds one if it is not `issued`.
 pub(super) fn recover(operator: &OperatorFolder, issued: &BTreeSet<Hash>) -> Result<()> {
     let (folder, path) = (operator.path().join(REPLACED), operator.network_file());
     if !folder.exists() {
         return Ok(());
+    }
+    // A command was killed between the steps of an exchange. Any edit is among the replaced files.
+    if !path.exists() {
+        replace(operator, &NetworkFile::load(&operator.path().join(SAVED_NETWORK))?)?;
     }
     for entry in fs::read_dir(&folder).in_file(&folder)?.collect::<Vec<_>>() {
         let aside = entry?.path();
@@ -106,8 +140,18 @@ mod tests {
         assert_eq!(result, 0, "the test needs seccomp: {}", std::io::Error::last_os_error());
     }
 
-    /// An editor opens the file, a command replaces it, and the editor writes a retention of a day.
-    fn edit_around_a_save(can_exchange: bool) {
+    /// When an editor saves a retention of a day.
+    #[derive(Debug, Clone, Copy)]
+    enum Edit {
+        /// After the command's last look at the file, by putting another file in its place.
+        Before,
+        /// After the command's save, through a handle that it had opened before.
+        After,
+        /// The same, and the next command is killed when it has moved the file away to put the edit in.
+        AfterAndKilled,
+    }
+
+    fn edit_around_a_save(edit: Edit, can_exchange: bool) {
         let directory = tempfile::tempdir().unwrap();
         let operator = OperatorFolder::create(directory.path(), Shape::default().name).unwrap();
         let mut old = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
@@ -126,30 +170,44 @@ mod tests {
         new.save(&operator.path().join(SAVED_NETWORK)).unwrap();
         edited.save(&draft).unwrap();
         let mut editor = File::options().write(true).truncate(true).open(&path).unwrap();
+        let issued = [&old, &new].map(|file| file.revision().digest).into();
 
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 if !can_exchange {
                     refuse_exchanges();
                 }
+                if let Edit::Before = edit {
+                    edited.save(&path).unwrap();
+                }
                 replace(&operator, &new).unwrap();
+                io::copy(&mut File::open(draft).unwrap(), &mut editor).unwrap();
+                if let Edit::AfterAndKilled = edit {
+                    let folder = operator.path().join(REPLACED);
+                    new.with_edit_of(&edited).save(&new_name(&folder).unwrap()).unwrap();
+                    fs::rename(&path, new_name(&folder).unwrap()).unwrap();
+                }
+                recover(&operator, &issued).unwrap();
             });
         });
-        std::io::copy(&mut File::open(draft).unwrap(), &mut editor).unwrap();
-        recover(&operator, &[old, new].map(|file| file.revision().digest).into()).unwrap();
 
-        assert_eq!(NetworkFile::load(&path).unwrap().network.retention_s, Some(86_400), "the edit is lost");
+        assert_eq!(NetworkFile::load(&path).unwrap().network.retention_s, Some(86_400), "{edit:?} is lost");
     }
 
     #[test]
     fn an_edit_that_meets_a_save_is_kept() {
-        edit_around_a_save(true);
+        edit_around_a_save(Edit::Before, true);
+        edit_around_a_save(Edit::After, true);
     }
 
-    // Known issue: without an exchange, the old file is written over.
     #[test]
-    #[should_panic(expected = "the edit is lost")]
     fn an_edit_that_meets_a_save_is_kept_where_files_cannot_be_exchanged() {
-        edit_around_a_save(false);
+        edit_around_a_save(Edit::Before, false);
+        edit_around_a_save(Edit::After, false);
+    }
+
+    #[test]
+    fn an_edit_is_kept_though_a_command_is_killed_between_the_steps_of_an_exchange() {
+        edit_around_a_save(Edit::AfterAndKilled, false);
     }
 }
