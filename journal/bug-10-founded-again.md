@@ -94,6 +94,17 @@ The file `founded` also refused the true first start of a host that has only gat
 By reading: a `--found` that is killed half way is refused when it is repeated, as before, and the messages say what to remove. A group that was added later is not in the founders' first
 network file, so its disks stop nothing. The argument below holds.
 
+**A further attempt** found two more ways, both because a founder took itself for an added group by its revision. In both, a ledger served from its genesis.
+
+- A builder group was added while the ledger had no disks, and so had no mark of it. It vouched while the first builder group was down.
+- The builder group was founded again too, stopped, and was overridden as it advises. It then vouched for the ledger, whose loss nobody had accepted.
+
+A replica now knows that its group is being added from `founding` in its network file. Such a group must hear the *oldest* witness group. And an overridden group does not answer the second round.
+The tests are `a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_…`, and both failed before. No format changed.
+The cost: a new builder group waits for the first ledger, or for `admin vouch`. `a_witness_that_is_newer_than_the_lost_payment…` now gives that word, and asserts what it did.
+
+Left, by reading: an *added* group that loses all its disks and is started from its first folders founds itself again, and begins if the oldest witness group has lost its marks too.
+
 ## Why the rest cannot be fixed
 
 If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets

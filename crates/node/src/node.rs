@@ -152,7 +152,8 @@ impl Node {
         let (id, network) = (self.config.id, self.configuration().network);
         let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
         let members = network.members(id.group).ok_or_else(unknown)?.to_vec();
-        Ok(ReplicaConfig { key: network.key(id.group), ..ReplicaConfig::new(id, members, network.name) })
+        let (key, is_added) = (network.key(id.group), self.file.founding.contains(&id.group));
+        Ok(ReplicaConfig { key, is_added, ..ReplicaConfig::new(id, members, network.name) })
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

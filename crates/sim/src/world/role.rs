@@ -22,7 +22,7 @@ pub(crate) enum Role {
 pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
     let members = network.members(id.group).expect("a group of the network").to_vec();
     let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
-    sizes(id, members, network.name)
+    ReplicaConfig { is_added: plan.network.members(id.group).is_none(), ..sizes(id, members, network.name) }
 }
 
 impl Role {
