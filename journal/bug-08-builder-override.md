@@ -174,6 +174,23 @@ In `a_bundle_that_has_failed_since_the_override_...` both ledgers now deny the l
 
 **The cost.** While a ledger has not answered since the override, all pending bundles that touch it read `in_doubt`, and fill its backlog without expiring.
 
+## A deposed leader's void stood
+
+The survivor had closed a link in an entry that no follower got. The next leader committed the bundle and told it as applied, but no certificate reached a ledger. After the override it was void.
+
+**The cause.** The survivor's log is the same if its close was committed. Then its own certificate may still be on its way to one ledger, and a commit on the other would split the bundle. So it kept its voids.
+
+**The fix** makes that second case harmless, so that the two need not be told apart.
+
+1. Every call of a builder group carries a mark, and so its epoch. Before a ledger answers the inquiry, it logs that epoch, and from then on it takes no call of an earlier one.
+   That also keeps a late question of an earlier survivor from replacing the list of retired replicas.
+2. The voids of a link that is not known to be committed no longer count, if all of a bundle's ledgers have it open. Nobody can have been told that it failed: that waits until one ledger has settled the void.
+
+**Tests**, in `lost_links`: `a_deposed_leaders_close_does_not_void_what_was_told_as_applied`, and `the_survivors_own_certificate_from_before_the_override_splits_nothing`, which fails with step 2 alone.
+`random_overrides` no longer excuses a survivor that has led.
+
+**The cost.** Two fields in a ledger's log and checkpoint. A thief of a builder's replica could already have a ledger refuse the group's certificates until it is revoked. Now that covers all the group's calls.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -185,8 +202,6 @@ In `a_bundle_that_has_failed_since_the_override_...` both ledgers now deny the l
 
 - **A failed bundle that the survivor never had lands if it is sent again.** The survivor sees the same as if it were sent for the first time: an id shows its expiry, and not when it was signed.
   It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
-- **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
-  and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-All three have expected failures in `lost_links`.
+Both have expected failures in `lost_links`.

@@ -22,7 +22,9 @@ mod policy;
 
 use std::{io, sync::Arc};
 
-pub use chain::{BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence};
+pub use chain::{
+    BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence, Retired,
+};
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;

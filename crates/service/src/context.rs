@@ -168,6 +168,11 @@ impl<L: Leader> Context<'_, L> {
         self.replica.epoch()
     }
 
+    /// The epoch in which a builder group has made `call`, which is not yet answered.
+    pub fn caller_epoch(&self, call: Call) -> u64 {
+        self.office.desk.epoch_of(call)
+    }
+
     /// The epoch of each group that this one witnesses, by that group's own word.
     pub fn witnessed_epochs(&self) -> impl Iterator<Item = (Name, u64)> {
         self.machine().0.marks.iter().map(|(&group, mark)| (group, mark.epoch()))

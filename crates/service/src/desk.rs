@@ -54,6 +54,8 @@ struct Open {
     stamp: Option<Stamp>,
     /// What it has been charged, if it is a read.
     cost: usize,
+    /// That of the mark which came with it.
+    epoch: u64,
 }
 
 enum Held {
@@ -94,8 +96,8 @@ impl Desk {
         }
     }
 
-    pub(crate) fn accept(&mut self, call: Call, route: Route) {
-        self.open.entry(call).or_default();
+    pub(crate) fn accept(&mut self, call: Call, route: Route, epoch: u64) {
+        self.open.entry(call).or_default().epoch = epoch;
         self.routes.insert(call.from, route);
     }
 
@@ -112,6 +114,10 @@ impl Desk {
 
     pub(crate) fn cost_of(&self, call: Call) -> usize {
         self.open.get(&call).map_or(0, |open| open.cost)
+    }
+
+    pub(crate) fn epoch_of(&self, call: Call) -> u64 {
+        self.open.get(&call).map_or(0, |open| open.epoch)
     }
 
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
@@ -140,7 +146,7 @@ impl Desk {
     }
 
     fn close(&mut self, call: Call) -> Option<Stamp> {
-        let Open { stamp, cost } = self.open.remove(&call)?;
+        let Open { stamp, cost, .. } = self.open.remove(&call)?;
         self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
         Some(Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) })
     }

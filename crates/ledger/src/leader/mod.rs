@@ -25,7 +25,7 @@ use self::{
     slot::{Offer, Slot},
     staging::Staging,
 };
-use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy};
+use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy, Retired};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
 
@@ -105,6 +105,7 @@ impl Leader for LedgerLeader {
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
+            _ if is_retired(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
@@ -112,12 +113,9 @@ impl Leader for LedgerLeader {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
-            Request::Settle(_) if self.is_retired(cx, call.from) => {
-                cx.answer(call, Response::Trouble(Trouble::Unavailable))
-            }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
-            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call.from.group, retired) => {
+            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
             request => self.readers.serve(cx, call, request),
@@ -203,25 +201,29 @@ impl Leader for LedgerLeader {
     }
 }
 
-impl LedgerLeader {
-    /// Once the network has been revised, only that says who is shut out. So a thief's word ends with its revocation.
-    fn is_retired(&self, cx: &Context, id: NodeId) -> bool {
-        let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(id);
-        cx.core()
-            .retired(id.group)
-            .is_some_and(|(revision, retired)| retired.contains(&id.number) && !is_stale(*revision))
-    }
+/// Whether an override has given up the maker of `call`. A thief's word on that ends with its revocation: once the network
+/// has been revised, that says which replicas are shut out, and the epoch counts only if its teller is still a member.
+fn is_retired(cx: &Context, call: Call) -> bool {
+    cx.core().retired(call.from.group).is_some_and(|retired| {
+        let is_revised = retired.revision != cx.network.revision;
+        let is_member = |number| cx.network.has_node(NodeId { number, ..call.from });
+        retired.replicas.contains(&call.from.number) && !(is_revised && is_member(call.from.number))
+            || cx.caller_epoch(call) < retired.epoch && (!is_revised || is_member(retired.teller))
+    })
+}
 
-    /// Takes no more certificates from the `retired` replicas of `group`. Says whether that is in the log, for the next
-    /// leader, and the last of theirs has been applied: one that came after an answer could contradict the group's next.
-    fn shut_out(&mut self, cx: &mut Context, group: Name, retired: &[u16]) -> bool {
-        let (revision, replicas) = (cx.network.revision, BTreeSet::from_iter(retired.iter().copied()));
-        if cx.core().retired(group).map_or(!replicas.is_empty(), |it| it.0 != revision || it.1 != replicas) {
-            let retire = ChainCommand::Retire { group, revision, replicas };
-            self.retiring.entry(group).or_insert_with(|| cx.propose(retire));
+impl LedgerLeader {
+    /// Takes no more calls from these `replicas` of the caller's group, or from its earlier epochs. Says whether that is in the
+    /// log, for the next leader, and their last certificate has been applied: one that came after an answer could contradict the group's next.
+    fn shut_out(&mut self, cx: &mut Context, call: Call, replicas: &[u16]) -> bool {
+        let (NodeId { group, number: teller }, revision) = (call.from, cx.network.revision);
+        let replicas = BTreeSet::from_iter(replicas.iter().copied());
+        let retired = Retired { replicas, epoch: cx.caller_epoch(call), teller, revision };
+        if cx.core().retired(group) != Some(&retired) {
+            self.retiring.entry(group).or_insert_with(|| cx.propose(ChainCommand::Retire { group, retired }));
             return false;
         }
-        !self.settling.iter().any(|(.., call)| self.is_retired(cx, call.from))
+        !self.settling.iter().any(|&(.., call)| is_retired(cx, call))
     }
 
     fn release(&mut self, cx: &mut Context, call: Call, needed: &[Range<u64>]) {

@@ -101,7 +101,6 @@ fn tell(seed: u64) {
     let mut story = Story::start(seed, network.clone(), genesis(12, 6));
     let survivor =
         if dice.below(2) == 0 { story.leader(BUILDER) } else { dice.pick(&story.members(BUILDER)) };
-    let has_led = story.leader(BUILDER) == survivor;
     let (ids, bundles): (Vec<_>, Vec<_>) = send_until_the_end(&mut story, dice, survivor).into_iter().unzip();
     let told = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
@@ -136,9 +135,9 @@ fn tell(seed: u64) {
     story.wait_ms(30_000);
     for (&id, told) in ids.iter().zip(told) {
         let has_landed = matches!(story.status(id), Status::Applied { .. });
-        // The exceptions are known issues: a deposed leader's voids, and a failed bundle that is sent again.
+        // The exception is a known issue: a failed bundle that is sent again.
         match told.0.map(|report| report.status) {
-            Ok(Status::Applied { .. }) => assert!(has_landed || has_led, "it was told as applied"),
+            Ok(Status::Applied { .. }) => assert!(has_landed, "it was told as applied"),
             Ok(Status::Failed(_)) => assert!(!has_landed || sequel == 0, "it was told as failed"),
             _ => {}
         }
