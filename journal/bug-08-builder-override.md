@@ -182,7 +182,7 @@ The survivor had closed a link in an entry that no follower got. The next leader
 
 **The fix** makes that second case harmless, so that the two need not be told apart.
 
-1. Every call of a builder group carries a mark, and so its epoch. Before a ledger answers the inquiry, it logs that epoch, and from then on it takes no call of an earlier one.
+1. Every call of a builder group carries a mark, and so its epoch. Before a ledger answers the inquiry, it checks the mark's signature and logs that epoch, and from then on it takes no call of an earlier one.
    That also keeps a late question of an earlier survivor from replacing the list of retired replicas.
 2. The voids of a link that is not known to be committed no longer count, if all of a bundle's ledgers have it open. Nobody can have been told that it failed: that waits until one ledger has settled the void.
 
@@ -190,6 +190,26 @@ The survivor had closed a link in an entry that no follower got. The next leader
 `random_overrides` no longer excuses a survivor that has led.
 
 **The cost.** Two fields in a ledger's log and checkpoint. A thief of a builder's replica could already have a ledger refuse the group's certificates until it is revoked. Now that covers all the group's calls.
+
+## A failed bundle landed when it was sent again
+
+The lost replicas had saved a bundle and told it as cancelled, or as failed for lack of funds. The survivor never had it. Somebody sent it again, and it landed.
+
+**The cause.** An id shows its expiry, and not when it was signed. So the survivor saw the same as for a new bundle.
+
+**The fix** makes them differ before the override. A bundle is sent ahead to its ledgers while it is saved, so nearly always they know of it already.
+
+1. A ledger that drops a staged bundle remembers its id until it expires, with the epoch of its builder group. That goes where it keeps the ids of its parts, and reads as no status.
+2. The builder's leader fails or cancels a bundle only once one of its ledgers has staged it. A cancellation waits up to 600 ms for that, and is otherwise answered *pending*.
+3. When a later epoch stages it again, the ledger says so. The bundle is then never linked, since that needs all its ledgers, and it fails as `overridden`.
+
+**Ways not taken**, by reasoning. To refuse whatever might have been saved before would stop nearly all new bundles for ten minutes. To have a ledger log each failure before it is told would add a commit to every failure's wait.
+
+**Tests**, in `lost_links`: the two `..._does_not_land_when_it_is_sent_again`, and `a_bundle_that_no_ledger_has_staged_...`. `random_overrides` no longer excuses bundles that are sent again.
+
+**The cost.** A new answer, a new log command, and an epoch with each staged bundle: the formats are at version 6. A ledger keeps 40 bytes for each bundle that fails, in memory until its expiry and then on disk. That was not timed.
+A bundle that was only pending at the lost replicas now fails too when it is sent again. None can be cancelled before one of its ledgers has staged it, so not while they are all down.
+One that would surely fail waits a slot if no ledger has staged it yet, as a good one does.
 
 ## What it cost
 
@@ -200,8 +220,10 @@ The survivor had closed a link in an entry that no follower got. The next leader
 
 ## What is left
 
-- **A failed bundle that the survivor never had lands if it is sent again.** The survivor sees the same as if it were sent for the first time: an id shows its expiry, and not when it was signed.
-  It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
+- **A bundle that the survivor never had, and that did not land, reads as *unknown*** until it is sent again, even if it was acknowledged or told as failed. Its reason for failing is lost.
+  To keep it, each bundle and each failure would have to be saved outside the group before it is told. No bundle could then be acknowledged while its ledgers are down.
+  To answer *failed* without a resend, the group would have to ask all ledgers about each unknown id, since an id does not name them. That was not built.
 - **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-Both have expected failures in `lost_links`.
+Both have expected failures in `lost_links`. By reading, the fixes above can fail if a ledger loses data too: a failed bundle can land if the only ledger that had staged it forgets that.
+And an applied bundle that the survivor never had reads as *unknown* while one of its two ledgers has lost its part and the other has not been heard.

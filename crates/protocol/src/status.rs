@@ -67,7 +67,7 @@ reasons! {
     NotAuthorised = "not_authorised",
     /// The part would grow the ledger's state beyond its cap. The step named is the part's first.
     StateFull = "state_full",
-    /// It was pending when its builder group was overridden, and may have been reported as failed by a replica that
+    /// It was sent before its builder group was overridden, and may have been reported as failed by a replica that
     /// is lost. Sign a new one.
     Overridden = "overridden",
 }

@@ -69,6 +69,11 @@ pub trait Leader: Sized {
     /// What the pending bundle `id` waits for.
     fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
 
+    /// Whether the pending bundle `id` may be failed now. If not, this sets about what that waits for.
+    fn may_fail(&mut self, cx: &Context<Self>, id: &BundleId) -> bool {
+        true
+    }
+
     /// Whether `id` may have landed though the group has no trace of it, since its log was overridden.
     fn may_have_lost(cx: &Context<Self>, id: &BundleId) -> bool {
         false

@@ -61,6 +61,8 @@ pub(crate) struct Lead<L> {
     flushed_ms: u64,
     awaited: VecDeque<(Ticket, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
+    /// The cancellations that wait until their bundles may fail, each with the uptime at which its patience ends.
+    cancelling: Vec<(u64, Call, BundleId)>,
     announced: (u32, u64),
     settling_until_ms: Option<u64>,
     tidied_second: u64,
@@ -84,6 +86,7 @@ impl<L: Leader> Lead<L> {
             flushed_ms: 0,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
+            cancelling: Vec::new(),
             announced: (0, 0),
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
@@ -229,11 +232,27 @@ impl<L: Leader> Lead<L> {
         let Some(pending) = cx.core().pending(id) else { return self.tell_cancelled(cx, call, *id) };
         let signer = signature.signer(&eip712::cancel_digest(cx.network.name, id));
         if signer.is_some_and(|signer| pending.bundle.signers().contains(&signer)) {
-            let ticket = cx.propose_any(&Command::Cancel(*id));
-            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Cancel(call, *id))));
+            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms;
+            self.cancel_or_wait(cx, (until_ms, call, *id));
         } else {
             cx.answer(call, Response::Cancelled(CancelOutcome::NotSigner));
         }
+    }
+
+    fn cancel_or_wait(&mut self, cx: &mut Context<L>, (until_ms, call, id): (u64, Call, BundleId)) {
+        if cx.core().pending(&id).is_none() || cx.host.uptime_ms() >= until_ms {
+            self.tell_cancelled(cx, call, id);
+        } else if self.role.may_fail(cx, &id) {
+            let ticket = cx.propose_any(&Command::Cancel(id));
+            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Cancel(call, id))));
+        } else {
+            self.cancelling.push((until_ms, call, id));
+        }
+    }
+
+    fn advance_cancellations(&mut self, cx: &mut Context<L>) -> u64 {
+        mem::take(&mut self.cancelling).into_iter().for_each(|waiting| self.cancel_or_wait(cx, waiting));
+        self.cancelling.first().map_or(u64::MAX, |&(until_ms, ..)| until_ms)
     }
 
     pub(crate) fn applied(
@@ -392,7 +411,7 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
         self.confirm_pulse(cx);
-        let checks_ms = cx.advance_checks();
+        let checks_ms = cx.advance_checks().min(self.advance_cancellations(cx));
         let wakes =
             [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
         wakes.into_iter().min().expect("not empty")

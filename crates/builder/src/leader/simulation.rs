@@ -8,7 +8,7 @@ use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
 use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
-use super::{Context, draft::Drafted, held::Blocked, reprieve::Short};
+use super::{Context, draft::Drafted, held::Blocked, reprieve::Short, staging::Staging};
 use crate::QueueCommand;
 
 /// One ledger's base, as far as the slot's bundles touch it.
@@ -197,7 +197,7 @@ impl Doubtful {
     }
 
     /// Fails those that are to fail on what `ledger` has shown.
-    pub(super) fn judge(self, cx: &mut Context, ledger: Name, response: Response) {
+    pub(super) fn judge(self, cx: &mut Context, staging: &mut Staging, ledger: Name, response: Response) {
         let Response::Seen { views, .. } = response else { return };
         let Some(state) = self.footprint.fill(views) else { return };
         let failure =
@@ -208,7 +208,8 @@ impl Doubtful {
                 }
                 _ => None,
             };
-        let failures: Vec<_> = self.parts.into_iter().filter_map(failure).collect();
+        let mut failures: Vec<_> = self.parts.into_iter().filter_map(failure).collect();
+        staging.retain_those_that_may_fail(cx, &mut failures);
         if !failures.is_empty() {
             cx.propose(QueueCommand::Fail(failures));
             cx.host.reach(Point::JudgedAfterLink);

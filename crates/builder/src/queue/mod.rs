@@ -69,6 +69,8 @@ pub enum QueueCommand {
     Settled(Vec<(Name, u64)>),
     /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
     Listed { ledger: Name, epoch: u64 },
+    /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
+    SentAgain(Vec<BundleId>),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -161,7 +163,7 @@ impl Core for Queue {
     }
 
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {
-        Some(&self.head.line[self.turns.get(id)?].bundle)
+        self.bundle(id).map(Arc::as_ref)
     }
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
@@ -223,6 +225,12 @@ impl Core for Queue {
                     if self.take_to_fail(&id, failure) {
                         change.finish(id, Status::Failed(failure));
                     }
+                }
+            }
+            QueueCommand::SentAgain(ids) => {
+                let failure = Failure::whole(Reason::Overridden);
+                for id in ids.into_iter().filter(|id| self.take_to_fail(id, failure)) {
+                    change.finish(id, Status::Failed(failure));
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
@@ -381,6 +389,11 @@ impl Queue {
         let turn = turn.max(self.head.inquiry.first_new_turn);
         let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
         free.map(|(&turn, pending)| (turn, &pending.bundle))
+    }
+
+    /// The pending bundle `id`.
+    pub(crate) fn bundle(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
+        Some(&self.head.line[self.turns.get(id)?].bundle)
     }
 
     /// The place in line of the pending bundle `id`.

@@ -110,7 +110,7 @@ methods! {
     } -> Simulation;
 
     /// Fails a pending bundle as `cancelled`, unless it lands first. Returns its status afterwards:
-    /// only a final one says which happened. While the ledgers vote on it, it stays pending: call again.
+    /// only a final one says which happened. While the ledgers vote on it, or none of them has received it, it stays pending: call again.
     /// The signature is looked at, and a stranger's refused, only while the bundle is pending.
     "sb_cancel": Cancel {
         /// The bundle's id, and one of its signers' signature of the typed data `Cancel`.

@@ -1,4 +1,7 @@
 //! The bundles that one builder group has sent ahead.
+//!
+//! The id of one that is dropped is remembered until it expires. The group may have told it as failed, and an override may
+//! make the group forget that.
 
 use std::sync::Arc;
 
@@ -16,6 +19,8 @@ const FRESHLY_STAGED_MS: u64 = 5000;
 struct Kept {
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
+    /// The group's epoch when it came first.
+    epoch: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,11 +30,23 @@ pub(super) struct Staged {
 }
 
 impl Staged {
-    pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
+    pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64, epoch: u64) {
         let weight = bundle.bundle.weight();
-        if self.bundles.insert(bundle.id, Kept { bundle, since_ms }).is_none() {
+        let kept = self.bundles.entry(bundle.id).or_insert_with(|| {
             self.weight += weight;
-        }
+            Kept { bundle: bundle.clone(), since_ms, epoch }
+        });
+        (kept.bundle, kept.since_ms) = (bundle, since_ms);
+    }
+
+    /// Drops one that has not landed.
+    pub(super) fn forget(&mut self, change: &mut Change, id: &BundleId) {
+        self.epoch(id).into_iter().for_each(|epoch| change.remember_dropped(*id, epoch));
+        self.remove(id);
+    }
+
+    pub(super) fn epoch(&self, id: &BundleId) -> Option<u64> {
+        self.bundles.get(id).map(|it| it.epoch)
     }
 
     pub(super) fn remove(&mut self, id: &BundleId) {
@@ -37,13 +54,16 @@ impl Staged {
     }
 
     /// Drops those that have expired, or have been kept for long enough.
-    pub(super) fn tidy(&mut self, change: &Change) {
+    pub(super) fn tidy(&mut self, change: &mut Change) {
         let (time_ms, believed_ms) = (change.time_ms, change.believed_ms());
         self.bundles.retain(|id, it| {
             // The time may have gone back.
             it.since_ms = it.since_ms.min(time_ms);
             let is_kept = time_ms < it.since_ms + STAGED_FOR_MS && !id.is_expired_at(believed_ms);
-            self.weight -= if is_kept { 0 } else { it.bundle.bundle.weight() };
+            if !is_kept {
+                self.weight -= it.bundle.bundle.weight();
+                change.remember_dropped(*id, it.epoch);
+            }
             is_kept
         });
     }

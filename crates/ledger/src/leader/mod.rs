@@ -105,7 +105,7 @@ impl Leader for LedgerLeader {
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
-            _ if is_retired(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
+            _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
@@ -113,6 +113,9 @@ impl Leader for LedgerLeader {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
             Request::Pass { slot } => self.slot.pass(cx, call, slot),
+            Request::Settle(_) if is_retired(cx, call) => {
+                cx.answer(call, Response::Trouble(Trouble::Unavailable))
+            }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
             Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
@@ -201,19 +204,25 @@ impl Leader for LedgerLeader {
     }
 }
 
-/// Whether an override has given up the maker of `call`. A thief's word on that ends with its revocation: once the network
-/// has been revised, that says which replicas are shut out, and the epoch counts only if its teller is still a member.
+/// Whether an override has given up the maker of `call`. Once the network has been revised, that says which replicas are
+/// shut out. So a thief's word ends with its revocation.
 fn is_retired(cx: &Context, call: Call) -> bool {
-    cx.core().retired(call.from.group).is_some_and(|retired| {
-        let is_revised = retired.revision != cx.network.revision;
-        let is_member = |number| cx.network.has_node(NodeId { number, ..call.from });
-        retired.replicas.contains(&call.from.number) && !(is_revised && is_member(call.from.number))
-            || cx.caller_epoch(call) < retired.epoch && (!is_revised || is_member(retired.teller))
+    let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(call.from);
+    let is_named = |it: &Retired| it.replicas.contains(&call.from.number) && !is_stale(it.revision);
+    cx.core().retired(call.from.group).is_some_and(is_named) || is_outdated(cx, call)
+}
+
+/// Whether `call` was made before its group's last override, by the word of a replica that has not been revoked since.
+fn is_outdated(cx: &Context, call: Call) -> bool {
+    cx.core().retired(call.from.group).is_some_and(|it| {
+        let teller = NodeId { number: it.teller, ..call.from };
+        cx.caller_epoch(call) < it.epoch
+            && (it.revision == cx.network.revision || cx.network.has_node(teller))
     })
 }
 
 impl LedgerLeader {
-    /// Takes no more calls from these `replicas` of the caller's group, or from its earlier epochs. Says whether that is in the
+    /// Takes no more certificates from these `replicas` of the caller's group, and no calls of its earlier epochs. Says whether that is in the
     /// log, for the next leader, and their last certificate has been applied: one that came after an answer could contradict the group's next.
     fn shut_out(&mut self, cx: &mut Context, call: Call, replicas: &[u16]) -> bool {
         let (NodeId { group, number: teller }, revision) = (call.from, cx.network.revision);

@@ -21,7 +21,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Bytes, Channel};
 use sb_protocol::{Network, NodeId, SignedBundle, wire};
-use sb_service::{Message, Request};
+use sb_service::{Message, Request, SignedMark};
 
 pub(crate) use self::plan::LiarPlan;
 pub use self::plan::{LiarRole, Lie};
@@ -86,6 +86,8 @@ pub(crate) struct Liar {
     outbox: BTreeMap<u64, Vec<Letter>>,
     /// What a lying gateway has sent as it lied, and when.
     passed_on: Vec<(u64, Bytes)>,
+    /// The last that its group's calls have truly carried. After an override a ledger takes no call without it.
+    mark: Option<SignedMark>,
     forger: Forger,
     scripts: Scripts,
     dice: Dice,
@@ -104,6 +106,7 @@ impl Liar {
             examples: BTreeMap::new(),
             outbox: BTreeMap::new(),
             passed_on: Vec::new(),
+            mark: None,
             forger: Forger::default(),
             scripts: Scripts::new(plan.group),
             dice: Dice::new(seed, "liar"),
@@ -214,6 +217,8 @@ impl Liar {
         let &Letter { from, to, .. } = letter;
         if !self.plan.has(from) {
             self.scripts.overhear(network, (from, to), message);
+        } else if let Message::Call { mark: Some(mark), .. } = message {
+            self.mark = Some(*mark);
         }
         // Whoever has a signed bundle may have it saved, and so takes part in it.
         let is_private = match message {
@@ -352,7 +357,8 @@ impl Liar {
             let recant = stuck.clone().next().map(|_| recant);
             let voids = stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group));
             for request in recant.into_iter().chain(voids).collect::<Vec<_>>() {
-                let call = Message::Call { serial: self.dice.roll(), request: Arc::new(request), mark: None };
+                let call =
+                    Message::Call { serial: self.dice.roll(), request: Arc::new(request), mark: self.mark };
                 world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
             }
         }

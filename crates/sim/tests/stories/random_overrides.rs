@@ -118,8 +118,7 @@ fn tell(seed: u64) {
     assert!(story.operate(survivor, Operation::Override));
     story.wait_ms(dice.below(3000));
     let early = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
-    let sequel = dice.below(4);
-    match sequel {
+    match dice.below(4) {
         0 => drop(story.send_all(&bundles)),
         1 => override_again(&mut story, dice, survivor),
         _ => {}
@@ -135,10 +134,9 @@ fn tell(seed: u64) {
     story.wait_ms(30_000);
     for (&id, told) in ids.iter().zip(told) {
         let has_landed = matches!(story.status(id), Status::Applied { .. });
-        // The exception is a known issue: a failed bundle that is sent again.
         match told.0.map(|report| report.status) {
             Ok(Status::Applied { .. }) => assert!(has_landed, "it was told as applied"),
-            Ok(Status::Failed(_)) => assert!(!has_landed || sequel == 0, "it was told as failed"),
+            Ok(Status::Failed(_)) => assert!(!has_landed, "it was told as failed"),
             _ => {}
         }
     }
