@@ -103,7 +103,10 @@ A replica now knows that its group is being added from `founding` in its network
 The tests are `a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_…`, and both failed before. No format changed.
 The cost: a new builder group waits for the first ledger, or for `admin vouch`. `a_witness_that_is_newer_than_the_lost_payment…` now gives that word, and asserts what it did.
 
-Left, by reading: an *added* group that loses all its disks and is started from its first folders founds itself again, and begins if the oldest witness group has lost its marks too.
+Left: an *added* group that loses all its disks and is started from its first folders founds itself again. It begins if the oldest witness group has lost its marks too, since that is just how a true addition
+after an override looks. `an_added_ledger_that_is_founded_again_does_not_begin_beside…` is the expected failure.
+
+On real processes, emptied hosts were passed off as hosts of gateways alone, by renaming their replicas' configs. `--found` then founded nothing, was refused once they were renamed back, and no group began.
 
 ## Why the rest cannot be fixed
 
