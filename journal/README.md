@@ -104,6 +104,7 @@ Each is true of the code at the time that it was written.
 - [The live page, and the SDK's transport](live-page.md)
 - [The load driver](load-driver.md)
 - [A lying group in the simulator](lying-group.md)
+- [A medley of faults and changes](medley.md)
 - [A model check on the real state machines](model-check.md)
 - [Groups share no numbers](no-shared-numbers.md)
 - [Other groups are input](other-groups-are-input.md)

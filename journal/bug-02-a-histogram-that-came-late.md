@@ -9,3 +9,5 @@
 **The test.** `cargo test -p superbuilder --test operations every_alert_watches`, unchanged.
 
 **What it cost.** Nothing.
+
+**An independent attempt to break it** read a real gateway's page before any long turn, and after the process had been frozen. It declared the histogram once each time, with 0 samples and then 1.

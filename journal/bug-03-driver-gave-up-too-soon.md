@@ -14,3 +14,5 @@ That scenario was run once more with the same seed, and had no violation among 4
 
 **An independent attempt to break it** read each place where a gateway gives 2002 for a send, and found none after a bundle has left for a leader. If there were one, the driver would now end a saved bundle as refused,
 and fail the run, so it is no less strict. Nor is the changed test.
+
+That was later run: in [the medley](medley.md), no transaction landed whose sends had all ended in 2002 or a refusal.

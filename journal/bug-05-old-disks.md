@@ -94,6 +94,9 @@ An independent reader agrees: no assertion or limit has changed, and the old ord
   ready in one pass, and was starved; why five nodes did not count as ready in its last pass is not known. At a load average of 15 to 63, `--seed 2 --only backups` took 12.1 s before the fixes and 12.6 s with them.
   That is [a second for each replica that is asked](bug-25-missed-replacement.md) for the restored one's peers.
 
+**A later attempt on the marks in calls.** A ledger's leader logs such a mark only at its next housekeeping. In a story, the ledgers' leaders died within that second together with the builder group, whose old disks then went on
+without a decision that one ledger had settled. No gateway had heard of it from the builder group. That is part of the first two known issues.
+
 ## Why the rest cannot be fixed
 
 **Left.** A write is lost if half of a group or more come back on old disks, no other replica holds it, and no node that has seen a mark of it is heard in time. So the gateway that passed it on has restarted

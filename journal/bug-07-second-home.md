@@ -28,6 +28,8 @@ A first attempt took the pending ids from what the leader was staging. By readin
 An independent attempt to break it found nothing by reading. One of the dropped tests had been the only one of a *failed* bundle that is sent again, so that is now a third story.
 All three fail if the simulator's operator ignores the gauge.
 
+It was later run: [the medley](medley.md) adds builder groups after steps of the clocks and changes of the lifetime, with one gateway that hears of them late. No id got a second outcome.
+
 ## What it cost
 
 One field in the checkpoint. After clocks that were ahead, the new group's share begins that much later, and the command says when. It is refused while that is over a day.

@@ -157,6 +157,8 @@ The changed tests were read a second time. The stories and `seeds.rs` are as str
 
 An independent reader found that the first two only narrow what is allowed. So does the comparison in `random_overrides`, which keeps its draws and all its earlier checks.
 
+These fixes were later run in [the medley](medley.md): overrides on the newest log or an older one, repeated, with lost certificates, failovers of ledgers, short retentions and wrong clocks. No bundle was split or stayed pending.
+
 ## One ledger's word let a bundle fail
 
 Alice had paid, and was told *expired* or *cancelled*. The ticket ledger had lost its part by an override of its own, and the builder group had not yet heard the ledger that had applied hers.

@@ -15,3 +15,5 @@ The examples print the signed bundle, to be sent again. The API's two messages n
 **Left.** A command that is killed prints no id. A program that must survive that should store the signed bundle first, with the SDK.
 
 **An independent attempt to break it** read each exit of `send`, `status` and the examples, and found none that calls a bundle unsaved, or a second run safe, while it may land.
+
+That was later [run on real processes](medley.md#on-real-processes), with lost and late calls. No exit status of `send` or `status` was wrong.

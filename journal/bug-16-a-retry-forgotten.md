@@ -18,3 +18,5 @@ Only the codes with which a gateway turns a call down are believed. A first fix 
 **An independent attempt to break it** read every way in which a gateway and both clients end a send, and found one more hidden attempt. Chromium repeats a `POST` whose connection is
 lost, so the SDK passed on the second answer, 2006, of a bundle that was applied. In a browser it now takes every write for unsure ("a refusal says nothing in a browser").
 So there an expired or denied bundle is 2001 too, with the refusal as its `cause`. The proxy's test had lost its case with HTTP status 504, and has it again.
+
+The Rust client was later [run through proxies that lose and delay calls](medley.md#on-real-processes). It called nothing refused that then landed.

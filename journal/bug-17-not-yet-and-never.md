@@ -25,3 +25,5 @@ on an idle group, or one that expired before its builder group's override or wit
 
 **An independent attempt to break it** read the closing of seconds against steps of the clocks, a save under way, pruning, overrides and a new builder group, and found no *never* of an id that can land.
 A stranger's question closes only seconds that the believed time has run through, as any signed bundle that expired in them would have. A home that lies can say *never*, as it can any status.
+
+That was later run: [the medley](medley.md) sends bundles after they were called *never*, through steps of the clocks, overrides and new builder groups. None was saved.

@@ -36,3 +36,6 @@ until that group serves again or is overridden. Nor is one that leads peers whic
 **A second attempt**, on `Ignore`, found that another replica which led and did not answer the operator put the revocation off for ever, in a group of five. It is now ignored too:
 `a_leader_that_does_not_answer_the_operator_cannot_keep_another…`. By reading, `Ignore` cannot lose data or give two leaders, since it only drops messages, and only the operator can ask for it.
 With `Ignore` switched off, `a_leader_that_is_ignored_can_be_removed` and `a_group_outlasts_a_restart_after…` fail. The second now waits as long as other tests do, not 5 s: the group that it catches never recovers.
+
+**A third attempt** ran that under load, behind a firewall that drops the operator's calls. A peer restarted meanwhile, and every host just after the revocation, which took 13 to 22 s. No transaction was lost.
+One run of three never served again, probably since the test itself held the leader's port; that did not recur once it let go. [The medley](medley.md) sends `Ignore` at random, and no answer was wrong.

@@ -20,3 +20,5 @@ Its singles go on, and its bundles wait until the witnesses are back or the cloc
 It sees the same as after a shorter outage with the other clock fast, so no rule is right in both. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness`.
 
 **An independent attempt to break it** read what lying, stale and overflowing readings can do. They only choose between two clocks that are over 300 ms apart, so they cannot move a group whose clocks are right.
+
+That was later run, in twelve stories: all witnesses told a ledger of two voters times such as 0 and 2^64 − 1, with one of its clocks up to an hour off. Its singles landed, and its bundles did afterwards.

@@ -30,3 +30,7 @@ then fetched the thief's checkpoint, and went by revision 1,000,000. The digest 
 `a_replica_that_has_lost_its_disk_does_not_fetch_a_thiefs_file`. The tests of a stolen leader now wait 30 s for its first checkpoint, without which it diverges before it can lead.
 An independent reader found their assertions unchanged, and `after_a_theft` a little kinder: it takes any divergence as proof that the thief's file is in the log.
 With the check of the seal switched off, `a_stolen_leader_does_not_end…` fails. By reading, an older sealed revision cannot be replayed, since a group takes only later ones.
+
+**A third attempt**, on real processes under load, had the thief take the very number that the operator's next revision then got. The thief restarted, and a peer lost its disk. That peer went by the operator's file,
+the host was replaced, and no transaction was lost. A replica forgets a dispute when its peer restarts, and in the replicas' own harness then made a checkpoint of its disputed state.
+No empty replica copied it, in 20 seeds. A real node begins a checkpoint only as it applies entries, which a group in dispute does not.

@@ -77,6 +77,9 @@ With nothing added to the digest, `a_leader_that_holds_less_than_its_followers_s
 The harness in the ledger's `divergence.rs` is as strict as it was: it hears all that it did, and notices too. `after_save`, `after_read` and `after_vote` still come after their answers.
 Where bases do not wait, `after_read` comes up to a round trip after its answer.
 
+A later attempt ran 54 pairs of a slot (0.1 to 10 s) and a delay (up to a sixteenth of it, and on both sides of a fortieth). A bundle was final within about a slot and a half of its acknowledgement in each.
+[The medley](medley.md) moves the delay across that bound while links are open and pongs are lost, with a retention of 1 s. No bundle was split.
+
 ## What is left
 
 - What only a leader works out is compared with nothing: whether to take a transaction, a builder's simulation, and the reading of a value that is damaged in memory.

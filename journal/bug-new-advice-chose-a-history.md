@@ -24,3 +24,6 @@ That failed in three runs of three without the change.
 
 Left as it is, by reading: the command learns of two histories only from a replica that has announced its stop. Before that it gives the old refusal.
 And it accepts the replica with the newest log without asking for the others to be stopped.
+
+**A second attempt** followed the advice to its end on real processes, once for the shorter history and once for the longer, and brought the other replicas back. After `grow` and a restart of every host,
+each payment of the chosen history read as before, none of the other's did, and a purchase landed.
