@@ -120,6 +120,9 @@ in A, for ever, though nothing is wrong there. So one of three things has to giv
 The same two runs show known issue 10. Let the builder be up in both, and go down only as the power fails. In B it has logged the payment's mark, but until it is back the ledger sees the same in both.
 So the ledger either waits in A, or spends a balance twice in B.
 
+That holds for any design only if every other group is down too. Where another ledger still runs, as in the test of issue 10, ledgers could keep marks for each other and vouch. That was not built.
+Ledgers do not trust each other, and one that lied or had been cut off would let another go on from old disks. It would trade a wait, which the operator can end, for lost data.
+
 Only something that a restore does not take back can tell A from B. These were weighed by reasoning, and not built:
 
 - **A gateway that writes marks to disk** is one more disk to restore, and usually the same machine. Worse, it would then vouch with an old mark where it now says that it knows nothing.

@@ -15,7 +15,13 @@ Those two preferences alone were tried first. They miss a clock that drifts away
 
 **Cost.** One more field in a replica's pong.
 
-**What is left.** While the witnesses are silent or disagree, the group has two clocks and no third, and may keep to one that drifts or that booted slow.
+**A third clock went unused.** A ledger that restarted and heard the builders' time, but no gateway's, still went by its log, and so took a clock that was 20 s slow. After a restart the group now takes
+the clock that is nearer to its witness groups' time, even if no gateway bears that out. Those are the groups that its bundles must keep slots with. The gateways' time alone is not used in this way, since
+a gateway can share a machine with the wrong clock. `one_wrong_clock_of_two_does_not_stop_a_ledger_that_hears_the_builders_time_and_no_gateways` fails without it.
+The cost: if the witness groups are wrong in the same way as one of the two clocks, and no gateway agrees with them, the group now restarts on that clock.
+
+**What is left.** A group that restarts and hears no witness group has two clocks and no third, and may keep to one that booted slow. One that keeps running may follow a clock that drifts, while its witnesses
+disagree or some have never been heard.
 Its singles go on, and its bundles wait until the witnesses are back or the clock is mended.
 It sees the same as after a shorter outage with the other clock fast, so no rule is right in both. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness`.
 
