@@ -5,7 +5,7 @@ Nothing was lost or answered wrongly.
 **How it showed.** In `checks/independent/run BINARY --seed 125306`, the trial `overrides` broke `recovers`. A builder group had been overridden, and was cut off from ledgers.
 `admin grow` added two replicas, and neither was ready two minutes later. The survivor led alone. No node logged a warning. It showed in two of about 130 such grows.
 
-A loop of just that story (kill two, cut, override, grow) stalled once in about 140 grows, and `status --json` was taken meanwhile. Both new replicas were in good standing and knew no leader.
+A loop of just that story (kill two, cut, override, grow) stalled once in about 160 grows, and `status --json` was taken meanwhile. Both new replicas were in good standing and knew no leader.
 The leader heard their pings, and had not had one entry acknowledged by either.
 
 **Cause.** A leader confirms a read with a round of heartbeats, so it counted each read as a heartbeat. But a lone voter confirms a read by itself, and sends nothing.
@@ -23,6 +23,10 @@ The override mattered only because it leaves one voter. A ledger or builder grou
 - `a_survivor_that_is_cut_off_from_the_ledgers_grows_while_a_client_keeps_asking`, a story of `sb-sim`.
 - `a_lone_voter_that_is_read_without_a_pause_can_grow`, in `sb-replica`.
 
-**Why the simulator had missed it.** Its leaders keep only 8 KiB of log behind a checkpoint. A new replica soon falls off the end of that, fetches a checkpoint, and is sent entries again. Real nodes keep 128 MiB.
+**On real processes.** The loop was then made harsher: three ledgers cut off for 8 s first, so that clients ask about many pending bundles, and only one new replica. Before the fix 2 grows of 8 stalled, and after it none of 26.
+A client that only added reads did not bring the stall out, perhaps because the machine was so busy that it paused. `checks/independent/run BINARY --only overrides --seed 125306` kept `recovers` and every other check of safety.
+It missed two bounds on waits, by up to 0.2 s, at a load average of 96 to 173 on 32 cores.
+
+**Why the simulator probably missed it.** Its leaders keep only 8 KiB of log behind a checkpoint. Under load a new replica soon falls off the end of that, fetches a checkpoint, and is sent entries again. Real nodes keep 128 MiB.
 
 **Cost.** None.
