@@ -76,9 +76,14 @@ though every gateway and ledger still ran. It could decide that link a second ti
 Each call of a builder group now carries a mark, which the ledger's leader keeps. `old_disks_do_not_lose_a_decision_that_one_ledger_has_settled_a_moment_ago` fails without that.
 It costs about 85 bytes a call, and a builder's leader now signs a mark for almost every entry of its log.
 
-**Left: a gateway that is heard too late may never stop the group.** A mark from a follower, or from a lead that has yet to check the held one, is shown only to replicas that start. A later lead's mark
-takes its place. The data is lost by then, as known issue 1 says, but the loss stays unnoticed. A witness would have to keep a mark for each unchecked lead; that was not tried.
-`old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead` is the expected failure.
+**A gateway that was heard too late never stopped the group.** A mark from a follower, or from a lead that had yet to check the held one, was shown only to replicas that start, and a later lead's mark
+took its place. Now a witness keeps the latest mark of each such lead, up to 128 for a group, and shows them to the leader until that has checked them.
+`old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead` was the expected failure.
+
+**A mark was lost with a witness's leader.** A ledger logged a certificate at once, and the mark that came with it up to a second later. If its leader died in between, a builder group could go on from old disks.
+Now the mark of an offer, a vote or a certificate goes into the next entry that the role writes. The tests are `old_disks_do_not_lose_a_decision_though_the_leader_that_has_just_settled_it_is_gone`
+and `old_disks_do_not_lose_a_decision_of_an_unchecked_lead_…`, for the marks of unchecked leads are logged too. It costs about 100 bytes in each of those entries. The effect on throughput was not measured.
+An entry of its own for the mark was tried first. Where messages overtake each other that cost a round trip, and `a_long_slots_deadlines_leave_room_for_confirming` failed.
 
 **A test was wrong.** `disks_from_before_a_group_grew_wait_for_its_newer_replicas` failed on a busy machine. It stopped first the two replicas of five that keep their disks. The other three could
 then commit an entry, and lose it with their disks. A pong's mark now shows that, and the group rightly stopped. The test now stops those three first, and demands all that it did.
@@ -100,7 +105,7 @@ without a decision that one ledger had settled. No gateway had heard of it from 
 ## Why the rest cannot be fixed
 
 **Left.** A write is lost if half of a group or more come back on old disks, no other replica holds it, and no node that has seen a mark of it is heard in time. So the gateway that passed it on has restarted
-or is cut off, and the witness groups had not logged it (the last 2 s), or were down, lie, or have gone back too. The group stops once a better witness is heard, but for [one case](#an-independent-attempt-to-break-these-two).
+or is cut off, and the witness groups had not logged it (the last 2 s), or were down, lie, or have gone back too. The group stops once a better witness is heard.
 `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` is the expected failure.
 
 Take two runs that are the same until a moment at which the builder groups are down or cut off.

@@ -31,15 +31,39 @@ While an inquiry lasts, a ledger keeps the certificates that it had at the overr
   The test is `an_override_finishes_a_link_that_was_decided_twice_...`. The cost: after any override, such a link stays open while one of those ledgers is silent.
   A first version let a ledger's lie void a link that the survivor was sure of. Now only the group's own signature counts against one (`a_lie_voids_nothing_...` in `lost_links`).
 
-## What is left
+## A group on old disks contradicted what it had forgotten
 
-These are part of [what old disks lose](bug-05-old-disks.md). Each has an expected failure in `two_histories`.
+**How it showed.** Four stories in `two_histories` were expected failures. In the first three a purchase was paid with no ticket.
 
-- **A link that the old disks have open is decided a second time**, and that reaches a ledger before the group stops. The fix above covers only a decision that has not.
-  The ledger that has settled the link could show its certificate, but it may be down. The group then sees just what it sees after an ordinary restart with a ledger down, and must close the link.
-  To wait instead would let one ledger stop all bundles. A random story found this, and the others take their backups between links.
-- **The ledger that has a link open is down for a whole retention.** The group does not know that link, so it lets the other ledgers prune their certificates. No fix was tried.
-  To keep all certificates while any ledger is down would fill their room.
-- **The clocks stepped back between the two histories.** The search ends at the first link of an earlier slot. No fix was tried.
-  Without that bound, each link that a ledger has merely missed would stay open for a search of that ledger's whole history.
-- **The later history is kept, and all of a bundle's ledgers had settled it in the earlier one.** It is whole, but reads *unknown*, or failed. Finding it takes the same search. No fix was tried.
+- A link that the old disks had open was decided a second time.
+- The ledger that had a forgotten link open was down for a whole retention, and the group let the other one prune its certificate.
+- The clocks had stepped back between the two histories, so the override's search ended too soon.
+- A bundle that all its ledgers had settled in the forgotten history read *unknown*.
+
+**Cause.** One witness's oath, or the operator's, was taken to mean that nothing was lost. But the one ledger that knows better may be down. This had been called the same as an ordinary failover
+with a ledger down, which must close the link. It is not: in a failover a majority has kept running, and a leader can tell.
+
+**Fix.** [The protocol](../docs/protocol.md#when-a-builder-group-restarts) has the rules. A leader whose majority has not been running since the last command logs `Resume`, and asks every ledger for its
+marks, [which are now logged with each offer and certificate](bug-05-old-disks.md#an-independent-attempt-to-break-these-two). Until a ledger is cleared, the group does nothing that could contradict it. `admin vouch` follows a restart, so it needs no rule of its own. Three choices matter:
+
+- The open link is closed, and never offered again. A commit is told at once, while a void bundle stays pending and can still turn out to have landed.
+- The last link's decisions are doubted too, unless a later entry shows that they were committed. The backups may end in entries of a leader that was being deposed.
+- The log keeps the number of the link at which the group resumed. An override searches a ledger that was never cleared back to that number, so no clock is involved.
+
+A mark that the log lacks also stops the group. The stories of `two_histories` lose all of the witnesses' messages, so that it goes on instead, and the rules hold there too.
+
+**An attempt that failed.** At first each ledger showed its sections since the restart, and was cleared if all were as the log had them. That passed the stories. But a certificate that a lying replica had signed then looked
+like a forgotten one, and the group never recovered in 2 of 15 seeds with `--liar builder`. It also read an idle ledger's whole history.
+
+**Tests.** The four stories pass with no change to their bodies. Half of the random ones now take their backups while a link is being decided. `restarted_builder` tells stories in which the witness is down and
+none of its messages are lost, and shows what a power cut and a failover cost. `a_bundle_of_the_earlier_history_is_not_called_overridden_…` now demands *applied* before the last ledger is back, where it demanded *in doubt*.
+
+**Cost.** The formats' version, and the logged marks. An ordinary failover costs nothing. After a restart of half of a builder group or more, or of a lone replica:
+
+- The first leader needs one more commit, and the open link loses its slot. So it can if a leader fails within a second of another replica's restart.
+- While a ledger is down, its bundles in the last link stay held on their other ledgers and have no final status, even beyond their expiry. A link with chains is held as a whole. Other bundles go on.
+- A bundle whose ledgers are all down does not expire until one is back. While two ledgers are down, an unknown id is *in doubt*.
+- A faulty ledger that never shows its marks is never cleared. That costs what its being down does, and the group cannot prune its links.
+
+**What this does not cover.** What no ledger has sealed is lost as [any group's last moments are](bug-05-old-disks.md#why-the-rest-cannot-be-fixed). A ledger that was added after the backups is
+asked only if the network file that the group restarts with has it. Otherwise it stops the group as any witness does, when it is first heard.

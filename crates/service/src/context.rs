@@ -12,8 +12,8 @@ use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Core, Gauge, GroupMachine, Message, Pulse, Request, Response, Route, SignedMark, Statuses,
-    Verdicts, checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking, outside_time::Readings,
-    reads::DiskReads,
+    Verdicts, Witness, checker::Checkers, clock::LeaderClock, desk::Desk, lead::Checking,
+    outside_time::Readings, reads::DiskReads,
 };
 
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
@@ -26,6 +26,11 @@ pub trait Leader: Sized {
 
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
+
+    /// What to commit before taking the lead in this `epoch`, if the group may have come back on old disks.
+    fn resume(core: &Self::Core, network: &Network, epoch: u64) -> Option<<Self::Core as Core>::Command> {
+        None
+    }
 
     /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
@@ -111,6 +116,8 @@ pub(crate) struct Office {
     pub(crate) checkers: Checkers<Checking>,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
+    /// The marks that are to go into the log with the role's next command.
+    pub(crate) unlogged: Option<Witness>,
 }
 
 /// A leader's world.
@@ -180,12 +187,17 @@ impl<L: Leader> Context<'_, L> {
 
     /// The epoch of each group that this one witnesses, by that group's own word.
     pub fn witnessed_epochs(&self) -> impl Iterator<Item = (Name, u64)> {
-        self.machine().0.marks.iter().map(|(&group, mark)| (group, mark.epoch()))
+        self.machine().0.witness.marks.iter().map(|(&group, mark)| (group, mark.epoch()))
     }
 
     /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
     pub fn doubts(&self, id: &BundleId) -> bool {
         self.machine().0.doubts(self.epoch(), id)
+    }
+
+    /// Whether this group has made `mark`, and this leader's log lacks what it marks.
+    pub fn has_forgotten(&self, mark: &SignedMark) -> bool {
+        mark.is_forgotten_by(self.network, self.replica)
     }
 
     /// The numbers of the replicas that are no longer this group's.
@@ -200,7 +212,10 @@ impl<L: Leader> Context<'_, L> {
 
     /// Writes one of the role's commands to the log. If that fails, the lead is about to end.
     pub fn propose(&mut self, command: <L::Core as Core>::Command) -> Option<Ticket> {
-        self.propose_any(&Command::Own(command))
+        match self.office.unlogged.take() {
+            Some(marks) => self.propose_any(&Command::OwnWithMarks(command, marks)),
+            None => self.propose_any(&Command::Own(command)),
+        }
     }
 
     pub(crate) fn propose_any(&mut self, command: &Command<<L::Core as Core>::Command>) -> Option<Ticket> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
+use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
@@ -79,7 +79,7 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         Self {
             role: L::new(cx),
-            witness: Witness::new(cx.machine().0.marks.clone()),
+            witness: cx.machine().0.witness.clone(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -102,6 +102,9 @@ impl<L: Leader> Lead<L> {
             return cx.answer(call, Response::Trouble(Trouble::Rejected));
         }
         self.role.heard(cx, call.from);
+        if matches!(request, Request::Offer { .. } | Request::Settle(_)) {
+            self.log_mark(cx, call.from.group);
+        }
         match request {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
@@ -109,6 +112,11 @@ impl<L: Leader> Lead<L> {
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
+    }
+
+    /// Has the marks of `group` logged with the role's next command, so that no act on its word outlasts the evidence.
+    pub(crate) fn log_mark(&self, cx: &mut Context<L>, group: Name) {
+        cx.office.unlogged.get_or_insert_default().extend(self.witness.of(group));
     }
 
     /// Has a read wait until the group has confirmed its leader.
@@ -127,6 +135,9 @@ impl<L: Leader> Lead<L> {
             match request {
                 Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
                 Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
+                Request::Marks => {
+                    cx.answer(call, Response::Marks(self.witness.all(call.from.group).collect()))
+                }
                 request => self.role.request(cx, call, request),
             }
         }
@@ -453,8 +464,8 @@ impl<L: Leader> Lead<L> {
         let time_ms = cx.time_ms();
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
         if mem::replace(&mut self.tidied_second, second) != second {
-            if self.witness.marks != cx.machine().0.marks {
-                cx.propose_any(&Command::Witness(self.witness.marks.clone()));
+            if cx.office.unlogged.take().is_some() || self.witness != cx.machine().0.witness {
+                cx.propose_any(&Command::Witness(self.witness.clone()));
             }
             if !self.to_close.is_empty() {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));

@@ -43,6 +43,12 @@ impl Tail {
         self.ended.push((self.changes, pending, failure));
     }
 
+    /// The bundles that the last link has committed, if it may have changed in entries that were not.
+    pub(super) fn unconfirmed_commits(&self) -> Option<impl Iterator<Item = &Pending>> {
+        let commits = self.ended.iter().filter(|(.., failure)| failure.is_none());
+        self.link.map(|_| commits.map(|(_, pending, _)| pending))
+    }
+
     /// Forgets the first so many `changes`, which a leader has seen committed.
     pub(super) fn confirm(&mut self, changes: u64) {
         self.link.take_if(|at| *at <= changes);
@@ -103,6 +109,15 @@ impl Queue {
         for (_, pending, failure) in std::mem::take(&mut self.head.tail.ended) {
             self.head.inquiry.failures.extend(failure.map(|failure| (pending.bundle.id, failure)));
             self.push(pending);
+        }
+        let is_under_way = self.in_question().is_some();
+        for (number, commits) in self.head.resumption.leave_to_inquiry(is_under_way) {
+            self.head.inquiry.unconfirmed_links.insert(number);
+            for pending in commits {
+                if self.turn(&pending.bundle.id).is_none() {
+                    self.push(pending);
+                }
+            }
         }
         let (last, head) = (self.head.last.0, &mut self.head);
         let is_last_sure = head.tail.link.take().is_none() && head.open.is_empty();

@@ -1,6 +1,7 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
 mod inquiry;
+mod resumption;
 mod unreleased;
 
 use std::{
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     inquiry::{Inquiry, Tail},
+    resumption::Resumption,
     unreleased::{Aside, Unreleased},
 };
 use crate::{CheckedVote, Link, link::Fate};
@@ -71,6 +73,10 @@ pub enum QueueCommand {
     Listed { ledger: Name, epoch: u64 },
     /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
     SentAgain(Vec<BundleId>),
+    /// The group may have come back on old disks, and must ask these ledgers whether it has forgotten anything.
+    Resume(Vec<Name>),
+    /// This ledger has seen nothing that the group has forgotten.
+    Clear(Name),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -115,6 +121,7 @@ struct Head {
     unsettled_voids: BTreeMap<BundleId, u64>,
     tail: Tail,
     inquiry: Inquiry,
+    resumption: Resumption,
     /// For each first link after an override, the number of the link before it.
     jumps: BTreeMap<u64, u64>,
     /// The epoch up to which each overridden ledger's lost parts have been listed.
@@ -175,8 +182,10 @@ impl Core for Queue {
         self.take_to_fail(id, Failure::whole(Reason::Cancelled))
     }
 
-    fn doubts(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
-        self.is_in_doubt(epoch, id, is_final)
+    fn doubts(&self, epoch: u64, id: &BundleId, is_final: impl Fn() -> bool) -> bool {
+        epoch > 0 && self.is_in_doubt(epoch, id, is_final())
+            || self.head.resumption.doubts_commit(id)
+            || self.head.resumption.doubts_id(id) && self.turn(id).is_none() && !is_final()
     }
 
     fn changes(&self) -> u64 {
@@ -220,6 +229,8 @@ impl Core for Queue {
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
             QueueCommand::Listed { ledger, epoch } => drop(self.head.listed.insert(ledger, epoch)),
+            QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
+            QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
             QueueCommand::Fail(failures) => {
                 for (id, failure) in failures {
                     if self.take_to_fail(&id, failure) {
@@ -258,7 +269,9 @@ impl Queue {
 
     /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
     fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
-        self.head.unsettled_voids.contains_key(&bundle.id) || self.head.inquiry.doubts(bundle)
+        self.head.unsettled_voids.contains_key(&bundle.id)
+            || self.head.inquiry.doubts(bundle)
+            || self.head.resumption.doubts(bundle)
     }
 
     /// Takes a bundle out of the line, unless its fate is not this log's alone to say.

@@ -176,6 +176,7 @@ impl Ledger {
                 self.certificates.push(certificate.clone());
                 Response::Done
             }
+            Request::Marks => Response::Marks(Vec::new()),
             _ => Response::Done,
         })
     }

@@ -137,9 +137,7 @@ fn back_up_an_open_link() -> (Story, Vec<MemoryDisk>, BundleId) {
     (story, backups, id)
 }
 
-// Known issue: a builder group that goes on from old disks decides a link that they have open a second time.
 #[test]
-#[should_panic(expected = "the payment and the ticket")]
 fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
     let (mut story, backups, id) = back_up_an_open_link();
     go_back(&mut story, &backups);
@@ -210,13 +208,13 @@ fn paid_and_seated(story: &mut Story, id: BundleId) -> [bool; 2] {
     [story.balance(CASH, Story::user(1).address()) == Ok(99), matches!(ticket, PartStatus::Included { .. })]
 }
 
-/// The search of `CASH` ends above the purchase, and goes on only when `TICKETS` shows it open.
+/// `CASH` is searched back to the restart, and shows the purchase.
 #[test]
 fn a_bundle_of_the_earlier_history_is_not_called_overridden_before_all_its_ledgers_are_heard() {
     let mut story = three_ledgers(None);
     let (backups, id) = back_up_a_pending_purchase(&mut story, 60);
     override_without_tickets(&mut story, &backups, |story| pay_twice(story, 2));
-    assert_eq!(story.ask(0, sb_client::api::GetStatus { id }), Err(sb_client::ApiError::InDoubt));
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
@@ -233,9 +231,7 @@ fn a_search_that_has_passed_a_link_before_any_ledger_showed_it_open_splits_nothi
     assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
 }
 
-// Known issue: an override that keeps the later history does not find what the earlier one had wholly settled.
 #[test]
-#[should_panic(expected = "it has landed")]
 fn a_bundle_that_the_earlier_history_had_settled_everywhere_reads_as_applied() {
     let (mut story, backups) = start();
     let id = buy(&mut story, 2);
@@ -246,9 +242,7 @@ fn a_bundle_that_the_earlier_history_had_settled_everywhere_reads_as_applied() {
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "it has landed");
 }
 
-// Known issue: a group that has gone back lets a ledger prune the certificate of a link that it does not know.
 #[test]
-#[should_panic(expected = "she has paid and has no seat")]
 fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole_retention() {
     let mut story = three_ledgers(Some(15));
     let (backups, _) = back_up_a_pending_purchase(&mut story, 10);
@@ -266,9 +260,7 @@ fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole
     assert_eq!(story.tally(&[rival]), [("seat_taken", 1)].into(), "she has paid and has no seat");
 }
 
-// Known issue: the search for a link of another history ends at the first link of an earlier slot.
 #[test]
-#[should_panic(expected = "she has paid and has no seat")]
 fn a_link_of_the_earlier_history_stays_whole_though_the_clocks_have_stepped_back_since() {
     let mut story = three_ledgers(None);
     let nodes = [BUILDER, CASH, FEES, TICKETS, NodeId::GATEWAYS].map(|group| story.members(group)).concat();
@@ -318,8 +310,9 @@ fn tell(seed: u64) {
     let mut story = Story::start(seed, network.clone(), Story::genesis(5, 1000));
     let (members, mut sent) = (story.members(BUILDER), Vec::new());
     send_at_random(&mut story, dice, &mut sent);
-    // No link is open by then. One that is gets two decisions, as told above.
-    story.wait_until_slot_age(900);
+    // In half of the stories a link is being decided.
+    let age_ms = dice.below(20);
+    story.wait_until_slot_age(if seed.is_multiple_of(2) { 900 } else { age_ms });
     let backups: Vec<_> = members.iter().map(|&id| story.back_up(id)).collect();
     send_at_random(&mut story, dice, &mut sent);
     let true_disks = go_back(&mut story, &backups);

@@ -1,0 +1,134 @@
+//! What a restart of half of the group leaves in doubt, until the ledgers have been asked.
+//!
+//! The group cannot tell its disks from backups, and its witnesses may be down or have missed its last moments. But
+//! whatever it has forgotten that matters is in some ledger's blocks. So until a ledger is *cleared*, by showing that it
+//! has seen no more than this log has, the group does nothing that could contradict what that ledger has settled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_protocol::{BundleId, CheckedBundle, Name};
+use sb_service::Change;
+use serde::{Deserialize, Serialize};
+
+use super::{Pending, Queue};
+use crate::Link;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Resumption {
+    /// The ledgers that are not cleared, each with the number of the first link that it may know better.
+    uncleared: BTreeMap<Name, u64>,
+    /// The same as of the last override, whose inquiry searches them that far back.
+    inquired: BTreeMap<Name, u64>,
+    /// The time of the last entry before the earliest of those restarts.
+    from_s: u64,
+    /// The links that were being decided at a restart, by number.
+    interrupted: BTreeMap<u64, Interrupted>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Interrupted {
+    /// The bundles that a forgotten leader may have decided otherwise.
+    ids: BTreeSet<BundleId>,
+    /// Those of them that the log has committed, for as long as one of their ledgers is not cleared.
+    commits: BTreeMap<BundleId, Pending>,
+    /// The ledgers that have not been cleared since.
+    uncleared: BTreeSet<Name>,
+}
+
+impl Resumption {
+    pub(super) fn hear(&mut self, ledger: Name) {
+        self.uncleared.remove(&ledger);
+        for Interrupted { commits, uncleared, .. } in self.interrupted.values_mut() {
+            uncleared.remove(&ledger);
+            commits
+                .retain(|_, it| it.bundle.bundle.steps.iter().any(|step| uncleared.contains(&step.ledger)));
+        }
+        self.interrupted.retain(|_, it| !it.uncleared.is_empty());
+    }
+
+    /// An override asks every ledger, and finishes what they have open by what the others have settled. Returns the
+    /// links that it must doubt, each with the bundles whose commits it must.
+    pub(super) fn leave_to_inquiry(&mut self, is_under_way: bool) -> Vec<(u64, Vec<Pending>)> {
+        let Self { mut uncleared, inquired, interrupted, .. } = std::mem::take(self);
+        let commits = interrupted.iter().flat_map(|(&number, it)| {
+            it.commits.values().flat_map(|it| &it.bundle.bundle.steps).map(move |step| (step.ledger, number))
+        });
+        for (ledger, number) in commits.chain(inquired.into_iter().filter(|_| is_under_way)) {
+            uncleared.entry(ledger).and_modify(|first| *first = number.min(*first)).or_insert(number);
+        }
+        self.inquired = uncleared;
+        interrupted.into_iter().map(|(number, it)| (number, it.commits.into_values().collect())).collect()
+    }
+
+    /// Whether a forgotten leader may have voided `id`, which this log has committed.
+    pub(super) fn doubts_commit(&self, id: &BundleId) -> bool {
+        self.interrupted.values().any(|it| it.commits.contains_key(id))
+    }
+
+    /// Whether it may have landed in a forgotten link. Any one of its ledgers can rule that out.
+    pub(super) fn doubts(&self, CheckedBundle { bundle, .. }: &CheckedBundle) -> bool {
+        bundle.steps.iter().all(|step| self.uncleared.contains_key(&step.ledger))
+    }
+
+    /// The same of a bundle of which only the id is known. It has two ledgers at least.
+    pub(super) fn doubts_id(&self, id: &BundleId) -> bool {
+        self.uncleared.len() > 1 && u64::from(id.expiry_s()) >= self.from_s
+    }
+}
+
+impl Queue {
+    /// Closes the open link, since a commit would be told at once and a void is not: see `unsettled_voids`.
+    pub(super) fn resume(&mut self, change: &mut Change, ledgers: Vec<Name>) {
+        let last = self.head.last.0;
+        self.decide(change, last, Link::close);
+        let mut first = last + 1;
+        if let Some(commits) = self.head.tail.unconfirmed_commits() {
+            let voids = self.head.unsettled_voids.iter().filter(|(_, number)| **number == last);
+            let interrupted = self.head.resumption.interrupted.entry(last).or_default();
+            interrupted.commits.extend(commits.map(|it| (it.bundle.id, it.clone())));
+            interrupted.ids.extend(interrupted.commits.keys().chain(voids.map(|(id, _)| id)));
+            interrupted.uncleared.extend(&ledgers);
+            first = last;
+        }
+        let Resumption { uncleared, from_s, .. } = &mut self.head.resumption;
+        *from_s = (change.time_ms / 1000).min(if uncleared.is_empty() { u64::MAX } else { *from_s });
+        ledgers.into_iter().for_each(|ledger| _ = uncleared.entry(ledger).or_insert(first));
+    }
+
+    /// The ledgers that are not cleared.
+    pub(crate) fn uncleared(&self) -> impl Iterator<Item = Name> {
+        self.head.resumption.uncleared.keys().copied()
+    }
+
+    /// The number of the first link that `ledger` may know better than this log does, unless it is cleared.
+    pub(crate) fn first_uncleared(&self, ledger: Name) -> Option<u64> {
+        self.head.resumption.uncleared.get(&ledger).copied()
+    }
+
+    /// Whether some ledger may know of another link with this `number`.
+    pub(crate) fn may_have_forgotten(&self, number: u64) -> bool {
+        self.head.resumption.uncleared.values().any(|&first| first <= number)
+    }
+
+    /// [`Queue::first_uncleared`] as of the last override.
+    pub(crate) fn first_inquired(&self, ledger: Name) -> Option<u64> {
+        self.head.resumption.inquired.get(&ledger).copied()
+    }
+
+    /// Whether a ledger may have settled the link with this `number` otherwise than this log has it.
+    pub(crate) fn is_interrupted(&self, number: u64) -> bool {
+        self.head.resumption.interrupted.contains_key(&number)
+    }
+
+    /// The bundles of `link` whose decisions no ledger may be told yet, since another may have settled otherwise.
+    pub(crate) fn withheld(&self, link: &Link) -> BTreeSet<BundleId> {
+        let Some(Interrupted { ids, uncleared, .. }) = self.head.resumption.interrupted.get(&link.number)
+        else {
+            return BTreeSet::new();
+        };
+        let parts = uncleared.iter().flat_map(|&ledger| link.parts_on(ledger));
+        let withheld: BTreeSet<_> = parts.filter(|id| ids.contains(id)).collect();
+        // The votes that say which bundle comes after which may be forgotten too.
+        if link.has_chained() && !withheld.is_empty() { ids.clone() } else { withheld }
+    }
+}
