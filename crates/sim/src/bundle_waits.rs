@@ -31,7 +31,7 @@ const CLOCK_OFF_PERCENT: u64 = 10;
 pub(crate) struct BundleWaits {
     /// By the length of a slot.
     pub(crate) waits: BTreeMap<u64, Waits>,
-    /// When each ledger last vetoed parts at will, or was off the time.
+    /// When each ledger last vetoed parts at will or was off the time, and each builder group was misled about the slots.
     excused_ms: BTreeMap<Name, u64>,
     clock_errors: ClockErrors,
     /// What ailed each replica at the last look, and whether it ran.
@@ -77,6 +77,10 @@ impl BundleWaits {
         for ledger in ledgers.filter(|&ledger| is_excused(world, &self.clock_errors, ledger)) {
             self.excused_ms.insert(ledger, world.now_ms);
         }
+        let builders = world.network.builders.iter().map(|builder| builder.name);
+        for builder in builders.filter(|&builder| is_misled(world, &self.clock_errors, builder)) {
+            self.excused_ms.insert(builder, world.now_ms);
+        }
         for node in world.ids().into_iter().map(|id| world.node(id)) {
             let now = (node.conditions.clone(), node.role().is_some());
             if self.conditions.insert(node.id, now.clone()) != Some(now) {
@@ -104,7 +108,23 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
 
 /// Whether the ledger's own policy or clock may be keeping parts out now.
 fn is_excused(world: &World, clock_errors: &ClockErrors, ledger: Name) -> bool {
-    clock_errors.of(ledger) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
+    is_off(world, clock_errors, ledger)
         || world.plan.policy(ledger).block_size.parts < BlockSize::default().parts
         || world.members(ledger).into_iter().any(|id| world.node(id).conditions.not_now_percent > 0)
+}
+
+/// Whether the median by which the builder group begins its slots (rule 8) may be off: a known issue.
+fn is_misled(world: &World, clock_errors: &ClockErrors, builder: Name) -> bool {
+    let ledgers = &world.network.ledgers;
+    let off = ledgers.iter().filter(|it| is_off(world, clock_errors, it.name)).count();
+    // In a tie it keeps to its own time.
+    if is_off(world, clock_errors, builder) {
+        2 * off + 1 >= ledgers.len()
+    } else {
+        2 * off > ledgers.len() + 1
+    }
+}
+
+fn is_off(world: &World, clock_errors: &ClockErrors, group: Name) -> bool {
+    clock_errors.of(group) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
 }

@@ -478,3 +478,23 @@ fn a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
         );
     }
 }
+
+// Known issue: a builder group keeps slots by the median of its own time and the ledgers'. If half of those are
+// off together, the ledgers whose clocks are right get no bundles.
+#[test]
+#[should_panic(expected = "with 2 groups ahead, a bundle on the two right ledgers is Pending")]
+fn right_ledgers_take_bundles_though_the_builder_group_is_ahead_together_with_a_third_ledger() {
+    for groups in [&[BUILDER][..], &[TICKETS], &[BUILDER, TICKETS]] {
+        let mut story = three_ledgers();
+        members(&story, groups).into_iter().for_each(|id| story.move_clock(id, 1000));
+        story.wait_ms(30_000);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+        let id = story.send(&bundle).unwrap();
+        story.wait_ms(10_000);
+        let (count, status) = (groups.len(), story.status(id));
+        assert!(
+            matches!(status, Status::Applied { .. }),
+            "with {count} groups ahead, a bundle on the two right ledgers is {status:?}"
+        );
+    }
+}
