@@ -192,6 +192,8 @@ class Clients:
         ledger, account, asset = step["ledger"], step["from"], step["asset"]
         if ledger == MARKET:
             return "sb_getItems", {"ledger": ledger, "item": asset, "account": account}
+        if ledger.startswith("parking"):
+            return "sb_getHead", {"ledger": ledger}
         if ledger != TICKETS:
             return "sb_getBalance", {"ledger": ledger, "account": account}
         if step["seat"]:
@@ -299,7 +301,7 @@ class Clients:
                 answers = await self.insist("sb_getStatuses", ids=open_ids[start:start + 1000]) or []
                 last |= {answer["result"]["id"]: answer["result"] for answer in answers if "result" in answer}
             await asyncio.sleep(1)
-        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in self.ledgers if ledger not in (TICKETS, MARKET) for user in WALLETS]
+        queries = [("sb_getBalance", {"ledger": ledger, "account": user}) for ledger in self.ledgers if ledger.startswith(("payments", "loyalty")) for user in WALLETS]
         applied = [id for id in last if last[id]["status"] == 200]
         queries += [self.query(goods) for goods in self.buyers[::10]] + [("sb_getReceipt", {"id": id}) for id in applied[::40]]
         self.record["closed"] = time.time()

@@ -85,7 +85,7 @@ async def lose(network, nodes, dice, disk, everyone=False, meanwhile=None):
     for node in without(losers, returned):
         shutil.rmtree(true_disk(node))
     return {"what": f"{'every disk' if everyone else 'most disks'} {disk}", "nodes": ids(nodes), "stop": [start, end], "told": told,
-            "lost": ids(losers), "returned": ids(returned)}
+            "losers": ids(losers), "returned": ids(returned)}
 
 
 async def most_empty(network, nodes, dice): return await lose(network, nodes, dice, "empty")
@@ -131,7 +131,8 @@ def stops_after_a_loss(history):
                 yield f"{name(fault)} answered: {call}"
         for ledger, chain in history.chains.items():
             for header in (block["seal"]["header"] for block in chain):
-                if start < history.began(header) and header["sealedAtMs"] / 1000 < end:
+                if (start + history.ahead_s(ledger, start) < history.began(header)
+                        and history.true_time(ledger, header["sealedAtMs"] / 1000) < end - history.behind_s(ledger, end)):
                     if group in [ledger] + [link["group"] for link in header["links"]]:
                         yield f"{name(fault)} had a hand in {ledger} block {header['height']}"
 

@@ -21,12 +21,16 @@ import clocks
 import commands
 import disks
 import divergence
+import framing
 import fsyncs
 import homes
 import hosts
+import liars
 import limits
+import mixes
 import outages
 import overrides
+import panics
 import replacements
 import rush
 import storm
@@ -41,8 +45,8 @@ from splits import successor
 
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
-                                              strangers, commands, divergence, rush)}
-PORTS = {name: range(10_000 + 1200 * place, 11_000 + 1200 * place) for place, name in enumerate(TRIALS)}
+                                              strangers, commands, divergence, rush, mixes, liars, panics, framing)}
+PORTS = {name: range(10_000 + 1000 * place, 10_900 + 1000 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):
@@ -68,7 +72,10 @@ async def experiment(options, record):
     trial, connections = TRIALS[options.only], []
     if hasattr(trial, "prepare"):
         trial.prepare()
-    network = Network(options.binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
+    binary = options.binary.with_name(getattr(trial, "PROGRAM", options.binary.name))
+    if not binary.exists():
+        raise SystemExit(f"{binary} has not been built")
+    network = Network(binary.resolve(), options.out, ISSUER, BANNED, 2 - options.seed % 2, options.replicas, PORTS[options.only],
                       **getattr(trial, "LAYOUT", {}))
     record["troubles"] = network.troubles
 

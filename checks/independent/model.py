@@ -2,6 +2,7 @@
 
 ANYONE = "0x" + "ff" * 20
 CREATING = ("run-programme", "create-event", "create-numbered-event", "create-item")
+MISTAKES = ("execute-panics", "keys-panics", "too-many-keys", "undeclared-key")  # The garages in which `careless-parking` errs.
 SIZE, CAP = ("size",), ("cap",)
 COUNTER_BYTES, CELL_BYTES, ADDRESS_BYTES, DEFAULT_CAP = 48, 96, 21, 2**30
 
@@ -144,5 +145,7 @@ def run_step(step, payment, read, writes, issuer):
             require(read(("listing", asset, other)), "sold_out")
             check_payment(read(("listing", asset, other)))
             move(("listed", asset, other), ("items", asset, actor), "sold_out")
+        case "leave":
+            require(asset not in MISTAKES, "rule_broken")
         case _:
             raise Fails("unknown action")

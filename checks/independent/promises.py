@@ -214,7 +214,7 @@ def honest_failure(history):
             case "held": honest = was_held(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
                 lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
-        if not honest:
+        if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
             yield f"{id} failed, and is in {history.landed(id)}"
@@ -298,7 +298,8 @@ def homes_called_unknown(history):
         elif call["method"] == "sb_outcomes":
             start, items = call["end"] - CANNOT_TELL_S, [(item["id"], item) for item in call.get("result", [])]
         for id in (id for id, item in items if is_unknown(item)):
-            if not any("refusals" in fault and fault["group"] == history.home(id) and fault["start"] < call["end"] and start < fault["end"] for fault in history.faults):
+            if not any(fault["group"] == history.home(id) and fault["start"] < call["end"]
+                       and start < (fault["end"] if "refusals" in fault else fault.get("in_doubt_until", 0)) for fault in history.faults):
                 yield id, call["gateway"], start, call["end"]
 
 

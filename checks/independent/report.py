@@ -5,7 +5,7 @@ from collections import Counter
 
 from history import History
 from promises import SAFETY
-from timing import TIMING, single_waits, swap_waits
+from timing import TIMING, beside_the_checker, single_waits, swap_waits
 
 EXAMPLES = 4
 LIES_AT_ONCE = 4
@@ -62,5 +62,7 @@ def report(record, trial):
         waits_s = sorted(wait[0] for wait in waits)
         print(f"  {len(waits)} {kind}: p99 {waits_s[len(waits) * 99 // 100]:.2f} s, longest {waits_s[-1]:.2f} s")
     timely = judge(TIMING + trial.TIMING, trial.LIES, history, record)
+    for line in beside_the_checker(history):
+        print(line)
     print(f"safety {'PASSED' if safe else 'FAILED'}, timing {'PASSED' if timely else 'FAILED'}")
     return 1 if not safe else 0 if timely else 2

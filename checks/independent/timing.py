@@ -1,6 +1,7 @@
 """The promises that depend on the wall clock, and so on the machine."""
 import math
 from collections import defaultdict
+from itertools import groupby
 
 from clients import POOR, USERS
 from wire import ledgers_of
@@ -75,6 +76,17 @@ def a_failover_costs_a_slot(history):
         for wait_s, id, start in sorted(waits, reverse=True):
             if wait_s > LIMIT_S + failovers:
                 yield f"{id} of {history.home(id)}, sent at {start:.2f}, took {wait_s:.2f} s with {failovers} failovers"
+
+
+def beside_the_checker(history):
+    """For each second in which something was sent that came late, how late this process woke meanwhile, which waits for no node. That excuses nothing."""
+    late = [(wait[-1], wait[0]) for waits in single_waits(history).values() for wait in waits if wait[0] > LIMIT_S]
+    late += [(wait[-1], wait[0]) for failovers, waits in swap_waits(history).items() for wait in waits if wait[0] > LIMIT_S + failovers]
+    for second, waits in groupby(sorted(late), lambda wait: int(wait[0])):
+        waits_s = [wait_s for _, wait_s in waits]
+        samples = [sample for sample in history.machine if second < sample["time"] + sample["late_s"] and sample["time"] < second + 1 + max(waits_s)]
+        yield (f"  {len(waits_s)} late from {second}, up to {max(waits_s):.2f} s; the checker was up to {max((sample['late_s'] for sample in samples), default=0):.2f} s late, "
+               f"at a load of {max((sample['load'] for sample in samples), default=0):.0f}")
 
 
 TIMING = [isolation, a_block_every_slot, a_failover_costs_a_slot]

@@ -54,8 +54,8 @@ def bundle_id(bundle, digest, all_ledgers):
 
 
 class Wallet:
-    def __init__(self, name):
-        self.key = PrivateKey(string(name))
+    def __init__(self, name, secret=None):
+        self.key = PrivateKey(secret or string(name))
         self.address = hexed(keccak(self.key.public_key.format(compressed=False)[1:])[12:])
 
     def sign(self, digest):

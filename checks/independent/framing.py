@@ -1,0 +1,120 @@
+"""The trial of framing. A ledger's signature checks are starved, while a stranger sends forgeries in a victim's name and repeats its payments."""
+import asyncio
+import os
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import aiohttp
+
+import mutations
+import promises
+from clients import CROWD, ISSUER, MONEY, SELLER, WALLETS, step
+from splits import ids
+from wire import Wallet
+
+SHARE_OF_RATE = 0.1
+LEDGER, THREADS = MONEY[0], "singles\n"
+VICTIM, TWIN = Wallet("victim"), Wallet("twin")
+ARRAY, STRANGERS, LEAST_TELLING = 100, 50, 10
+
+
+def prepare(): WALLETS.update((wallet.address, wallet) for wallet in (VICTIM, TWIN))
+
+
+async def harm(nemesis, clients, options):
+    """The threads that check singles get only what a busy loop leaves of one core."""
+    nodes, core = nemesis.network.groups[LEDGER], clients.dice.choice(sorted(os.sched_getaffinity(0)))
+    await clients.land([step(LEDGER, "issue", ISSUER, to=account, amount=10**6) for account in (VICTIM.address, TWIN.address)])
+    await asyncio.sleep(3)
+    start, loop = time.time(), subprocess.Popen([sys.executable, "-c", "while True: pass"])
+    try:
+        os.sched_setaffinity(loop.pid, [core])
+        while await asyncio.sleep(0.1, time.time() < start + options.seconds):
+            for thread in (thread for node in nodes for thread in Path(f"/proc/{node.process.pid}/task").iterdir()):
+                with suppress(OSError):
+                    if (thread / "comm").read_text() == THREADS:
+                        os.sched_setaffinity(int(thread.name), [core])
+                        os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+    finally:
+        loop.kill()
+        loop.wait()
+    for node in nodes:
+        await node.kill()
+        node.start()
+        await nemesis.network.recovered([node])
+    nemesis.faults.append({"what": "signature checks are starved", "group": LEDGER, "nodes": ids(nodes), "start": start, "end": time.time()})
+
+
+def payment(clients, payer, steps=1): return clients.make([step(LEDGER, "transfer", payer, to=SELLER, amount=1)] * steps, abandoned=True)
+
+
+async def send_together(clients, connection, ids):
+    call = await connection.call("sb_sendBundles", bundles=[clients.signed(id) for id in ids])
+    answers = call["result"] if "result" in call else [call] * len(ids) * bool(call)
+    clients.record["calls"] += [{key: call[key] for key in ("method", "gateway", "start", "end")} | {"bundle": id}
+                                | {key: answer[key] for key in ("result", "error") if key in answer} for id, answer in zip(ids, answers)]
+
+
+async def honest(clients, connect, faults):
+    """One account really sends much. It, the victim and a twin who sends just what the victim does then pay in one call, in that order."""
+    heavy, light, clients.record["trios"] = connect([]), connect([]), []
+    await asyncio.sleep(2)
+    while not faults.done():
+        clients.spawn(send_together(clients, heavy, [payment(clients, CROWD, 4) for _ in range(10)]))
+        clients.record["trios"].append(trio := [payment(clients, payer) for payer in (CROWD, VICTIM.address, TWIN.address)])
+        clients.spawn(send_together(clients, light, trio))
+        await asyncio.sleep(0.1)
+
+
+async def stranger(clients, network, faults, number):
+    """From an address of its own. What it sends is left out of the record, and it repeats only what has been sent before."""
+    url = clients.dice.choice(network.groups["gateway"]).url("rpc")
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(local_addr=(f"127.2.0.{number + 1}", 0))) as session:
+        while await asyncio.sleep(clients.dice.uniform(0.5, 1.5), not faults.done()):
+            if saved := [call["result"] for call in clients.record["calls"][-3000:] if "bundle" in call and isinstance(call.get("result"), str)
+                         and clients.signed(call["bundle"])["bundle"]["steps"][0]["from"] == VICTIM.address]:
+                genuine = [clients.signed(id) for id in clients.dice.choices(saved, k=ARRAY // 2)]
+                forged = [signed | {"bundle": signed["bundle"] | {"salt": "0x" + clients.dice.randbytes(8).hex()}} for signed in genuine]
+                with suppress(aiohttp.ClientError):
+                    async with session.post(url, json={"jsonrpc": "2.0", "id": 1, "method": "sb_sendBundles", "params": {"bundles": genuine + forged}}) as answer:
+                        for item in (await answer.json()).get("result", []):
+                            clients.record["framed"] += "result" in item or item["error"]["code"] == 1009
+
+
+def extra_traffic(clients, network, connect, faults):
+    clients.record["framed"] = 0
+    return [clients.probe(faults), honest(clients, connect, faults), *(stranger(clients, network, faults, number) for number in range(STRANGERS))]
+
+
+def telling(history):
+    """The victim's payments in the calls in which the leader went by the account: it refused the heavy one, and saved the twin's."""
+    def code(id): return history.sends[id][0].code if history.sends[id] else None
+    return [victim for heavy, victim, twin in history.trios if (code(heavy), code(twin)) == (1013, 0)]
+
+
+def nobody_is_framed(history):
+    """Accounts are counted roughly, so one refusal in ten is allowed. One that was framed would be refused as often as the heavy one."""
+    if len(refused := [id for id in telling(history) if history.sends[id][0].code == 1013]) > len(telling(history)) / 10:
+        yield f"the victim was refused in {len(refused)} of {len(telling(history))} calls in which its twin was not"
+
+
+def the_heaviest_was_refused_first(history):
+    if len(telling(history)) < LEAST_TELLING or history.framed < 128 * len(history.trios) / 10:
+        yield f"only {len(telling(history))} calls tell the accounts apart, beside {history.framed} checked sends in the victim's name"
+
+
+def notes(history): return [f"{len(telling(history))} of {len(history.trios)} calls tell the accounts apart; the leader checked {history.framed} sends in the victim's name"]
+def nobody_was_refused(history): history.trios.clear()
+
+
+def the_victim_is_slowed(history):
+    victims = set(telling(history)[::2])
+    for call in (call for call in history.calls if call.get("bundle") in victims):
+        call["error"] = {"code": 1013, "was": call.pop("result", None)}
+
+
+SAFETY, TIMING = [nobody_is_framed], [the_heaviest_was_refused_first]
+LIES = [(nobody_is_framed, the_victim_is_slowed), (the_heaviest_was_refused_first, nobody_was_refused), (promises.overload_saves_nothing, mutations.overload_saves_nothing)]
