@@ -12,6 +12,7 @@ import promises
 import wallets
 from cables import place
 from clients import MARKET, MONEY, POINTS
+from history import parts_of
 from splits import ids, leader_killed, without
 from wire import ledgers_of
 
@@ -81,6 +82,17 @@ def forget_what_has_no_copy(record):
                 record["forgotten"] += len(told)
             elif call["method"] not in ("sb_outcomes", "sb_block") and (is_its_gateway or ask.get("ledger") == fault["group"] or id and is_its_own(id)):
                 record["forgotten"] += call.pop("result", call.pop("error", None)) is not None
+    respell_signatures(record)
+
+
+def respell_signatures(record):
+    """A signature's `v` may be 27 or 28, or as well 0 or 1. What went through a lying gateway may land in the other spelling."""
+    passed_on = {call["bundle"] for fault in spells(record["faults"]) for call in record["calls"]
+                 if "bundle" in call and call["gateway"] in fault["nodes"] and fault["start"] < call["end"] and call["start"] < fault["end"]}
+    for part in (part for chain in record["chains"].values() for block in chain for part in parts_of(block) if part["id"] in passed_on):
+        respelt = [signature[:-2] + {"00": "1b", "01": "1c"}.get(signature[-2:], signature[-2:]) for signature in part["signatures"]]
+        if respelt == record["bundles"][part["id"]]["signatures"]:
+            record["bundles"][part["id"]]["signatures"] = part["signatures"]
 
 
 def beside(history, fault, touching):
@@ -115,6 +127,10 @@ def another_ledger_is_blamed(history):
         section["committed"] = [part for part in section["committed"] if part["id"] != id]
 
 
+def an_altered_bundle_lands(history):
+    mutations.a_block(history)["own"][0]["bundle"]["steps"][0]["amount"] += 1
+
+
 def another_bundle_changes_its_status(history):
     fault = a_lying_ledger(history)
     mutations.hear(history, fault["end"] - 1, "sb_getStatus", {}, {"id": beside(history, fault, False)[0], "status": 100})
@@ -122,4 +138,4 @@ def another_bundle_changes_its_status(history):
 
 SAFETY, TIMING = [the_lies_were_heard], []
 LIES = [(the_lies_were_heard, nothing_was_said), (promises.recovers, another_node_stops), (promises.honest_failure, another_ledger_is_blamed),
-        (promises.forward_only, another_bundle_changes_its_status), (promises.never_half, mutations.never_half)]
+        (promises.forward_only, another_bundle_changes_its_status), (promises.never_half, mutations.never_half), (promises.only_what_was_signed, an_altered_bundle_lands)]
