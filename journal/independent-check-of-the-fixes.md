@@ -144,3 +144,57 @@ They have [since been traced](five-seeds.md), and are in `crates/sim/tests/faile
   ledger's disks.
 - **951800103**, with a builder group that lies through its own override. Links stayed open on one ledger.
 - **950900175, 951000083 and 951100022**, of 1,250 with `--wrong-clocks`. One single was late, and two good transactions were refused as expired.
+
+## The fourth check
+
+It ran on 32 cores that other work shared. The load average was 17 to 60 for the first seven trials, and 65 to 295 after that.
+**No run lost a bundle, split one, forked or changed a status, and no new bug was found.** After an override, what only the lost replicas knew is still not judged.
+
+### What was missed
+
+| promise | run | cause |
+| --- | --- | --- |
+| B5, T1, F2 | `disks`, seed 327443 | The known issue of ledgers that restart with every gateway while the only builder group is down. They waited 67 s. The 163 late singles are the end of that wait: the checker was on time. |
+| T3, T6 | `clocks`, seed 327443 | The known issue of what has expired and stays pending: one bundle, 145 s after its expiry. |
+| T7 | `full_size.py` | The p99 was 2.07 s without faults and 2.14 s with them, at a load of up to 208. **Not decided:** the checker was only 0.06 s late, but it does little, and the nodes check some signatures at a low priority. |
+| B5, T2 | twelve other runs | Singles took up to 4.7 s and swaps up to 5.2 s, all at a load over 70. See below. |
+
+The report now prints, beside each second with a late answer, how late the checker itself woke. In those twelve runs it was always at least 0.35 s late, and up to 3.8 s.
+The weakest case is `mixes` with seed 4: five singles of one ledger took up to 2.09 s, with the checker 0.35 s late. That ledger had sealed their block in time and had no election, but a gateway could not reach its leader
+for a moment. All ways to a group pass one proxy process, which may have been starved. That is not proven. Apart from the two known issues, no trial missed a bound at a load under 60.
+
+### What ran
+
+| build | seed | trials |
+| --- | --- | --- |
+| `3a80c9f` | 327443 | the first eighteen |
+| `3a80c9f` | 299406, five replicas | `overrides`, `disks`, `hosts`, `changes`, `backups`, `replacements`, `fsyncs` |
+| `3a80c9f` | 1 to 7; 102 and 103 with five replicas | `mixes`. Seeds 1 and 2 ran before it added a builder group |
+| `3a80c9f` | 1 to 4; 2 and 3; 1 | `liars`; `panics` (a debug build); `framing` (40 s) |
+| `3a80c9f` | | `full_size.py`, twice. The first run's probes had the wrong issuer, and nothing was judged |
+| `99f0911`, debug | 811; 812 | `overrides`; `mixes`. Both met every bound |
+| `92ec41b`, debug | 821; 822; 823 | `overrides`; `mixes`; `liars`. All met every bound |
+
+### Checks that were added
+
+Each catches a planted lie in its record. None was tried on a build with a deliberate bug.
+
+- `mixes` puts lost disks, overrides, changes of members and wrong clocks together, on two groups at once (F1, F3, F5, F12, F13).
+- `liars` (S4) had a ledger or a gateway tell 4,300 to 7,900 lies in each spell. It signs none, and no builder group lies.
+- `panics` (S5) had over 500 transactions fail as `rule_broken` in each run, and no node stopped.
+- `framing` (S9) had the leader check 120,337 sends in the victim's name. In 64 calls the heavy account was refused and the victim's twin was not, and the victim was not singled out.
+- `full_size.py` (B10, T7): 8,037 transactions landed in a second, 1,626 of them bundles, while ten leaders were killed. Every bundle was whole and landed once, and no probe was lost or refused. It does not replay the state.
+
+T8 still has no check. It is about other machines.
+
+### Errors of the check itself
+
+The first two made a check kinder, and the third could. No second reader has seen them yet.
+
+- `backups` broke `unknown_only_if_missed` with five replicas. Eight subscribers heard `unknown_home` in the second after an override of their builder group, and then `overridden`.
+  The documents say so, and `overrides` has always allowed it. `backups` now does too, until a second after the survivor is ready.
+- `liars` broke `only_what_was_signed` with seed 4. The lying gateway had changed a signature's `v` from 28 to 1, which the protocol calls the same signature. That is now allowed, for what went through a lying gateway.
+- `stops_after_a_loss` took a block's times as true ones. It now corrects them for wrong clocks, as the other checks do. `disks` and `backups` have none, so for them nothing changes.
+- `answers` first failed to start, since the check had been copied out of the repository. It passed from its own folder.
+
+In `liars` alone, `honest_failure` excuses the reason of a failure that blames the liar, as security.md does.
