@@ -58,7 +58,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
 - 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
 - new: [A group with two histories told its operator to give up the one that it had been serving](bug-new-advice-chose-a-history.md)
-- new: [An overridden ledger lost parts of bundles, and nothing said which](bug-new-a-ledgers-lost-parts.md)
+- new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)

@@ -225,7 +225,6 @@ One that would surely fail waits a slot if no ledger has staged it yet, as a goo
 - **A bundle that the survivor never had, and that did not land, reads as *unknown*** until it is sent again, even if it was acknowledged or told as failed. Its reason for failing is lost.
   To keep it, each bundle and each failure would have to be saved outside the group before it is told. No bundle could then be acknowledged while its ledgers are down.
   To answer *failed* without a resend, the group would have to ask all ledgers about each unknown id, since an id does not name them. That was not built.
-- **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
 
-Both have expected failures in `lost_links`. By reading, the fixes above can fail if a ledger loses data too: a failed bundle can land if the only ledger that had staged it forgets that.
+That has an expected failure in `lost_links`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md). By reading, the fixes above can fail if a ledger loses data too: a failed bundle can land if the only ledger that had staged it forgets that.
 And an applied bundle that the survivor never had reads as *unknown* while one of its two ledgers has lost its part and the other has not been heard.

@@ -1,54 +1,72 @@
-# An overridden ledger lost parts of bundles, and nothing said which
+# An overridden ledger lost its parts of bundles
 
 ## How it showed
 
 A follower of the ticket ledger is cut off, and three seats are sold. The other two replicas die, and the follower is overridden. All three purchases are paid for, read as *applied*,
-and have no ticket. No node logged any of their ids, so the operator could not know whom to repay.
+and have no ticket.
 
 ## The cause
 
-A ledger's parts are in its own log alone. Only an overridden *builder group* looked for what it had lost.
+A ledger's parts were in its own log alone. Only an overridden *builder group* looked for what it had lost.
 
-## What is fixed: the list
+## The fix
 
-A ledger's marks show its new epoch to the builder groups. Each leader then goes back through its links, and asks the ledger which committed parts it lacks. It logs each id.
-It ends at a link that the ledger has, in a block from before the override, and says whether the list is complete. The search decides nothing, so it cannot change an outcome.
+The ledger takes nothing new until every builder group has brought it its lost parts. [The protocol](../docs/protocol.md#restoring-lost-parts) has the steps. These were the choices.
+
+| question | answer | why |
+| --- | --- | --- |
+| Where does a restored part go? | In the own section of a later block. | It is final at once, like a single. Blocks and receipts keep their form: the part's path leads to `own`. |
+| Who knows how far it has come? | The ledger's log alone. | The ledger loses that exactly when it loses the parts. So a crash or a second override needs no case of its own. |
+| What keeps it to once? | The id's status on the ledger, read from disk if need be. | The ledger prunes no later statuses while it waits, and never restores a pruned id. |
+| In what order? | By slot, once every builder group has passed that slot. | One group's part may spend what another's brought. |
+| What if the builder group has lost the link too? | The other ledgers show their certificates, and vouch anew. | That is the usual case: two hosts of three are gone. |
+| What if a part fails? | It is named, and every later cut tries it again. | Whoever repeats the lost single thereby mends the bundle. |
 
     cargo test -p sb-sim --test stories lost_parts
+    checks/independent/run target/release/superbuilder --only losses
 
-The stories compare the logged ids with `sb_getPart`: 1,101 lost tickets after their expiry, none lost, two overrides in a row, a builder group that was overridden too, and pruned links.
-All five fail without the search.
+The stories cover expired bundles, a rival for the seat, a buyer who tries to spend the money again, two builder groups, groups that are down, a second override at three moments, resends, forged calls,
+repeated calls after 15 minutes, and receipts. `an_overridden_ledger_gets_back_...` and `an_override_of_a_ledger_leaves_no_bundle_half_applied` were expected failures before.
+A random story overrides a ledger under load, half of the time with a builder group, and then crashes leaders and overrides again. It sends no singles, and demands that every bundle is whole.
 
-**The cost.** One request, one log command, and small fields in both kinds of checkpoint. During a search, the leader reads one link in line every 10 ms at most. That was not timed.
-A ledger that lies can make a builder group log 1,000 lines a second.
+It passed 202 seeds (`LOST_PARTS_SEEDS=8..210`).
 
-**Not listed**, by reading:
+On real processes, under the independent check's mixed load, four overrides restored 710 parts. Another 14 stayed owed to the end, for lack of funds or of an event: that load has singles, which were lost. The `overrides` trial still passes.
 
-- Bundles whose links the builder group has pruned or lost. It then says that the list may be incomplete.
-- Those of a ledger's earlier history, if it had two and the operator keeps the later. The list is then wrongly called complete.
-- Singles.
+## The cost
 
-## What is open: the parts stay lost
+- **An overridden ledger serves only once every builder group has answered**, even if it has lost nothing. That takes about a slot when all are up. A builder group that is down or lies keeps it waiting, with no way past.
+  So does another ledger that has a lost bundle, and any ledger if a builder group was overridden too. The simulator's check of promise 5 excuses that wait only while such a group is not healthy.
+- A restored part lands after its expiry, and without the policy. [A lying builder group can misuse that](../docs/security.md) while the ledger waits.
+- A checker of receipts from before this refuses those with a restored part. The audit takes such a part only from a ledger that its setting says was overridden.
+- Three requests, three log commands, and a number for each ledger in a link: both formats are at version 6. A builder group delivers at most 256 units of weight in each call. Large losses were not timed.
 
-`an_overridden_ledger_gets_back_the_parts_that_have_landed_elsewhere` is expected to fail.
+## What is left
 
-### An attempt to run them again
+Each has an expected failure. In each, the bundle still reads as applied.
 
-After the search, the builder group fetched each lost bundle from another of its ledgers, since a link has only ids. It sent them oldest first. The ledger ran each at its next cut, before the singles and whatever its expiry.
+- **A part that needs a lost single.** Nothing but the ledger ever holds a single. Its part could land only by making money or a seat up, which promise 3 forbids.
+  To prevent it, each single would have to be saved outside its ledger before it is final, and promise 5 forbids that wait. A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
+- **A bundle that all its ledgers have lost.** It is on none, so it is not half applied. A link keeps only ids, so no body is left. Builder groups could keep every body for the retention; that was not tried.
+- **What the other groups have pruned.** They cannot know how far behind a replica is that may one day be chosen, so only keeping everything would cover it. That is the default.
 
-| story | result |
-| --- | --- |
-| Three lost tickets, before their expiry and after it | All were restored. |
-| A rival's bundle for a lost seat waits at the builder group | The seat was restored first, but nothing ensures that order. |
-| The same parts are sent again 15 minutes later | None ran twice. But the ledger looked only in memory, so nothing ensures that either. |
-| The receipt of a restored bundle | **It fails as a forgery.** A receipt shows each part in its link's section, and that block is gone. |
-| The buyer spends the money again, while no builder group reaches the ledger | **The ticket stays unpaid.** |
-| The buyer's money came by a lost single | **The ticket stays unpaid.** No copy of that single is left, so no fix can cover this. |
+By reading, with no test:
 
-It was not kept. Besides those failures, it let a builder group run any part on an overridden ledger: it checked neither signatures nor votes. A sound version needs, by reasoning:
+- If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
+- A builder group that has come back on old disks, and has yet to hear the ledger that would show that, ends its search without the links that it has forgotten.
+- If the survivor is a deposed leader, the singles that it ran last come before the lost parts.
+- A part is not found if its link is lost, and the only ledger that has it has had it restored. The group then says that there may be more.
 
-- The signatures, and the old certificate with its votes, checked by the ledger. And a look on disk for ids that have left memory.
-- A place in blocks and receipts for a restored part, in every client that checks them, and an exception to the rule that nothing lands after its expiry.
-- That the ledger takes nothing new until every builder group has searched, and one other ledger of each bundle has answered. Otherwise a part can fail, or undo something newer. An override would then no longer be enough to start a ledger.
+## Earlier attempts
 
-That was not built. It would mend most lost parts, but not all.
+**A list.** At first the builder groups only logged the ids. An independent check ran three stories against that, and each broke it.
+
+| story | the list | now |
+| --- | --- | --- |
+| The survivor has a purchase open whose link is pruned, and has settled a later one. | It ended at the later link, and was **called complete**, though a ticket was lost. | The search goes back past all that was open, and says that there may be more. |
+| The builder group is down for longer than the retention, and still has the links. | It named **none of eight** purchases: the ledger had pruned its new blocks at their heights. | All are restored. |
+| Both ledgers lose the same purchases. | It called them half applied, though they were on neither. Whoever repaid them would have paid for nothing. | It says that no ledger has them. |
+
+**Running them as singles, while the ledger served.** Their receipts failed as forgeries. The buyer could spend the money first. The ledger checked neither signatures nor votes, and looked for an earlier landing only in memory.
+
+**Checking the ledger's own vote.** It is in the other ledgers' certificates. But it is gone if the link is lost too, and an overridden ledger [vouches for any lost vote](bug-08-builder-override.md#a-ledger-that-lacks-the-same-link), so the check stopped no liar.

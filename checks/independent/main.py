@@ -27,6 +27,7 @@ import homes
 import hosts
 import liars
 import limits
+import losses
 import mixes
 import outages
 import overrides
@@ -45,8 +46,8 @@ from splits import successor
 
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
-                                              strangers, commands, divergence, rush, mixes, liars, panics, framing)}
-PORTS = {name: range(10_000 + 1000 * place, 10_900 + 1000 * place) for place, name in enumerate(TRIALS)}
+                                              strangers, commands, divergence, rush, mixes, liars, panics, framing, losses)}
+PORTS = {name: range(10_000 + 950 * place, 10_900 + 950 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):

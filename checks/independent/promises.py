@@ -351,15 +351,20 @@ def receipts(history):
         headers = [part["block"]["header"] for part in receipt["parts"]]
         good = id == bundle_id(receipt["bundle"], bundle_digest(receipt["bundle"]), list(history.chains))
         good &= [header["ledger"] for header in headers] == ledgers and bool(commit) == (len(ledgers) > 1)
+        restored = []
         for part, header in zip(receipt["parts"], headers):
             top = root_by_proof(id, part["proof"])
-            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit else (
+            is_restored = top == header["own"] and any(fault.get("loses_parts") and fault["group"] == header["ledger"] for fault in history.faults)
+            restored.append(is_restored)
+            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit or is_restored else (
                 {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
                 and header["slot"] == commit["link"]["slot"]))
             good &= history.chains[header["ledger"]][header["height"] - 1]["seal"] == part["block"]
         if commit:
-            digest = certificate_digest(commit["link"], ledgers[0], root_by_proof(id, commit["proof"]), commit["void"])
-            good &= commit["link"]["height"] == headers[0]["height"] and is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
+            digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
+            good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
+                        and is_signed(history.keys[commit["link"]["group"]], digests[place], commit["signature"])
+                        for place in range(len(ledgers) if restored[0] else 1))
         if not good:
             yield f"the receipt of {id} proves nothing"
 

@@ -23,7 +23,8 @@ mod policy;
 use std::{io, sync::Arc};
 
 pub use chain::{
-    BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence, Retired,
+    BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence, LostParts,
+    Retired,
 };
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};

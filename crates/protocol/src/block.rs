@@ -136,7 +136,7 @@ impl LinkedSection {
 pub struct Block {
     /// Its header, hash and signature.
     pub seal: SignedHeader,
-    /// The singles that succeeded.
+    /// The singles that succeeded. After an override of the ledger, also the lost parts that it has restored.
     pub own: Vec<Arc<CheckedBundle>>,
     /// One section for each of the header's links.
     pub linked: Vec<LinkedSection>,

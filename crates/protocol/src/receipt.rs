@@ -14,11 +14,11 @@ use crate::{
 pub struct PartProof {
     /// The block.
     pub block: SignedHeader,
-    /// Leads from the bundle's id to the root of the own section, or of its link's section.
+    /// Leads from the bundle's id to the root of its link's section, or of the own section for a single or a restored part.
     pub proof: Proof,
 }
 
-/// Shows that a builder group committed a bundle, by its certificate for the bundle's first ledger.
+/// Shows that a builder group committed a bundle, by its certificate for the bundle's first ledger, or for another if that part was restored.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommitProof {
@@ -69,12 +69,18 @@ impl Receipt {
         }
         let link = match (&self.commit, ledgers.len()) {
             (None, 1) => None,
-            (Some(commit), 2..) if commit.proves(&id, ledgers[0], network) == Some(true) => Some(commit.link),
+            (Some(commit), 2..) => {
+                let is_restored = |place: usize| self.parts[place].is_in_own_section(&id);
+                let mut places = 0..if is_restored(0) { ledgers.len() } else { 1 };
+                let place = places.find(|&place| commit.proves(&id, ledgers[place], network) == Some(true));
+                let place = place.ok_or(Forgery::Commit)?;
+                if !is_restored(place) && commit.link.height != self.parts[place].block.header.height {
+                    return Err(Forgery::Part(ledgers[place]));
+                }
+                Some(commit.link)
+            }
             _ => return Err(Forgery::Commit),
         };
-        if link.is_some_and(|link| link.height != self.parts[0].block.header.height) {
-            return Err(Forgery::Part(ledgers[0]));
-        }
         for (&ledger, part) in ledgers.iter().zip(&self.parts) {
             if part.proves(&id, ledger, link, network) != Some(true) {
                 return Err(Forgery::Part(ledger));
@@ -102,9 +108,15 @@ impl CommitProof {
 }
 
 impl PartProof {
+    /// Whether it leads to the block's own section. A part of a bundle is there if its ledger has lost the block of its
+    /// link by an override, and has restored it.
+    pub fn is_in_own_section(&self, id: &BundleId) -> bool {
+        self.proof.root_with(&id.0) == Some(self.block.header.own)
+    }
+
     fn proves(&self, id: &BundleId, ledger: Name, link: Option<LinkAt>, network: &Network) -> Option<bool> {
         let SignedHeader { header, hash, signature } = &self.block;
-        let section = match link {
+        let section = match link.filter(|_| !self.is_in_own_section(id)) {
             None => header.own,
             Some(link) => header.link_of(link.group).filter(|(sealed, _)| sealed.is_same_link(&link))?.1,
         };

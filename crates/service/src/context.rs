@@ -185,11 +185,6 @@ impl<L: Leader> Context<'_, L> {
         self.office.desk.epoch_of(call)
     }
 
-    /// The epoch of each group that this one witnesses, by that group's own word.
-    pub fn witnessed_epochs(&self) -> impl Iterator<Item = (Name, u64)> {
-        self.machine().0.witness.marks.iter().map(|(&group, mark)| (group, mark.epoch()))
-    }
-
     /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
     pub fn doubts(&self, id: &BundleId) -> bool {
         self.machine().0.doubts(self.epoch(), id)

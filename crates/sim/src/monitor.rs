@@ -35,6 +35,8 @@ pub(crate) struct Monitor {
     caught_up_ms: BTreeMap<NodeId, u64>,
     /// Each group's voters as its last leader had them, and when those were first seen.
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
+    /// When each overridden ledger was last seen to wait for its lost parts, while a group that it needs was not healthy.
+    kept_waiting_ms: BTreeMap<Name, u64>,
 }
 
 impl Monitor {
@@ -63,6 +65,7 @@ impl Monitor {
             self.note_health(world, replica);
         }
         world.network.groups().for_each(|group| self.note_voters(world, group));
+        world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         for ReplicaStatus { id, applied_index, .. } in replicas {
             let applied = self.applied.entry(id.group).or_default();
             *applied = applied_index.max(*applied);
@@ -111,6 +114,22 @@ impl Monitor {
         }
     }
 
+    /// It needs every builder group. One that was overridden too needs every ledger. Once those are healthy, its wait
+    /// excuses nothing.
+    fn note_recovery(&mut self, world: &World, ledger: Name) {
+        let is_recovering = |id| world.node(id).role().is_some_and(|role| role.is_recovering());
+        let is_builder = |group| world.network.builder(group).is_some();
+        let needs_all = world.overrides.iter().any(|&(group, _)| is_builder(group));
+        let mut needed = world.network.groups().filter(|&it| it != ledger && (needs_all || is_builder(it)));
+        if world.leader(ledger).is_some_and(is_recovering)
+            && needed.any(|it| {
+                !self.has_had_majority(world, it, world.now_ms) || world.plan.lying_group() == Some(it)
+            })
+        {
+            self.kept_waiting_ms.insert(ledger, world.now_ms);
+        }
+    }
+
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
         let undisturbed_ms = world.node(id).undisturbed_since_ms?;
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
@@ -119,6 +138,7 @@ impl Monitor {
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
     pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
         self.has_had_majority(world, group, sent.sent_ms)
+            && self.kept_waiting_ms.get(&group).is_none_or(|at_ms| at_ms + LOOK_EVERY_MS < sent.sent_ms)
             && world.plan.lying_group() != Some(group)
             && !sent.hindrance.excuses(world.now_ms)
     }
@@ -170,6 +190,7 @@ pub(crate) fn unrest(world: &World) -> Option<String> {
             None if !status.pulse.open.is_empty() => {
                 format!("the links {:?} to be decided", status.pulse.open)
             }
+            None if role.is_recovering() => "its lost parts".into(),
             None if role.keys_held() > 0 => format!("{} holds to end", role.keys_held()),
             None => return None,
         };

@@ -120,6 +120,23 @@ fn a_bundle_may_fail_as_overridden_only_if_its_home_was_overridden_while_it_was_
 }
 
 #[test]
+fn a_part_may_be_in_a_later_own_section_only_once_and_only_if_its_ledger_was_overridden_before() {
+    let cases =
+        [(PAY, 2500, 1, true), (PAY, 2500, 2, false), (PAY, 5500, 1, false), (BUILDER, 2500, 1, false)];
+    for (group, at_ms, times, passes) in cases {
+        let mut story = Story::new();
+        story.expiry_s = 2;
+        story.applies(1, checkout(Ann, 0));
+        let lost = story.places.remove(story.places.iter().position(|place| place.ledger == PAY).unwrap());
+        for slot in (3..).take(times) {
+            story.places.push(Place { slot, is_restored: true, part: lost.part.clone(), ..lost });
+        }
+        story.setting.allowances.overrides = vec![(group, START_S * 1000 + at_ms)];
+        assert_eq!(story.verdict().is_ok(), passes, "{group} at {at_ms} ms, {times} times");
+    }
+}
+
+#[test]
 fn expiry_cancellation_and_veto_pass_when_there_was_cause() {
     let mut story = Story::new();
     story.setting.allowances.never_policy = true;

@@ -51,6 +51,8 @@ pub(crate) struct Place {
     pub(crate) part: CheckedBundle,
     /// For a void part, when it was settled.
     pub(crate) void_until_ms: Option<u64>,
+    /// Whether it is in the own section, though its bundle has other parts.
+    pub(crate) is_restored: bool,
 }
 
 pub(crate) type ChainsByName = BTreeMap<Name, Vec<Block>>;
@@ -182,7 +184,7 @@ impl Story {
         let SignedBundle { bundle, signatures } =
             self.sent.iter().find(|sent| sent.id == id).unwrap().signed.clone();
         let part = CheckedBundle { id, bundle, signatures };
-        let place = |ledger| Place { ledger, slot, part: part.clone(), void_until_ms };
+        let place = |ledger| Place { ledger, slot, part: part.clone(), void_until_ms, is_restored: false };
         self.places.extend(part.bundle.ledgers().into_iter().map(place));
     }
 
@@ -226,7 +228,8 @@ impl Story {
 
     fn block(&self, ledger: Name, slot: u64, parent: Hash) -> Block {
         let here = self.places.iter().filter(|place| (place.ledger, place.slot) == (ledger, slot));
-        let (own, linked): (Vec<_>, Vec<_>) = here.partition(|place| place.part.id.single_on().is_some());
+        let (own, linked): (Vec<_>, Vec<_>) =
+            here.partition(|place| place.is_restored || place.part.id.single_on().is_some());
         let settled_at_ms = time_ms(slot * 1000 + 60);
         let mut section =
             LinkedSection { group: BUILDER, committed: Vec::new(), void: Vec::new(), settled_at_ms };

@@ -6,6 +6,7 @@ mod unreleased;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -69,8 +70,8 @@ pub enum QueueCommand {
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
     /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
     Settled(Vec<(Name, u64)>),
-    /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
-    Listed { ledger: Name, epoch: u64 },
+    /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
+    Confirm,
     /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
     SentAgain(Vec<BundleId>),
     /// The group may have come back on old disks, and must ask these ledgers whether it has forgotten anything.
@@ -122,10 +123,10 @@ struct Head {
     tail: Tail,
     inquiry: Inquiry,
     resumption: Resumption,
-    /// For each first link after an override, the number of the link before it.
-    jumps: BTreeMap<u64, u64>,
-    /// The epoch up to which each overridden ledger's lost parts have been listed.
-    listed: BTreeMap<Name, u64>,
+    /// The number of each ledger's last link.
+    last_links: BTreeMap<Name, u64>,
+    /// The start and the end of the numbers of the links that each override has left in question.
+    once_in_question: BTreeMap<u64, u64>,
 }
 
 /// A builder group's pending bundles and links.
@@ -225,10 +226,13 @@ impl Core for Queue {
                 return self.decide(change, number, |link| link.record(ledger, vote));
             }
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
-            QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
+            QueueCommand::Inquire { epoch, ledgers } => {
+                self.inquire(change, epoch, ledgers);
+                self.head.once_in_question.extend(self.in_question().map(|it| (it.start, it.end)));
+            }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
-            QueueCommand::Listed { ledger, epoch } => drop(self.head.listed.insert(ledger, epoch)),
+            QueueCommand::Confirm => {}
             QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
             QueueCommand::Fail(failures) => {
@@ -303,10 +307,10 @@ impl Queue {
         if plain.len() + chained.len() > 0 {
             let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
-            let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
+            let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
+            link.follow(&mut self.head.last_links);
             self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
-            self.head.jumps.extend((number > self.head.last.0 + 1).then_some((number, self.head.last.0)));
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
         }
@@ -444,19 +448,19 @@ impl Queue {
         self.head.last.1
     }
 
-    /// The number of the link before the one with this `number`, or 0.
-    pub(crate) fn link_before(&self, number: u64) -> u64 {
-        self.head.jumps.get(&number).copied().unwrap_or(number - 1)
+    /// The number of the last link of `ledger`, or 0.
+    pub(crate) fn last_link_of(&self, ledger: Name) -> u64 {
+        self.head.last_links.get(&ledger).copied().unwrap_or(0)
     }
 
-    /// The same, of the links that are set aside.
+    /// The numbers of the links that overrides may have lost.
+    pub(crate) fn once_in_question(&self) -> impl Iterator<Item = Range<u64>> {
+        self.head.once_in_question.iter().map(|(&start, &end)| start..end)
+    }
+
+    /// The number of the last link before the one with this `number`, of those that are set aside, or 0.
     pub(crate) fn aside_before(&self, number: u64) -> u64 {
         self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
-    }
-
-    /// The epoch up to which the parts that `ledger` has lost have been listed.
-    pub(crate) fn listed(&self, ledger: Name) -> u64 {
-        self.head.listed.get(&ledger).copied().unwrap_or(0)
     }
 
     /// For the links that [`Queue::recent`] does not have.

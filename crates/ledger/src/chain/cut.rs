@@ -1,13 +1,27 @@
 //! The cut: fixes and runs a block's own section.
 
-use std::{cell::OnceCell, collections::BTreeMap, mem};
+use std::{cell::OnceCell, collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use sb_execution::{Effect, Fates, Halt, Key, State, Verdict, run_single, size::Room};
+use sb_execution::{Effect, Effects, Fates, Halt, Key, State, Verdict, run_single, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
-use super::{Chain, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
+use super::{Chain, IndexMap, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
+
+/// The section that a cut is making.
+pub(super) struct OwnSection {
+    pub(super) height: u64,
+    pub(super) bundles: Vec<Arc<CheckedBundle>>,
+    /// What counts against [`MAX_OWN_WEIGHT`].
+    pub(super) weight: usize,
+    /// Whether a lost part has had its first turn in it, or an owed one depends on an open part.
+    pub(super) is_restoring: bool,
+    room: Room,
+    fates: OnceCell<Option<Fates>>,
+    /// The cells of open parts that it has written.
+    overwritten: BTreeMap<Key, Bytes>,
+}
 
 impl Chain {
     /// Returns how many singles failed as `held`.
@@ -27,31 +41,38 @@ impl Chain {
             }
         }
         let start_ms = slot * self.slot_ms;
-        let singles = mem::take(&mut self.head.singles);
-        let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
-        let (mut room, fates) = (Room::for_singles(&self.state), OnceCell::new());
-        let mut overwritten = BTreeMap::new();
+        let mut own = OwnSection {
+            height,
+            bundles: Vec::with_capacity(self.head.singles.len()),
+            weight: 0,
+            is_restoring: false,
+            room: Room::for_singles(&self.state),
+            fates: OnceCell::new(),
+            overwritten: BTreeMap::new(),
+        };
+        let singles = if self.restore(change, &mut own) {
+            mem::take(&mut self.head.singles)
+        } else {
+            IndexMap::default()
+        };
+        let (most, mut held) = (own.bundles.len() + max_singles as usize, 0);
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
+            let has_room = own.bundles.len() < most && own.weight < MAX_OWN_WEIGHT;
             let is_expired = change.is_too_late(&id, start_ms);
-            weight_run += if is_expired { 0 } else { single.bundle.bundle.weight() };
+            own.weight += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
-            match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room, &fates)) {
+            let verdict = is_due.then(|| match is_expired {
+                true => Verdict::No(Failure::whole(Reason::Expired)),
+                false => self.run_single(&single.bundle, &mut own),
+            });
+            match verdict {
                 Some(Verdict::Yes(effects)) => {
-                    self.state.values.apply(change.store, &effects);
-                    for (key, effect) in &effects {
-                        if let Effect::Write(value) = effect
-                            && self.state.holds.overwrite(key, value)
-                        {
-                            overwritten.insert(*key, value.clone());
-                        }
-                    }
-                    own.push(&*single.bundle);
+                    self.land(change, &mut own, &single.bundle, &effects);
                     change.finish(id, Status::Applied { at: height });
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
@@ -65,28 +86,45 @@ impl Chain {
             }
         }
 
-        if !overwritten.is_empty() {
-            self.supersede(&overwritten);
+        if !singles.is_empty() {
+            self.retry_owed(change, &mut own);
         }
-        self.recent.note_cut(height, own.len());
-        self.history.put_own(change.store, height, &own);
-        let own = root(own.iter().map(|single| single.id));
+        self.end_recovery_if_done(&own);
+        if !own.overwritten.is_empty() {
+            self.supersede(&own.overwritten);
+        }
+        self.recent.note_cut(height, own.bundles.len());
+        self.history.put_own(change.store, height, &own.bundles);
+        let own = root(own.bundles.iter().map(|bundle| bundle.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();
         self.head.unsealed = Some(Unsealed { base: Base::new(height, slot, &parent, &own), own });
         self.spent.push(singles);
         held
     }
 
-    fn run_single(
+    pub(super) fn land(
+        &mut self,
+        change: &mut Change,
+        own: &mut OwnSection,
+        bundle: &Arc<CheckedBundle>,
+        effects: &Effects,
+    ) {
+        self.state.values.apply(change.store, effects);
+        for (key, effect) in effects {
+            if let Effect::Write(value) = effect
+                && self.state.holds.overwrite(key, value)
+            {
+                own.overwritten.insert(*key, value.clone());
+            }
+        }
+        own.bundles.push(bundle.clone());
+    }
+
+    pub(super) fn run_single(
         &self,
         single: &CheckedBundle,
-        is_expired: bool,
-        room: &mut Room,
-        fates: &OnceCell<Option<Fates>>,
+        OwnSection { room, fates, .. }: &mut OwnSection,
     ) -> Verdict {
-        if is_expired {
-            return Verdict::No(Failure::whole(Reason::Expired));
-        }
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
         let run_on = |state: &dyn State| run_single(&*self.rules, &single.bundle, self.ledger, state);

@@ -1,6 +1,7 @@
 //! What a ledger's leader does.
 
 mod readers;
+mod restore;
 mod room;
 mod slot;
 mod staging;
@@ -21,6 +22,7 @@ use sb_service::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Troubl
 
 use self::{
     readers::Readers,
+    restore::{Restoring, is_recovering},
     room::Room,
     slot::{Offer, Slot},
     staging::Staging,
@@ -44,6 +46,7 @@ pub struct LedgerLeader {
     slot: Slot,
     staging: Staging,
     readers: Readers,
+    restoring: Restoring,
     room: Room,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(Ticket, Hash, Call)>,
@@ -60,12 +63,14 @@ impl Leader for LedgerLeader {
 
     fn new(cx: &mut Context) -> Self {
         if cx.core().epoch() < cx.epoch() {
-            cx.propose(ChainCommand::Overridden { epoch: cx.epoch() });
+            let builders = cx.network.builders.iter().map(|builder| builder.name).collect();
+            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), builders });
         }
         Self {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
+            restoring: Restoring::default(),
             room: Room::new(cx),
             settling: Vec::new(),
             retiring: BTreeMap::new(),
@@ -75,7 +80,7 @@ impl Leader for LedgerLeader {
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        self.room.fits(bundle, cx.settings.policy.block_size().singles)
+        !is_recovering(cx) && self.room.fits(bundle, cx.settings.policy.block_size().singles)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -108,18 +113,32 @@ impl Leader for LedgerLeader {
             _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
+            Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
+                let (group, epoch) = (call.from.group, cx.epoch());
+                let is_awaited = cx.core().epoch() < epoch || cx.core().awaits(group, epoch);
+                self.slot.pass(cx, call.from, slot);
+                cx.answer(call, if is_awaited { Response::Overridden { epoch } } else { Response::Missed });
+            }
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
             Request::Offer { number, base, parts, chained } => {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
-            Request::Pass { slot } => self.slot.pass(cx, call, slot),
-            Request::Settle(_) if is_retired(cx, call) => {
+            Request::Pass { slot } => {
+                self.slot.pass(cx, call.from, slot);
+                cx.answer(call, Response::Done);
+            }
+            Request::Settle(_) | Request::Restore { .. } | Request::Delivered { .. }
+                if is_retired(cx, call) =>
+            {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
             }
             Request::Settle(certificate) => self.settle(cx, call, &certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
             Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
+            Request::Lacks { epoch, .. } | Request::Restore { epoch, .. } | Request::Delivered { epoch } => {
+                self.restoring.serve(cx, call, epoch, request);
             }
             request => self.readers.serve(cx, call, request),
         }
@@ -144,6 +163,7 @@ impl Leader for LedgerLeader {
             ChainEvent::Released => return self.releasing.retain(|_, releasing| *releasing != ticket),
             ChainEvent::Retired => return self.retiring.retain(|_, retiring| *retiring != ticket),
             ChainEvent::Overridden => return,
+            ChainEvent::Restored { is_taken } => self.restoring.applied(cx, ticket, is_taken),
             ChainEvent::Sealed => self.slot.was_sealed(cx),
             ChainEvent::Settled { link, void, open } => {
                 for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
@@ -196,6 +216,19 @@ impl Leader for LedgerLeader {
     }
 
     fn trouble(&self, chain: &Chain) -> Option<String> {
+        let awaited: Vec<_> = chain.awaited_groups().map(|group| group.to_string()).collect();
+        if !awaited.is_empty() {
+            return Some(format!(
+                "it was overridden, and takes nothing new until it has its lost parts from {}",
+                awaited.join(", ")
+            ));
+        }
+        if let Some(first) = chain.owed().next() {
+            let count = chain.owed().len();
+            return Some(format!(
+                "{count} of the parts that an override lost cannot land yet, and the first is of {first}"
+            ));
+        }
         let (bytes, cap_bytes) = (chain.state_bytes(), chain.state_cap_bytes());
         let percent = bytes * 100 / cap_bytes.max(1);
         (percent >= STATE_ALARM_PERCENT).then(|| {

@@ -1,6 +1,6 @@
 //! Receipts and certificates hold as they were made, and with no change at all.
 
-use sb_protocol::{Certificate, Decision, Forgery, Header, Receipt, wire};
+use sb_protocol::{Certificate, Decision, Forgery, Header, PartProof, Proof, Receipt, root, wire};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::sample::*;
@@ -65,6 +65,22 @@ fn a_receipt_with_a_well_signed_block_of_another_link_slot_or_height_is_rejected
         receipt.parts[place].block = signed(header);
         assert_eq!(receipt.verify(&network()), Err(forgery));
     }
+}
+
+#[test]
+fn a_restored_part_is_shown_in_the_own_section_of_a_later_block() {
+    let (network, mut receipt) = (network(), checkout_receipt());
+    let own = [id(&receipt.bundle), id(&single())];
+    for part in &mut receipt.parts {
+        let header = part.block.header.clone();
+        let later = Header { height: 99, slot: header.slot + 9, own: root(own), links: Vec::new(), ..header };
+        *part = PartProof { block: signed(later), proof: Proof::new(own, 0) };
+    }
+    assert_eq!(receipt.verify(&network), Ok(own[0]));
+    for altered in with_a_bit_flipped(&receipt) {
+        assert!(altered.verify(&network).is_err(), "{altered:?}");
+    }
+    assert_eq!(Receipt { commit: None, ..receipt }.verify(&network), Err(Forgery::Commit));
 }
 
 #[test]

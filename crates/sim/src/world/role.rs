@@ -113,6 +113,11 @@ impl Role {
         Some(crc32fast::hash(&head))
     }
 
+    /// Whether it is a ledger that takes no new work yet, since an override.
+    pub(crate) fn is_recovering(&self) -> bool {
+        matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::Chain::is_recovering))
+    }
+
     pub(crate) fn keys_held(&self) -> usize {
         match self {
             Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::Chain::keys_held),

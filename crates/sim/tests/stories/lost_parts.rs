@@ -1,4 +1,6 @@
 //! A ledger is overridden on a replica that is behind, and so loses parts of bundles that have landed elsewhere.
+//!
+//! `LOST_PARTS_SEEDS=0..500` tells more of the random stories.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,13 +8,24 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use sb_client::api::GetPart;
-use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, Status, Step};
+use sb_client::{
+    ApiError,
+    api::{GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
+};
+use sb_protocol::{
+    BundleId, Decision, Name, Network, NodeId, PartStatus, Refusal, SignedBundle, Status, Step,
+};
 use sb_replica::Operation;
+use sb_service::{Message, Request, Response};
 use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
-use crate::{BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis};
+use crate::{
+    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
+    random_overrides::Dice,
+};
+
+const OTHER_BUILDER: Name = Name::new("builder-1");
 
 /// The fields of the warnings and errors that nodes log about a ledger.
 #[derive(Clone, Default)]
@@ -40,6 +53,8 @@ impl Subscriber for Log {
 
 struct Sale {
     story: Story,
+    network: Network,
+    purchases: Vec<SignedBundle>,
     ids: Vec<BundleId>,
     log: Log,
     _guard: DefaultGuard,
@@ -49,8 +64,8 @@ impl Sale {
     fn start(network: Network) -> Self {
         let log = Log::default();
         let _guard = tracing::subscriber::set_default(log.clone());
-        let mut sale =
-            Self { story: Story::start(0, network, genesis(2, 10_000)), ids: Vec::new(), log, _guard };
+        let story = Story::start(0, network.clone(), genesis(2, 10_000));
+        let mut sale = Self { story, network, purchases: Vec::new(), ids: Vec::new(), log, _guard };
         sale.sell(2);
         sale
     }
@@ -64,6 +79,7 @@ impl Sale {
         story.wait_ms(1500);
         assert_eq!(story.tally(&ids), [("applied", seats)].into());
         self.ids.extend(ids);
+        self.purchases.extend(purchases);
         let fees = story.sign(
             &buyer,
             60,
@@ -96,12 +112,12 @@ impl Sale {
         self.story.wait_ms(8000);
     }
 
-    /// The purchases whose ticket is missing. They all still read as applied.
-    fn without_ticket(&mut self) -> BTreeSet<String> {
+    /// The purchases whose part on `ledger` is missing. They all still read as applied.
+    fn missing_on(&mut self, ledger: Name) -> BTreeSet<String> {
         let story = &mut self.story;
-        assert!(self.ids.iter().all(|&id| matches!(story.status(id), Status::Applied { .. })));
+        assert_eq!(story.tally(&self.ids), [("applied", self.ids.len())].into());
         let is_absent =
-            |&&id: &&BundleId| story.ask(0, GetPart { ledger: TICKETS, id }) == Ok(PartStatus::Absent);
+            |&&id: &&BundleId| story.ask(0, GetPart { ledger, id }).unwrap() == PartStatus::Absent;
         self.ids.iter().filter(is_absent).map(BundleId::to_string).collect()
     }
 
@@ -109,43 +125,112 @@ impl Sale {
         self.log.0.lock().unwrap().iter().filter_map(|line| line.get("id").cloned()).collect()
     }
 
-    /// For each list that has ended, whether it was called complete.
+    /// For each search that has ended, whether it was called complete.
     fn lists(&self) -> Vec<bool> {
         let lines = self.log.0.lock().unwrap();
         lines.iter().filter(|line| line.contains_key("named")).map(|line| line["level"] == "WARN").collect()
     }
 
-    fn assert_named(&mut self, count: usize, lists: &[bool]) {
-        let split = self.without_ticket();
-        assert_eq!(split.len(), count);
-        assert_eq!((self.named(), &*self.lists()), (split, lists));
+    /// Each purchase is once in both its chains, and has a receipt.
+    fn assert_whole(&mut self) {
+        for ledger in [CASH, TICKETS] {
+            assert_eq!(self.missing_on(ledger), [].into(), "a purchase is half applied");
+            let landed = landed(&mut self.story, ledger);
+            assert!(self.ids.iter().all(|id| landed.get(id) == Some(&1)), "{landed:?}");
+        }
+        for &id in self.ids.iter().step_by(self.ids.len().div_ceil(20)) {
+            assert_eq!(self.story.ask(0, GetReceipt { id }).unwrap().verify(&self.network), Ok(id));
+        }
+        assert_eq!(self.named(), [].into());
+    }
+
+    fn pay(&mut self, ledger: Name, [from, to]: [u64; 2], amount: u64) -> Result<BundleId, ApiError> {
+        let (from, to) = (Story::user(from), Story::user(to).address());
+        let single = self.story.sign(&from, 60, vec![Step::transfer(ledger, from.address(), to, amount)]);
+        self.story.send(&single)
+    }
+
+    /// The override takes effect, and the ledger hears from no builder group.
+    fn override_apart(&mut self, survivor: NodeId) {
+        self.kill_peers(survivor);
+        self.story.lose(move |_, from, to, _| from.group == BUILDER && to == survivor);
+        self.story.wait_ms(3000);
+        assert!(self.story.operate(survivor, Operation::Override));
+        self.story.wait_ms(5000);
+    }
+
+    fn heal(&mut self) {
+        self.story.heal();
+        self.story.wait_ms(8000);
+    }
+
+    /// Overrides the only replica again, on that `disk`.
+    fn go_back_to(&mut self, survivor: NodeId, disk: &sb_host::MemoryDisk) {
+        self.story.kill(survivor);
+        self.story.swap_disk(survivor, disk);
+        self.story.boot(survivor);
+        self.override_on(survivor, 3000);
     }
 }
 
-/// The ticket ledger loses two links, of so many seats and of one.
-fn lose_tickets(seats: usize, after_ms: u64) -> Sale {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let [survivor] = sale.leave_behind([TICKETS]);
+/// How often each bundle is in the chain of `ledger`.
+fn landed(story: &mut Story, ledger: Name) -> BTreeMap<BundleId, usize> {
+    let mut counts = BTreeMap::new();
+    for height in 1..story.ask(0, GetHead { ledger }).unwrap().height {
+        let block = match story.ask(0, GetBlock { ledger, height }) {
+            Err(ApiError::Pruned) => continue,
+            block => block.unwrap(),
+        };
+        let parts = block.own.iter().chain(block.linked.iter().flat_map(|section| &section.committed));
+        parts.for_each(|part| *counts.entry(part.id).or_default() += 1);
+    }
+    counts
+}
+
+fn request(message: Option<&Message>) -> Option<&Request> {
+    if let Some(Message::Call { request, .. }) = message { Some(request) } else { None }
+}
+
+fn two_builders() -> Network {
+    let builders = vec![Story::builder(0, 0), Story::builder(1, 0)];
+    Network { builders, ..Story::network(&THREE_LEDGERS) }
+}
+
+/// A follower of `ledger` misses two links, of so many seats and of one.
+fn fall_behind(network: Network, ledger: Name, seats: usize) -> (Sale, NodeId) {
+    let mut sale = Sale::start(network);
+    let [survivor] = sale.leave_behind([ledger]);
     sale.sell(seats);
     sale.sell(1);
+    (sale, survivor)
+}
+
+fn lose_tickets(seats: usize, after_ms: u64) -> Sale {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, seats);
     sale.override_on(survivor, after_ms);
     sale
 }
 
-// Known issue: an override of a ledger forgets the parts that only its lost replicas had.
 #[test]
-#[should_panic(expected = "paid for, with no ticket")]
 fn an_overridden_ledger_gets_back_the_parts_that_have_landed_elsewhere() {
-    assert_eq!(lose_tickets(2, 3000).without_ticket(), [].into(), "paid for, with no ticket");
+    for ledger in [TICKETS, CASH] {
+        let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), ledger, 2);
+        sale.override_on(survivor, 3000);
+        sale.assert_whole();
+        assert_eq!(sale.lists(), [true]);
+        sale.sell(1);
+        sale.assert_whole();
+    }
 }
 
 #[test]
-fn each_bundle_whose_part_an_overridden_ledger_has_lost_is_named_once() {
+fn many_lost_parts_come_back_after_their_expiry() {
     let mut sale = lose_tickets(1100, 70_000);
     let leader = sale.story.leader(BUILDER);
     sale.story.kill(leader);
     sale.story.wait_ms(5000);
-    sale.assert_named(1101, &[true]);
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
 }
 
 #[test]
@@ -153,56 +238,465 @@ fn an_override_that_loses_nothing_names_no_bundle() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let survivor = sale.story.leader(TICKETS);
     sale.override_on(survivor, 3000);
-    sale.assert_named(0, &[true]);
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
 }
 
-/// The links between the two overrides are older than the second, and must not end the search.
 #[test]
-fn lost_parts_are_named_though_the_ledger_has_gone_on_and_been_overridden_again() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let [survivor] = sale.leave_behind([TICKETS]);
-    sale.sell(2);
+fn a_lost_seat_comes_back_before_a_rival_in_line_can_take_it() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 2);
     sale.kill_peers(survivor);
-    sale.story.lose(|_, from, to, message| {
-        from.group == TICKETS
-            && !to.is_gateway()
-            && matches!(message, Some(sb_service::Message::Testimony(_)))
-    });
+    let rival = Story::user(0);
+    let purchase = sale.story.sign(&rival, 60, buy_seats(rival.address(), CASH, 3, 1));
+    let id = sale.story.send(&purchase).unwrap();
+    // The builder group can read and offer, and is slow to restore.
+    sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Restore { .. })));
     sale.story.wait_ms(3000);
     assert!(sale.story.operate(survivor, Operation::Override));
-    sale.story.wait_ms(5000);
-    sale.sell(1);
+    sale.story.wait_ms(8000);
+    let seat = || GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
+    assert_eq!(sale.story.ask(0, seat()).unwrap_err(), ApiError::InDoubt);
+    sale.heal();
+    sale.assert_whole();
+    assert_eq!(sale.story.tally(&[id]), [("seat_taken", 1)].into());
+}
+
+#[test]
+fn the_buyer_cannot_spend_a_lost_payment_again_or_see_it_missing() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), CASH, 2);
+    let left = sale.story.balance(CASH, Story::user(1).address()).unwrap();
+    sale.override_apart(survivor);
+    assert!(matches!(sale.pay(CASH, [1, 0], left + 1), Err(ApiError::Refused(Refusal::Overloaded { .. }))));
+    assert_eq!(sale.story.balance(CASH, SHOP), Err(ApiError::InDoubt));
+    assert_eq!(sale.story.ask(0, GetPart { ledger: CASH, id: sale.ids[2] }), Err(ApiError::InDoubt));
+    sale.heal();
+    sale.assert_whole();
+    assert_eq!(sale.story.balance(CASH, Story::user(1).address()), Ok(left));
+}
+
+/// The ids of the lost bundles expire meanwhile, for longer than the ledger's retention.
+#[test]
+fn the_ledger_waits_for_a_builder_group_that_is_down() {
+    let network = Network { retention_s: Some(60), ..two_builders() };
+    let (mut sale, survivor) = fall_behind(network, TICKETS, 8);
+    let down = [CASH, OTHER_BUILDER].map(|group| sale.story.members(group)).concat();
+    down.iter().for_each(|&id| sale.story.kill(id));
+    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(200_000);
+    for group in [BUILDER, CASH, OTHER_BUILDER] {
+        assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id: sale.ids[2] }), Err(ApiError::InDoubt));
+        sale.story.members(group).into_iter().for_each(|id| sale.story.boot(id));
+        sale.story.wait_ms(6000);
+    }
+    // Those from before the loss are pruned by now.
+    sale.ids.drain(..2);
+    sale.assert_whole();
+}
+
+/// One unit goes back and forth, by the bundles of two builder groups, and is then spent. No other order would do.
+#[test]
+fn the_lost_parts_of_several_builder_groups_come_back_in_their_old_order() {
+    let mut sale = Sale::start(two_builders());
+    for user in [5, 6] {
+        sale.pay(FEES, [1, user], 100).unwrap();
+    }
+    sale.pay(CASH, [1, 5], 1).unwrap();
+    sale.story.wait_ms(2000);
+    let [survivor] = sale.leave_behind([CASH]);
+    let (story, mut ids) = (&mut sale.story, Vec::new());
+    let moves =
+        [(5, 6, OTHER_BUILDER), (6, 5, BUILDER), (5, 6, BUILDER), (6, 5, OTHER_BUILDER), (5, 7, BUILDER)];
+    for (from, to, home) in moves {
+        let (from, to) = (Story::user(from), Story::user(to).address());
+        let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, from.address(), to, 1));
+        let mut bundles = std::iter::repeat_with(|| story.sign(&from, 60, steps.clone().into()));
+        let bundle =
+            bundles.find(|it| sale.network.home(&it.bundle.id(&sale.network).unwrap()) == Some(home));
+        ids.push(story.send(&bundle.unwrap()).unwrap());
+        story.wait_ms(2000);
+    }
+    assert_eq!(story.tally(&ids), [("applied", 5)].into());
+    sale.story.members(OTHER_BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    sale.override_on(survivor, 3000);
+    sale.story.members(OTHER_BUILDER).into_iter().for_each(|id| sale.story.boot(id));
+    sale.heal();
+    sale.ids = ids;
+    assert_eq!((sale.missing_on(CASH), sale.named()), ([].into(), [].into()));
+}
+
+/// The calls that restored them come again, when the ids have left memory and the ledger waits after another override.
+#[test]
+fn a_lost_part_comes_back_only_once() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), CASH, 2);
+    let earned = sale.story.balance(CASH, SHOP);
+    sale.override_apart(survivor);
+    let calls = overhear_restores(&mut sale, false);
+    let resent = sale.story.send_all(&sale.purchases);
+    assert_eq!(resent, sale.ids);
+    sale.story.wait_ms(900_000);
     let disk = sale.story.back_up(survivor);
-    sale.sell(3);
-    assert!(sale.lists().is_empty(), "the story needs a builder group that has not noticed");
+    sale.story.wait_ms(3000);
     sale.story.kill(survivor);
     sale.story.swap_disk(survivor, &disk);
     sale.story.boot(survivor);
-    sale.override_on(survivor, 3000);
-    sale.assert_named(5, &[true]);
+    sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Delivered { .. })));
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::Override));
+    sale.story.wait_ms(3000);
+    for mut call in calls {
+        let Request::Restore { epoch, .. } = &mut call else { unreachable!() };
+        *epoch += 1;
+        assert!(send_as_builder(&mut sale, survivor, call).iter().all(|&is_taken| is_taken));
+    }
+    sale.heal();
+    assert_eq!(sale.story.balance(CASH, SHOP), earned);
+    sale.assert_whole();
+}
+
+/// Lets 5 s pass, and returns the calls to restore that were made.
+fn overhear_restores(sale: &mut Sale, are_lost: bool) -> Vec<Request> {
+    let calls = Arc::new(Mutex::new(Vec::new()));
+    let heard = calls.clone();
+    sale.story.lose(move |_, _, _, message| {
+        let restore = request(message).filter(|it| matches!(it, Request::Restore { .. }));
+        heard.lock().unwrap().extend(restore.cloned());
+        restore.is_some() && are_lost
+    });
+    sale.story.wait_ms(5000);
+    let calls = calls.lock().unwrap().clone();
+    assert!(!calls.is_empty(), "the story needs a call to restore");
+    calls
+}
+
+/// Returns which of its bundles the ledger takes. It hears no other call to restore, and no end of them.
+fn send_as_builder(sale: &mut Sale, to: NodeId, call: Request) -> Vec<bool> {
+    let (from, serial) = (sale.story.leader(BUILDER), sale.story.now_ms());
+    let answer = Arc::new(Mutex::new(Vec::new()));
+    let heard = answer.clone();
+    sale.story.lose(move |_, _, _, message| match message {
+        Some(Message::Answer { serial: it, response: Response::Staged(taken), .. }) if *it == serial => {
+            heard.lock().unwrap().clone_from(taken);
+            true
+        }
+        Some(Message::Call { serial: it, request, .. }) => {
+            *it != serial && matches!(**request, Request::Restore { .. } | Request::Delivered { .. })
+        }
+        _ => false,
+    });
+    sale.story.wait_until_slot_age(500);
+    sale.story.forge(from, to, &Message::Call { serial, request: call.into(), mark: None });
+    sale.story.wait_ms(1000);
+    let taken = answer.lock().unwrap().clone();
+    assert!(!taken.is_empty(), "the story needs an answer");
+    taken
 }
 
 #[test]
-fn a_builder_group_that_was_overridden_too_names_what_it_can_and_says_that_there_may_be_more() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let [survivor] = sale.leave_behind([TICKETS]);
-    sale.sell(2);
-    sale.kill_peers(survivor);
-    let builder = sale.story.leader(BUILDER);
-    sale.override_on(builder, 3000);
+fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_other_votes() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.override_apart(survivor);
+    let genuine = overhear_restores(&mut sale, true).swap_remove(0);
     let buyer = Story::user(1);
-    let steps = [CASH, FEES].map(|it| Step::transfer(it, buyer.address(), SHOP, 1));
-    let fees = sale.story.sign(&buyer, 60, steps.into());
-    sale.story.send(&fees).unwrap();
-    sale.override_on(survivor, 3000);
-    sale.assert_named(2, &[false]);
+    let other = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 99, 1));
+    for lie in 0..6 {
+        let mut call = genuine.clone();
+        let Request::Restore { certificate, ids, bundles, .. } = &mut call else { unreachable!() };
+        match lie {
+            0 => certificate.votes.clear(),
+            1 => certificate.votes[0].height += 1,
+            2 => certificate.parts[0].1 = Decision::Void,
+            3 => bundles[0].signatures.clone_from(&other.signatures),
+            4 => bundles[0] = other.clone(),
+            _ => (ids[0], bundles[0]) = (other.bundle.id(&sale.network).unwrap(), other.clone()),
+        }
+        assert_eq!(send_as_builder(&mut sale, survivor, call), [false], "lie {lie}");
+    }
+    assert_eq!(send_as_builder(&mut sale, survivor, genuine), [true]);
+    sale.heal();
+    sale.assert_whole();
+}
+
+/// The second override goes back to before the delivery, to its middle, and to after it.
+#[test]
+fn lost_parts_come_back_once_though_the_ledger_is_overridden_again() {
+    for moment in 0..3 {
+        let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 2);
+        sale.override_apart(survivor);
+        let mut disks = vec![sale.story.back_up(survivor)];
+        sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Delivered { .. })));
+        sale.story.wait_ms(5000);
+        disks.push(sale.story.back_up(survivor));
+        sale.heal();
+        sale.sell(1);
+        disks.push(sale.story.back_up(survivor));
+        sale.sell(3);
+        sale.go_back_to(survivor, &disks[moment]);
+        sale.assert_whole();
+        assert_eq!(sale.lists(), [true; 2]);
+    }
 }
 
 #[test]
-fn a_list_is_not_called_complete_if_the_links_are_pruned() {
+fn two_ledgers_that_have_lost_different_links_restore_each_other() {
+    let (mut sale, tickets) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 2);
+    sale.override_on(tickets, 3000);
+    let [cash] = sale.leave_behind([CASH]);
+    sale.sell(2);
+    sale.override_on(cash, 3000);
+    sale.assert_whole();
+}
+
+fn lose_two_purchases_on_both_ledgers() -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [cash, tickets] = sale.leave_behind([CASH, TICKETS]);
+    sale.sell(2);
+    sale.kill_peers(tickets);
+    sale.override_on(cash, 3000);
+    sale.override_on(tickets, 0);
+    sale
+}
+
+// Known issue: a bundle that all its ledgers have lost still reads as applied.
+#[test]
+#[should_panic(expected = "it reads as applied")]
+fn a_bundle_that_all_its_ledgers_have_lost_comes_back() {
+    assert_eq!(lose_two_purchases_on_both_ledgers().missing_on(TICKETS), [].into(), "it reads as applied");
+}
+
+#[test]
+fn a_bundle_that_all_its_ledgers_have_lost_is_named() {
+    let mut sale = lose_two_purchases_on_both_ledgers();
+    let lost = sale.missing_on(TICKETS);
+    assert_eq!((lost.len(), sale.missing_on(CASH), sale.named()), (2, lost.clone(), lost));
+}
+
+/// The buyer's money comes by a single, which the survivor has saved or has never heard of.
+fn lose_a_gift_and_what_it_paid_for(is_saved: bool) -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.story.wait_until_slot_age(300);
+    let early = (!is_saved).then(|| sale.leave_behind([CASH]));
+    sale.pay(CASH, [1, 9], 1).unwrap();
+    sale.story.wait_ms(200);
+    let [survivor] = early.unwrap_or_else(|| sale.leave_behind([CASH]));
+    sale.story.wait_ms(2000);
+    let buyer = Story::user(9);
+    let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+    sale.ids.push(sale.story.send(&purchase).unwrap());
+    sale.story.wait_ms(2000);
+    sale.override_on(survivor, 3000);
+    sale
+}
+
+#[test]
+fn a_lost_part_comes_back_after_the_saved_single_that_paid_for_it() {
+    assert_eq!(lose_a_gift_and_what_it_paid_for(true).missing_on(CASH), [].into());
+}
+
+// Known issue: an override of a ledger forgets its last singles, and what they paid for cannot land.
+#[test]
+#[should_panic(expected = "a ticket is not paid for")]
+fn a_lost_part_comes_back_though_a_lost_single_paid_for_it() {
+    assert_eq!(
+        lose_a_gift_and_what_it_paid_for(false).missing_on(CASH),
+        [].into(),
+        "a ticket is not paid for"
+    );
+}
+
+#[test]
+fn a_lost_part_that_fails_is_named_and_lands_as_soon_as_it_can() {
+    let mut sale = lose_a_gift_and_what_it_paid_for(false);
+    assert_eq!((sale.named().len(), sale.missing_on(CASH)), (1, sale.named()));
+    let survivor = sale.story.leader(CASH);
+    sale.story.kill(survivor);
+    sale.story.revise(|network| network.ledgers[0].members = vec![survivor.number]);
+    sale.story.boot(survivor);
+    sale.story.publish(survivor);
+    sale.story.wait_ms(100_000);
+    let gift = sale.pay(CASH, [1, 9], 5).unwrap();
+    sale.story.wait_ms(5000);
+    let [gift, payment] = [gift, sale.ids[2]].map(|id| sale.story.ask(0, GetPart { ledger: CASH, id }));
+    assert_eq!(gift, payment, "no bundle could spend the gift in between");
+    sale.log.0.lock().unwrap().clear();
+    sale.assert_whole();
+    assert_eq!(sale.story.balance(CASH, Story::user(9).address()), Ok(4));
+}
+
+#[test]
+fn a_builder_group_that_was_overridden_too_restores_what_it_has_and_says_that_there_may_be_more() {
+    for ledger in [TICKETS, CASH] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [survivor] = sale.leave_behind([ledger]);
+        sale.sell(2);
+        // The last link is unconfirmed after the override.
+        let buyer = Story::user(1);
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+        sale.story.wait_until_slot_age(500);
+        sale.ids.push(sale.story.send(&purchase).unwrap());
+        sale.story.wait_ms(700);
+        sale.kill_peers(survivor);
+        let builder = sale.story.leader(BUILDER);
+        sale.override_on(builder, 3000);
+        sale.override_on(survivor, 3000);
+        sale.assert_whole();
+        assert_eq!(sale.lists(), [false]);
+    }
+}
+
+/// Two of three hosts are gone, and the third was behind in both groups.
+#[test]
+fn lost_parts_come_back_though_the_builder_group_has_lost_their_links_too() {
+    for (ledger, is_ledger_first) in [(TICKETS, false), (TICKETS, true), (CASH, false), (CASH, true)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let mut survivors = sale.leave_behind([ledger, BUILDER]);
+        sale.sell(300);
+        sale.sell(1);
+        survivors.rotate_left(usize::from(!is_ledger_first));
+        sale.kill_peers(survivors[1]);
+        survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+        sale.assert_whole();
+    }
+}
+
+fn lose_tickets_for_longer_than_the_retention() -> Sale {
     let mut sale = Sale::start(Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) });
     let [survivor] = sale.leave_behind([TICKETS]);
     (0..6).for_each(|_| sale.sell(1));
     sale.override_on(survivor, 200_000);
+    sale
+}
+
+#[test]
+fn a_list_is_not_called_complete_if_the_links_are_pruned() {
+    assert_eq!(lose_tickets_for_longer_than_the_retention().lists(), [false]);
+}
+
+/// The survivor has a purchase open whose link is pruned, and has settled a later one.
+#[test]
+fn a_list_is_not_called_complete_if_a_link_that_the_survivor_has_open_is_pruned() {
+    let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+    let mut first = None;
+    sale.story.lose(move |_, _, to, message| match request(message) {
+        Some(Request::Settle(it)) if to.group == TICKETS => *first.get_or_insert(it.link) == it.link,
+        _ => false,
+    });
+    sale.sell(1);
+    sale.story.wait_ms(45_000);
+    sale.sell(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.wait_ms(15_000);
+    sale.override_on(survivor, 3000);
+    let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
+    assert_eq!(sale.story.ask(0, seat).unwrap().value, None, "the story needs a lost ticket");
     assert_eq!(sale.lists(), [false]);
+}
+
+// Known issue: an overridden ledger cannot get back what all other groups have pruned.
+#[test]
+#[should_panic(expected = "paid for, with no ticket")]
+fn lost_parts_come_back_after_the_retention() {
+    let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
+    let owner = lose_tickets_for_longer_than_the_retention().story.ask(0, seat).unwrap();
+    assert!(owner.value.is_some(), "paid for, with no ticket");
+}
+
+/// Money goes round among users who have little, so the order matters, and some bundles are chained.
+fn send_for(story: &mut Story, dice: &mut Dice, duration_ms: u64, sent: &mut Vec<SignedBundle>) {
+    let end_ms = story.now_ms() + duration_ms;
+    while story.now_ms() < end_ms {
+        let (payer, payee) = (dice.below(8), 1 + dice.below(7));
+        let (wallet, to) = (Story::user(payer), Story::user((payer + payee) % 8).address());
+        let (from, seat) = (wallet.address(), 1 + dice.below(40) as u32);
+        let gifts = [CASH, FEES].map(|ledger| Step::transfer(ledger, from, to, 1 + dice.below(9)));
+        let steps = match dice.below(8) {
+            0 => buy_seats(from, CASH, seat, 1),
+            1 => [buy_seats(from, CASH, seat, 1), gifts[1..].to_vec()].concat(),
+            _ => gifts.into(),
+        };
+        let bundle = story.sign(&wallet, 3 + dice.below(40) as u32, steps);
+        story.begin(0, sb_client::api::SendBundle { bundle: bundle.clone().into() });
+        sent.push(bundle);
+        story.wait_ms(dice.below(100));
+    }
+}
+
+/// Under load, with lost certificates before the override, and lost messages, crashes and resends after it. Sometimes
+/// a builder group is overridden too, on a follower that fell behind at a moment of its own.
+fn tell(seed: u64) {
+    let (dice, mut sent) = (&mut Dice(seed), Vec::new());
+    let mut network = if dice.below(2) == 0 { two_builders() } else { Story::network(&THREE_LEDGERS) };
+    network.delay_ms = dice.pick(&[1, 1, 10, 30]);
+    let mut story = Story::start(seed, network.clone(), genesis(8, 15));
+    let ledger = dice.pick(&[CASH, FEES, TICKETS]);
+    let survivor = dice.pick(&story.members(ledger));
+    let cut_ms = story.now_ms() + 3000 + dice.below(2) * dice.below(1000) + dice.below(40);
+    let mut cuts = vec![(survivor, cut_ms)];
+    if dice.below(2) == 0 {
+        let leader = story.leader(BUILDER);
+        let follower = story.members(BUILDER).into_iter().find(|&id| id != leader).unwrap();
+        cuts.push((follower, cut_ms - 1500 + dice.below(4000)));
+    }
+    let survivors: Vec<_> = cuts.iter().map(|&(id, _)| id).collect();
+    let deaf = dice.pick(&[CASH, FEES, TICKETS]);
+    let deaf_ms = cut_ms - dice.below(2500)..cut_ms + dice.below(4000);
+    story.lose(move |now_ms, from, to, message| {
+        cuts.iter().any(|(id, cut_ms)| now_ms >= *cut_ms && [from, to].contains(id))
+            || deaf_ms.contains(&now_ms) && to.group == deaf && is_certificate(message)
+    });
+    let duration_ms = 3000 + dice.below(7000);
+    send_for(&mut story, dice, duration_ms, &mut sent);
+    for &survivor in &survivors {
+        story.members(survivor.group).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    }
+    let (loss_percent, mut losses) = (dice.below(3) * 15, dice.clone());
+    story.lose(move |_, from, to, _| {
+        from.group != to.group && !from.is_gateway() && !to.is_gateway() && losses.below(100) < loss_percent
+    });
+    story.wait_ms(dice.pick(&[3000, 3000, 60_000]));
+    for &survivor in &survivors {
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(1 + dice.below(2) * dice.below(2000));
+        story.revise(|network| *network.members_mut(survivor.group).unwrap() = vec![survivor.number]);
+    }
+    let mut disk = None;
+    for _ in 0..4 {
+        let duration_ms = dice.below(1500);
+        send_for(&mut story, dice, duration_ms, &mut sent);
+        let victim = story.leader(dice.pick(&[ledger, ledger, BUILDER, CASH]));
+        story.kill(victim);
+        let old = disk.take_if(|_| victim == survivor);
+        if victim == survivor && old.is_none() && dice.below(2) == 0 {
+            disk = Some(story.back_up(victim));
+        }
+        old.iter().for_each(|disk| drop(story.swap_disk(victim, disk)));
+        story.wait_ms(1 + dice.below(500));
+        story.boot(victim);
+        if old.is_some() {
+            story.wait_ms(3000);
+            story.operate(survivor, Operation::Override);
+        }
+    }
+    story.send_all(&sent);
+    story.heal();
+    story.wait_ms(60_000);
+    let chains = BTreeMap::from([CASH, FEES, TICKETS].map(|it| (it, landed(&mut story, it))));
+    for SignedBundle { bundle, .. } in sent {
+        let id = bundle.id(&network).unwrap();
+        let is_applied = matches!(story.status(id), Status::Applied { .. });
+        let counts = Vec::from_iter(bundle.ledgers().iter().map(|it| chains[it].get(&id).copied()));
+        assert!(counts.iter().all(|&it| it == is_applied.then_some(1)), "{id}: {is_applied}, {counts:?}");
+        if is_applied {
+            assert_eq!(story.ask(0, GetReceipt { id }).unwrap().verify(&network), Ok(id));
+        }
+    }
+}
+
+#[test]
+fn after_random_overrides_of_a_ledger_each_bundle_is_whole_and_has_its_receipt() {
+    let seeds = std::env::var("LOST_PARTS_SEEDS").unwrap_or("0..8".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
 }

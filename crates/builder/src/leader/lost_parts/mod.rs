@@ -1,0 +1,251 @@
+//! Brings an overridden ledger the committed parts that it has lost. The ledger takes no new work until then.
+//!
+//! The ledger asks for that in its answer to each slot's read or pass. The leader goes back through the links, and asks
+//! which of their committed parts it lacks. A ledger loses only the end of its chain, so the search ends at a link that
+//! it has had since before the override. If this group has been overridden since that link, it lacks links itself. The
+//! other ledgers then show the certificates that they have settled on those. At last the leader goes forward through
+//! all that it has found, and makes one [`Delivery`] after another.
+//!
+//! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
+
+mod delivery;
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use sb_protocol::{Certificate, Name};
+use sb_replica::Ticket;
+use sb_service::{Request, Response, Trouble};
+use sb_store::Found;
+
+use self::delivery::Delivery;
+use super::{Asked, Context, Ledgers};
+use crate::{Link, QueueCommand};
+
+/// Links are read and certificates are made in line, so each ledger gets only one step in this time...
+const STEP_MS: u64 = 10;
+/// ...and a millisecond more for so many bundles of the link.
+const BUNDLES_PER_MS: usize = 500;
+/// A ledger that cannot answer yet is asked again after this long.
+const RETRY_MS: u64 = 200;
+
+enum Stage {
+    /// Only a leader that can still commit knows that it has all the links.
+    Confirming(Ticket),
+    /// It goes back through its own links. This one is the next, or 0 if there is none.
+    Searching(u64),
+    /// Each of these ledgers is to show its sections of the links with these numbers, from below that height.
+    Asking(Vec<(Name, Range<u64>, u64)>),
+    Delivering,
+}
+
+/// Where the lost parts of a link are listed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Record {
+    Own,
+    /// In the certificate that this ledger has settled.
+    Settled(Name),
+}
+
+struct Search {
+    ledger: Name,
+    /// The ledger's.
+    epoch: u64,
+    stage: Stage,
+    /// That of the link at hand. While searching, it is only asked what is lost.
+    delivery: Option<Delivery>,
+    /// What is yet to be delivered, by the link's number.
+    found: BTreeMap<(u64, Record), Option<Certificate>>,
+    /// The height at which each ledger has sealed a link that this group lacks.
+    heights: BTreeMap<u64, BTreeMap<Name, u64>>,
+    /// The uptime of the next step. `None` while an answer is awaited.
+    due_ms: Option<u64>,
+    /// How many bundles it could only name.
+    named: usize,
+    /// Whether there may be links that it cannot compare.
+    has_gaps: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LostParts {
+    searches: BTreeMap<Name, Search>,
+}
+
+impl LostParts {
+    /// `ledger` waits for what it has lost by the override into this `epoch`.
+    pub(super) fn begin(&mut self, cx: &mut Context, ledger: Name, epoch: u64) {
+        if !self.searches.contains_key(&ledger)
+            && let Some(ticket) = cx.propose(QueueCommand::Confirm)
+        {
+            let search = Search {
+                ledger,
+                epoch,
+                stage: Stage::Confirming(ticket),
+                delivery: None,
+                found: BTreeMap::new(),
+                heights: BTreeMap::new(),
+                due_ms: None,
+                named: 0,
+                has_gaps: false,
+            };
+            self.searches.insert(ledger, search);
+        }
+    }
+
+    pub(super) fn applied(&mut self, cx: &Context, ticket: Option<Ticket>) {
+        for (&ledger, search) in &mut self.searches {
+            if matches!(search.stage, Stage::Confirming(awaited) if Some(awaited) == ticket) {
+                (search.stage, search.due_ms) = (Stage::Searching(cx.core().last_link_of(ledger)), Some(0));
+            }
+        }
+    }
+
+    /// Returns the uptime of the next step.
+    pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) -> u64 {
+        let (now_ms, index) = (cx.host.uptime_ms(), cx.applied_index());
+        for (&ledger, search) in &mut self.searches {
+            if search.due_ms.is_some_and(|due_ms| due_ms <= now_ms) {
+                let call = search.step(cx, ledgers);
+                search.due_ms = call.is_none().then_some(now_ms + STEP_MS);
+                if let Some(call) = call {
+                    ledgers.call_once_confirmed(cx.host, index, call, Asked::LostParts(ledger));
+                }
+            }
+        }
+        self.searches.values().filter_map(|search| search.due_ms).fold(u64::MAX, u64::min)
+    }
+
+    /// Takes an answer `from` a ledger, in the search for what `ledger` has lost. After one that is of no use,
+    /// the next step asks again.
+    pub(super) fn answered(
+        &mut self,
+        cx: &mut Context,
+        ledger: Name,
+        (from, request): (Name, &Request),
+        response: Response,
+    ) {
+        let search = self.searches.get_mut(&ledger).expect("it was asked");
+        let size = search.delivery.as_ref().map_or(0, Delivery::size);
+        let is_of_use = match (response, &mut search.delivery) {
+            // Or it has been overridden again, and then it will ask again.
+            (Response::Done, _) if from == ledger => return drop(self.searches.remove(&ledger)),
+            (response, Some(delivery)) => delivery.answered(cx, from, request, response),
+            (Response::Trouble(Trouble::Unavailable), None) => false,
+            (response, None) => search.shown(cx, response),
+        };
+        let pause_ms = if is_of_use { STEP_MS } else { RETRY_MS } + (size / BUNDLES_PER_MS) as u64;
+        search.due_ms = Some(cx.host.uptime_ms() + pause_ms);
+    }
+}
+
+impl Search {
+    /// The next call, if one can be made now.
+    fn step(&mut self, cx: &mut Context, ledgers: &Ledgers) -> Option<(Name, Request)> {
+        if let Some(delivery) = &mut self.delivery {
+            let number = delivery.link.number;
+            if let Some(question) = delivery.question() {
+                return Some(question);
+            } else if let Stage::Searching(_) = self.stage {
+                self.found.extend(delivery.has_lost_parts().then_some(((number, Record::Own), None)));
+                if delivery.is_older {
+                    self.end_search(cx, number);
+                }
+            } else if delivery.has_lost_parts() {
+                self.named += delivery.name_what_nobody_has();
+                return delivery.next_call(cx, ledgers);
+            }
+            self.delivery = None;
+        }
+        match self.stage {
+            Stage::Confirming(_) => {}
+            Stage::Searching(0) => self.end_search(cx, 0),
+            // The open link may yet be committed by a vote that the ledger has lost.
+            Stage::Searching(number) if cx.core().undecided().is_some_and(|link| link.number == number) => {}
+            Stage::Searching(number) => {
+                let link = self.read(cx, number)?;
+                let before =
+                    link.map_or_else(|| cx.core().aside_before(number), |it| it.before_on(self.ledger));
+                self.stage = Stage::Searching(before);
+            }
+            Stage::Asking(ref left) => match left.last().cloned() {
+                None => self.stage = Stage::Delivering,
+                // The inquiry may yet commit what the other ledgers have open.
+                Some(_) if cx.core().in_question().is_some() => {}
+                Some((other, numbers, height)) => {
+                    let retired = cx.retired_replicas();
+                    return Some((other, Request::SectionBefore { height, numbers, retired }));
+                }
+            },
+            Stage::Delivering => {
+                let Some((&(number, _), settled)) = self.found.first_key_value() else {
+                    return Some((self.ledger, self.end()));
+                };
+                match settled {
+                    Some(settled) => {
+                        let (to, heights) = ((self.ledger, self.epoch), self.heights[&number].clone());
+                        self.delivery = Some(Delivery::of_lost_link(to, settled.clone(), heights));
+                    }
+                    None => drop(self.read(cx, number)?),
+                }
+                self.found.pop_first();
+            }
+        }
+        None
+    }
+
+    /// `None` if the link has to be mended first, and `Some(None)` if it is pruned.
+    fn read(&mut self, cx: &mut Context, number: u64) -> Option<Option<Arc<Link>>> {
+        let found = cx.core().archive(cx.store()).get(number).map_err(|error| cx.report(error)).ok()?;
+        let Found::Present(link) = found else {
+            self.has_gaps = true;
+            return Some(None);
+        };
+        self.delivery = Delivery::of_own_link((self.ledger, self.epoch), link.clone());
+        Some(Some(link))
+    }
+
+    /// The ledger has lost nothing of the link with this `number`, or before it.
+    fn end_search(&mut self, cx: &Context, number: u64) {
+        let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
+        let lost = cx.core().once_in_question().filter(|numbers| number < numbers.end);
+        let left: Vec<_> =
+            lost.flat_map(|it| others().map(move |other| (other, it.clone(), u64::MAX))).collect();
+        // A part that another ledger has had restored is in none of its sections.
+        self.has_gaps |= !left.is_empty();
+        self.stage = Stage::Asking(left);
+    }
+
+    /// Takes one step back in another ledger's chain. Only this group's own signature shows what it has committed.
+    fn shown(&mut self, cx: &Context, response: Response) -> bool {
+        let Stage::Asking(left) = &mut self.stage else { return false };
+        let (other, numbers, height) = left.last_mut().expect("it was asked");
+        *height = match response {
+            Response::NoSectionFrom(from) => from,
+            Response::Section(section) if section.link.number >= numbers.start => {
+                let link = section.link;
+                let is_genuine = |it: &Certificate| {
+                    (it.link, it.ledger, link.group) == (link, *other, cx.group)
+                        && it.verify(cx.network).is_some()
+                };
+                if let Some(settled) = section.settled.filter(is_genuine) {
+                    self.found.insert((link.number, Record::Settled(*other)), Some(settled));
+                    self.heights.entry(link.number).or_default().insert(*other, link.height);
+                }
+                link.height
+            }
+            _ => 0,
+        };
+        // Nothing lies before the first block.
+        left.pop_if(|(.., height)| *height <= 1);
+        true
+    }
+
+    fn end(&self) -> Request {
+        let Self { ledger, epoch, named, .. } = *self;
+        if self.has_gaps {
+            tracing::error!(%ledger, epoch, named, "it may have lost more parts: links are pruned, or were lost here too");
+        } else {
+            tracing::warn!(%ledger, epoch, named, "all its lost parts are delivered or named");
+        }
+        Request::Delivered { epoch }
+    }
+}

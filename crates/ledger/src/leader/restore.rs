@@ -1,0 +1,171 @@
+//! Answers the builder groups while they bring an overridden ledger its lost parts.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status};
+use sb_replica::Ticket;
+use sb_service::{Call, Request, Response, Trouble};
+use sb_store::StoreError;
+
+use super::{Context, readers::from_history};
+use crate::{
+    Chain, ChainCommand, LostParts,
+    chain::{HistoryReader, Miss},
+};
+
+const UNAVAILABLE: Response = Response::Trouble(Trouble::Unavailable);
+
+/// Whether the ledger's state may still lack parts that have landed elsewhere.
+pub(super) fn is_recovering(cx: &Context) -> bool {
+    cx.core().epoch() < cx.epoch() || cx.core().is_recovering()
+}
+
+#[derive(Default)]
+pub(super) struct Restoring {
+    /// Each builder group's call whose command is on its way through the log, with the answer if that is taken.
+    logging: BTreeMap<Name, (Ticket, Call, Response)>,
+}
+
+impl Restoring {
+    /// Takes a request about the override into this `epoch`.
+    pub(super) fn serve(&mut self, cx: &mut Context, call: Call, epoch: u64, request: Request) {
+        let group = call.from.group;
+        if cx.core().epoch() < cx.epoch() || self.logging.contains_key(&group) {
+            return cx.answer(call, UNAVAILABLE);
+        }
+        if !cx.core().awaits(group, epoch) {
+            return cx.answer(call, Response::Done);
+        }
+        let (command, response) = match request {
+            Request::Lacks { link, ids, .. } => return lacks(cx, call, link, ids),
+            Request::Restore { certificate, ids, bundles, .. } => {
+                // An open part may land by its certificate.
+                if !cx.core().has_room_for_lost_parts(group) || ids.iter().any(|id| cx.core().is_open(id)) {
+                    return cx.answer(call, UNAVAILABLE);
+                }
+                let checked = check(cx, &certificate, &ids, bundles);
+                let response = Response::Staged(checked.iter().map(Option::is_some).collect());
+                let (height, link) = (cx.core().as_of().height, certificate.link);
+                match not_landed(cx, checked.into_iter().flatten()) {
+                    Ok(parts) if parts.is_empty() => return cx.answer(call, response),
+                    Ok(parts) => (ChainCommand::Restore(LostParts { epoch, height, link, parts }), response),
+                    Err(error) => {
+                        cx.report(error);
+                        return cx.answer(call, UNAVAILABLE);
+                    }
+                }
+            }
+            _ => (ChainCommand::Delivered { group, epoch }, Response::Done),
+        };
+        self.logging.extend(cx.propose(command).map(|ticket| (group, (ticket, call, response))));
+    }
+
+    pub(super) fn applied(&mut self, cx: &mut Context, ticket: Option<Ticket>, is_taken: bool) {
+        for (_, (_, call, response)) in self.logging.extract_if(.., |_, it| Some(it.0) == ticket) {
+            cx.answer(call, if is_taken { response } else { UNAVAILABLE });
+        }
+    }
+}
+
+/// Each of `bundles` with its place in the candidate, if it is that of its id, its signers have signed it, its home has
+/// committed it, and all its other ledgers have voted for it. This ledger's own vote may be lost everywhere.
+fn check(
+    cx: &Context,
+    certificate: &Certificate,
+    ids: &[BundleId],
+    bundles: Vec<SignedBundle>,
+) -> Vec<Option<(u32, Arc<CheckedBundle>)>> {
+    let is_genuine = certificate.ledger == cx.group && certificate.verify(cx.network).is_some();
+    let mut places: BTreeMap<_, _> = ids.iter().map(|&id| (id, None)).collect();
+    for (place, &(id, decision)) in (0..).zip(&certificate.parts) {
+        places.entry(id).and_modify(|it| *it = (decision == Decision::Committed).then_some(place));
+    }
+    let check = |(id, checked): (&BundleId, Result<CheckedBundle, _>)| {
+        let (checked, place) = (checked.ok()?, places[id]?);
+        let ledgers = checked.bundle.ledgers();
+        let is_sound = is_genuine
+            && checked.id == *id
+            && cx.network.home(id) == Some(certificate.link.group)
+            && ledgers.contains(&cx.group)
+            && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place));
+        is_sound.then(|| (place, Arc::new(checked)))
+    };
+    ids.iter()
+        .zip(SignedBundle::check_all(bundles, cx.network, cx.host.signature_code()))
+        .map(check)
+        .collect()
+}
+
+/// Those of `parts` that surely have not landed. This may read the disk, which holds up nothing: the ledger takes no work.
+fn not_landed(
+    cx: &Context,
+    parts: impl Iterator<Item = (u32, Arc<CheckedBundle>)>,
+) -> Result<Vec<(u32, Arc<CheckedBundle>)>, StoreError> {
+    let (statuses, mut new) = (cx.statuses().reader(cx.store()), Vec::new());
+    for (place, part) in parts {
+        if statuses.get(&part.id, cx.statuses().in_memory(&part.id))? == Status::Unknown {
+            new.push((place, part));
+        }
+    }
+    Ok(new)
+}
+
+/// A pruned id has been kept for a whole retention before the override, since a recovery prunes no later ones.
+fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
+    let chain = cx.core();
+    let mut standing = chain.standing(link).unwrap_or_default();
+    standing.sort_unstable();
+    let is_coming = |id| standing.binary_search(id).is_ok() || chain.lost_part(id).is_some();
+    let known: Vec<_> = ids.iter().map(|id| (*id, cx.statuses().in_memory(id), is_coming(id))).collect();
+    let (statuses, kept_height) = (cx.statuses().reader(cx.store()), chain.kept_height());
+    cx.answer_from_disk(call, move || {
+        let (mut lacks, mut is_older) = (Vec::new(), true);
+        for (id, in_memory, is_coming) in known {
+            let status = statuses.get(&id, in_memory)?;
+            lacks.push(status == Status::Unknown && !is_coming);
+            is_older &=
+                status == Status::Pruned || matches!(status, Status::Applied { at } if at <= kept_height);
+        }
+        Ok(Response::Lacking { lacks, is_older })
+    });
+}
+
+/// Shows the bundles that have landed here or are to be restored, for another ledger that has lost its parts of them.
+/// One call reads one block at most.
+pub(super) fn bodies(cx: &mut Context, call: Call, ids: Vec<BundleId>) {
+    let chain: &Chain = cx.core();
+    if ids.iter().any(|id| chain.is_open(id)) {
+        return cx.answer(call, UNAVAILABLE);
+    }
+    let known: Vec<_> =
+        ids.iter().map(|id| (*id, cx.statuses().in_memory(id), chain.lost_part(id).cloned())).collect();
+    let statuses = cx.statuses().reader(cx.store());
+    from_history(cx, call, move |history: &HistoryReader| {
+        let (mut bodies, mut weight, mut block) = (Vec::new(), 0, None);
+        for (id, in_memory, mut body) in known {
+            if let Status::Applied { at } = statuses.get(&id, in_memory)? {
+                match block {
+                    None => block = Some((at, landed_in(history, at)?)),
+                    Some((height, _)) if height != at => break,
+                    Some(_) => {}
+                }
+                body = block.as_ref().and_then(|(_, landed)| landed.get(&id)).cloned();
+            }
+            weight += body.as_ref().map_or(0, |it| it.bundle.weight());
+            if weight > Request::MAX_RESTORED_WEIGHT {
+                break;
+            }
+            bodies.push(body.map(|it| it.to_signed()));
+        }
+        Ok(Response::Bodies(bodies))
+    });
+}
+
+fn landed_in(history: &HistoryReader, height: u64) -> Result<BTreeMap<BundleId, Arc<CheckedBundle>>, Miss> {
+    match history.bundles(height) {
+        Err(Miss::Trouble(Trouble::Pruned)) => Ok(BTreeMap::new()),
+        // The block is not finished yet.
+        Err(Miss::Trouble(_)) => Err(Miss::Trouble(Trouble::Unavailable)),
+        bundles => bundles,
+    }
+}
