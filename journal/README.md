@@ -65,6 +65,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
+- new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
 ## Designs, measurements and reviews
