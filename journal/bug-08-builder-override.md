@@ -208,6 +208,7 @@ The lost replicas had saved a bundle and told it as cancelled, or as failed for 
 **Ways not taken**, by reasoning. To refuse whatever might have been saved before would stop nearly all new bundles for ten minutes. To have a ledger log each failure before it is told would add a commit to every failure's wait.
 
 **Tests**, in `lost_links`: the two `..._does_not_land_when_it_is_sent_again`, and `a_bundle_that_no_ledger_has_staged_...`. `random_overrides` no longer excuses bundles that are sent again.
+With neither excuse it passed `OVERRIDE_SEEDS=0..100`, and so did 60 seeds of `sim --changes override,override,add-builder,override --liar nobody`.
 
 **The cost.** A new answer, a new log command, and an epoch with each staged bundle: the formats are at version 6. A ledger keeps 40 bytes for each bundle that fails, in memory until its expiry and then on disk. That was not timed.
 A bundle that was only pending at the lost replicas now fails too when it is sent again. None can be cancelled before one of its ledgers has staged it, so not while they are all down.
