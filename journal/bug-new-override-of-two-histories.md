@@ -67,3 +67,5 @@ none of its messages are lost, and shows what a power cut and a failover cost. `
 
 **What this does not cover.** What no ledger has sealed is lost as [any group's last moments are](bug-05-old-disks.md#why-the-rest-cannot-be-fixed). A ledger that was added after the backups is
 asked only if the network file that the group restarts with has it. Otherwise it stops the group as any witness does, when it is first heard.
+
+**Runs.** `superbuilder sim --from 62800000 --seeds 15 --liar builder --changes override,add-ledger`, which the first attempt failed, passes. The cost in speed was not measured.
