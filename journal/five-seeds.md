@@ -76,3 +76,9 @@ That was two against two, so it kept to its own, and gave each slot up before th
 
 **Test.** Expected to fail: `right_ledgers_take_bundles_though_the_builder_group_is_ahead_together_with_a_third_ledger`. It first shows that the bundle lands if only one of the two is ahead.
 The simulator no longer times a bundle while that median may be off, by the clocks that it has set. **That check is kinder than it was**, in just this case.
+
+## A seventh seed: 970500020
+
+A ledger's founders were frozen from the network's first moment, and a builder group was overridden before they had begun. The ledger then waited for `admin vouch`, and said so.
+That is [the price of not beginning on an overridden group's word](bug-10-founded-again.md). The simulator's operator never gave that word, so the run never came to rest.
+It now vouches for such a founder, but only until it has once seen every group serve. Seed 970600037 was the same, with a late builder group and an overridden ledger. These two have no story.
