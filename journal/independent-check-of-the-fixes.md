@@ -148,12 +148,13 @@ They have [since been traced](five-seeds.md), and are in `crates/sim/tests/faile
 ## The fourth check
 
 It ran on 32 cores that other work shared. The load average was 17 to 60 for the first seven trials, and 65 to 295 after that.
-**No run lost a bundle, split one, forked or changed a status, and no new bug was found.** After an override, what only the lost replicas knew is still not judged.
+**No new bug was found. Apart from `losses`, no run lost a bundle, split one, forked or changed a status.** After an override, what only the lost replicas knew is still not judged.
 
 ### What was missed
 
 | promise | run | cause |
 | --- | --- | --- |
+| **B1, B2**, A7 | `losses`, seed 844, on `f08b61b` | What is left of the known issue of a ledger that is overridden on a replica which is behind. 484 parts were restored, but **47 buyers paid and have no ticket**, and read status 200. Their parts fail as `not_found`, as when the single that created the event is lost. The trial allows that, and passes. Two of them were asked for a receipt, and got 2005 and 2002. |
 | B5, T1, F2 | `disks`, seed 327443 | The known issue of ledgers that restart with every gateway while the only builder group is down. They waited 67 s. The 163 late singles are the end of that wait: the checker was on time. |
 | T3, T6 | `clocks`, seed 327443 | The known issue of what has expired and stays pending: one bundle, 145 s after its expiry. |
 | T7 | `full_size.py` | The p99 was 2.07 s without faults and 2.14 s with them, at a load of up to 208. **Not decided:** the checker was only 0.06 s late, but it does little, and the nodes check some signatures at a low priority. |
@@ -174,6 +175,8 @@ for a moment. All ways to a group pass one proxy process, which may have been st
 | `3a80c9f` | | `full_size.py`, twice. The first run's probes had the wrong issuer, and nothing was judged |
 | `99f0911`, debug | 811; 812 | `overrides`; `mixes`. Both met every bound |
 | `92ec41b`, debug | 821; 822; 823 | `overrides`; `mixes`; `liars`. All met every bound |
+| `fdb465e`, debug | 831; 833 and 834; 835 | `backups`; `mixes`; `storm`. All met every bound |
+| `f08b61b`, debug | 841; 842 and 843; 844 | `overrides` and `mixes`, which met every bound; `losses` |
 
 ### Checks that were added
 
@@ -196,5 +199,8 @@ The first two made a check kinder, and the third could. No second reader has see
 - `liars` broke `only_what_was_signed` with seed 4. The lying gateway had changed a signature's `v` from 28 to 1, which the protocol calls the same signature. That is now allowed, for what went through a lying gateway.
 - `stops_after_a_loss` took a block's times as true ones. It now corrects them for wrong clocks, as the other checks do. `disks` and `backups` have none, so for them nothing changes.
 - `answers` first failed to start, since the check had been copied out of the repository. It passed from its own folder.
+
+`losses` came with the fix that it tests, so it is not independent. Its change to `receipts` was read here: it allows more only where a fault has `loses_parts`, which no other trial sets.
+Three of its four checks have no planted lie, and it judges no wait.
 
 In `liars` alone, `honest_failure` excuses the reason of a failure that blames the liar, as security.md does.
