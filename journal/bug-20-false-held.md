@@ -6,7 +6,7 @@ a payment to a new one failed as `held` after some singles had passed through an
 **Cause.** A chained debit is held less only what it has borrowed, though it lands only with all of its lenders' credits, and theirs in turn. And each single widened the bounds
 on the state's size as if it might be void.
 
-**Fix.** A single that *depends* while a chain is open is run again on the exact range of its counters (`crates/execution/src/fates.rs`). The ends of that range are the heaviest
+**Fix.** A single that *depends* while a chain is open is run again on the exact range of its counters (`crates/execution/src/fates/mod.rs`). The ends of that range are the heaviest
 sets of open parts that include their lenders, which a maximum flow finds. Seals, votes and reads keep the sums of the holds. Near the cap, a single moves each bound by
 its own change of that bound. More can now be held of a counter than is there, so the size's bounds are worked out from the settled value.
 
@@ -14,7 +14,7 @@ The audit now believes a single's `held` only if, during one cut, an open part a
 or the cap is within their reach.
 
 **Tests.** `crates/ledger/tests/false_held.rs` and `crates/sim/tests/held_by_a_chain.rs` have the cases that first showed it, and a longer chain. `every_fate.rs` now demands a cause for each `held`
-by the true range of each counter. `fates.rs` compares the flow with all subsets, for every order among five parts. For the audit, `a_single_is_held_on_a_counter_only_if_…`.
+by the true range of each counter. `fates/mod.rs` compares the flow with all subsets, for every order among five parts. For the audit, `a_single_is_held_on_a_counter_only_if_…`.
 The stricter audit accepted all 352 `held` of 850 simulator seeds.
 
 **Cost.** A cut at which a chain is open and a single depends walks the open parts once more, and searches for 262,144 steps at most. A log leads to other outcomes than before,
@@ -40,14 +40,30 @@ With `may_overwrite` planted as false in `run_single`, it passed all 200 histori
 - Borrowing whole credits while admitting changes the lenders, and broke three tests of chains.
 - Lending each credit's rest at the end of the seal was safe in 600 histories of `every_fate.rs`, but not exact: it covers only the last lender, on one key.
 
+**A second reader** judged `every_fate.rs` stricter now that its oracle denies open reads: a single that is held for one fails the test.
+
+## Trying the fates
+
+Three false `held` were left. Near the cap, each key's size was bounded by itself, so a part that moves a whole balance to a new account counted as adding one. A search that ran out of steps fell back
+towards the sums, for every later single of that cut. And a single that read a cell which an open part writes was held, though either value would do.
+
+**The missing principle** was that a failure needs a witness. A single is now `held` only if there is a fate in which it fails, or does something else. An end of an exact range is such a fate.
+Any other doubt is put to a trial (`crates/execution/src/fates/trial.rs`): the single is run on each fate of the parts that bear on it. If it does the same in all, it lands.
+Of more than ten parts, only four fates are tried. If those show nothing, or the cut's steps are used up, the single waits for the link to be settled.
+
+**Tests.** The three expected failures in `false_held.rs` pass as they were written. `a_single_with_too_many_fates_to_try_waits_for_the_link_and_holds_up_no_other` is new.
+`every_fate.rs` now also demands, for each `held`, a fate in which the single fails or has other effects.
+
+A first version counted all parts that may change the state's size as bearing on a single near the cap. One simulator seed in about a hundred fresh ones then had a single wait past its 2 s
+(`superbuilder sim --seed 772800005 --liar builder --changes override,add-ledger`). Those parts are now split into groups that share no key, and the largest fate of each is found by itself:
+`a_single_that_fits_beside_many_unrelated_parts_does_not_wait`.
+
+**Cost.** The open parts are now listed in each cut in which a single depends, with or without a chain. Trials take about 262,144 steps in a cut at most. A single that is left undecided
+misses its 2 s if the link stays open, which takes a builder group that is down or cut off. It is run again in each cut and takes room in the block, so a flood of such singles then gets others refused.
+
 ## What is left
 
-- **Very near the cap.** Each key's size is bounded by itself, so a part that moves a whole balance to a new account counts as adding one. The exact bound is the most counters that any
-  fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause, which the part credits or debits by 1 where it is a positive or a negative literal,
-  and which starts at its number of negative ones. So no bound that fits in a slot is always exact. Expected failure: `a_single_that_just_fits_is_not_held`.
-- **Very long chains.** A search that runs out of steps falls back towards the sums, for every later single of that cut. A chain of 1,600 parts is enough. Some bound is needed, since anyone can build
-  such a chain and the cut must end in its slot. Expected failure: `a_single_is_not_held_for_the_length_of_another_chain`.
-- A single that *reads* a cell which an open part writes is `held`, even if either value would let it succeed. It does need what that part holds. Expected failure: `a_single_that_reads_what_an_open_part_writes_…`.
-- A single of several steps is `held` at the first that depends, even if a later one fails in every fate.
-
-**A second reader** judged `every_fate.rs` stricter now that its oracle denies open reads: a single that is held for one fails the test.
+- **Some singles wait.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,
+  which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_is_final_while_the_link_is_open`.
+- A single that succeeds in every fate but with other effects, such as an `earn` whose programme an open part changes, is `held`. What it does depends on that part, as rule 7 asks.
+- A single of several steps is `held` at the first that depends, even if a later one fails in every fate. It would not have succeeded.

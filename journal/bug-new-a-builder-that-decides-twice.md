@@ -5,7 +5,7 @@
 A builder group tells one ledger that a bundle is committed, and another that it is void. The first checks all the votes, and they are genuine.
 The second has nothing to check. `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` shows it, and is expected to fail.
 
-Nothing was changed. This page shows that any fix must give up another promise. It is an argument on paper: no program has checked it.
+This page shows that any fix must give up another promise. The argument is on paper, and no program has checked it. The likeliest fix [was tried](#the-trial), and broke what the argument says it must.
 
 ## What a fix would have to keep
 
@@ -42,7 +42,7 @@ More builder groups or gateways do not help while they may all be one party's. T
 
 ## What could be had by giving something up
 
-None of these was built.
+Only the first was built.
 
 | give up | the design | what it costs |
 | --- | --- | --- |
@@ -57,11 +57,39 @@ A second reader went through each case, and found the argument sound. But it sho
 
 - It rests on 2. That is rule 8's promise that a bundle is final soon after its expiry though a ledger stays down, and the promise that holds end.
   It is not one of [the eight](../docs/protocol.md#promises): a single that meets a hold fails in time, and holds already last for as long as their builder group is down.
-- So the first row of the table is a fix, at a cost in availability. It has not been tried. It would also need a signed refusal for a block that was sealed without the link,
+- So the first row of the table is a fix, at a cost in availability. It was then tried, as follows. It would also need a signed refusal for a block that was sealed without the link,
   a proof for a chained bundle whose lender is void, and some way to void the links that an override has lost.
 - It says nothing of a network that may count on other ledgers being up and honest. There the second row is a fix.
+
+## The trial
+
+The trial made three changes. A vote has a share for every other ledger, so that an empty one is a signed refusal. A ledger that is offered a link after its seal signs a refusal of all of it.
+And a ledger takes *void* only with the genuine vote of another of the bundle's ledgers that leaves the bundle out, or with a void lender of its own.
+
+It cures the lie: the ledger refuses the false *void*, and then takes the true certificate. But in `crates/sim/tests/stories/silent_ledgers.rs` the ticketing ledger dies between an offer and its vote.
+Alice has 100, of which that purchase holds 60 on a healthy ledger. The builder group is honest and well. All four stories pass as the code stands, and all fail with the trial:
+
+| story | promise | with the trial |
+| --- | --- | --- |
+| `a_single_can_spend_what_was_held_for_a_dead_ledger` | 5: a single on a healthy ledger is final in 2 s, whatever happens to other ledgers | Her payment of 50 fails as `held`, 5 s after the death. It has an outcome, but only because another ledger is down. |
+| `a_bundle_of_healthy_ledgers_can_spend_what_was_held_for_a_dead_one` | One ledger's fault holds up no bundle that does not touch it | It stays pending. |
+| `a_bundle_that_was_offered_to_a_dead_ledger_expires` | Rule 8: a bundle is final soon after its expiry | It has not expired 30 s after its time. |
+| `a_balance_can_be_read_though_it_was_held_for_a_dead_ledger` | Rule 6: doubt ends with the link | Her balance cannot be read. |
+
+Of 34 older stories about chains, holds and failovers, 11 failed too. A fuller version could mend some of those, by asking a late ledger for its refusal afterwards. It could not mend these four.
+A dead ledger signs nothing, and it may have voted before it died. The healthy ledger cannot tell that from a lying builder that has that vote, and has committed the bundle there.
+So its hold, and the block that has the part, stay open for as long as the other ledger is down.
+
+The trial was not kept. It trades a harm that takes a builder group's key for one that follows from any outage of any ledger: one dead ticketing ledger would freeze its buyers' money everywhere.
+
+## Cheaper parts
+
+- **Refuse a void that comes with all the votes.** A liar leaves a vote out. And an honest group sends such a void when a lender on another ledger is void.
+- **Ask for a refusal only from ledgers that are up.** Only the builder says which are. Ledgers that asked each other would be the last row of the table above.
+- **Have the followers repeat each certificate.** This is sound, and [has been done](bug-new-a-leader-that-diverges.md#certificates-votes-and-failures). It stops one faulty leader from deciding twice, but not one that means to, since each replica has the group's key.
+- **A key for each replica, and a majority's signatures on each certificate.** That would outlast the theft of one replica of a builder group, but not a lying owner. It was not tried.
 
 ## What there is
 
 The lie cannot be hidden: each ledger keeps the signed certificate, and [the two together prove it](../docs/security.md#whom-each-party-must-trust).
-A ledger that does not apply what it voted for is beyond any protocol, since only that ledger writes its own chain.
+A ledger that does not apply what it voted for is beyond any protocol, since only that ledger writes its own chain. `a_ledger_that_does_not_apply_what_it_voted_for_splits_no_bundle` shows it, and is expected to fail.

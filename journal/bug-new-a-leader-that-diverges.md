@@ -56,7 +56,7 @@ The first attempt had the leader apply each command only after its followers had
 But every commit then takes two round trips, those before an offer too. With slots of 100 ms and 10 ms each way no bundle landed any more, nor did one through two relays at 50 ms each way.
 A commit at 300 ms each way missed its bound of 700 ms, and two failovers in a row took 800 ms, against a bound of under 800.
 
-That is why bases and offers wait only where `delayMs` is at most a fortieth of a slot, which is 25 ms with the usual slots.
+That is why bases and offers at first waited only where `delayMs` is at most a fortieth of a slot, which is 25 ms with the usual slots.
 
 A follower of a group of three could work out a commit by itself, if it were told what the leader has on disk. That would cost no round trip. It changes the rule by which entries are committed,
 on which rejoining and reads rest, and was not tried.
@@ -80,10 +80,58 @@ Where bases do not wait, `after_read` comes up to a round trip after its answer.
 A later attempt ran 54 pairs of a slot (0.1 to 10 s) and a delay (up to a sixteenth of it, and on both sides of a fortieth). A bundle was final within about a slot and a half of its acknowledgement in each.
 [The medley](medley.md) moves the delay across that bound while links are open and pongs are lost, with a retention of 1 s. No bundle was split.
 
+## Certificates, votes and failures
+
+Three things were still one leader's work.
+
+- A ledger's leader checked a certificate, and logged only the decisions. One wrong byte there voided a committed part on all replicas.
+- A builder's leader signed each certificate from its own copy of the link, and checked each vote alone.
+- It also said how a bundle failed. With another rule it failed good ones.
+
+Now the replicated state does each of these, and the digest covers the result.
+
+- A ledger logs the whole certificate, and every replica checks it. One that fails changes nothing, and the builder is told to send it again.
+- Every replica of a builder group checks each vote. A bad one is a miss. A new checksum covers what a vote does not sign: its vetoes and its list of lenders.
+  Each replica signs a ledger's certificate in the entry that decides its last part. The leader only attaches that signature,
+  so a certificate that it garbles is refused. An instalment, and the word that a pruned link is lost, are signed by an entry of their own, `Certify`.
+- To fail a bundle, the leader logs the state on which its part stopped. Every replica runs the part on that. A leader with another rule diverges, and its successor lands the bundle.
+- Where bases do not wait for a majority, no bundle fails on one. The builder reads those keys again, and that answer does wait.
+
+| where | what |
+| --- | --- |
+| `cargo test -p sb-ledger garbled` | Each byte of a logged certificate is garbled in nine ways. None settles the part the other way. |
+| `cargo test -p sb-builder garbled` | The same for each byte of a leader's link, and of a logged vote. A link that the group has is not called lost. |
+| `cargo test -p sb-sim other_rules` | `a_builders_leader_with_another_rule_fails_no_good_bundle` was expected to fail, and passes. So does `a_far_ledgers_leader_with_another_rule_shows_no_base_that_fails_a_good_bundle`. |
+
+Each of these but the one about a lost link failed with its fix taken out. A first version of the ledger's test flipped single bits, and passed without the fix: two bits lie between *committed* and *void*.
+
+**The cost.** Each follower now does the checks that only the leader did, and the leader does them twice. A ledger logs 32 more bytes for each part, and the votes. A builder group logs the state of each failed part's keys.
+An instalment takes one more commit. Where nodes are far apart, a failure takes one more call to its ledger. None of this was measured under load. The formats are at version 6.
+A builder group's replicas must now all have the rules of every kind of ledger, or those that lack them diverge at the first such failure.
+
+## Offers where nodes are far apart
+
+Having every offer wait, but not every base, was tried. The deadlines were given room for it. Five bundles were sent in each simulated network:
+
+| slot | each way | offers do not wait | offers wait |
+| --- | --- | --- | --- |
+| 1,000 ms | 60 to 90 ms | all land | all land |
+| 1,000 ms | 100 and 110 ms | all land | none lands |
+| 250 ms | 12 to 22 ms | all land | all land |
+| 250 ms | 25 ms | all land | none lands |
+| 100 ms | 4 to 8 ms | all land | all land |
+| 100 ms | 10 ms | all land | none lands |
+
+So offers now wait up to a twelfth of a slot, which is 83 ms with the usual slots. That costs each link one more round trip there. Beyond it, waiting would stop all bundles for good, which is worse than parts that a faulty leader leaves held.
+`a_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` now covers 30, 50 and 80 ms too. At 30 ms it was expected to fail.
+
 ## What is left
 
-- What only a leader works out is compared with nothing: whether to take a transaction, a builder's simulation, and the reading of a value that is damaged in memory.
-  `a_builders_leader_with_another_rule_fails_no_good_bundle` is expected to fail.
-- A certificate is written by one leader and checked by one. A fault just there has the effect of [a lie](bug-new-a-builder-that-decides-twice.md).
-- Where nodes are further apart, a wrong base can fail a good bundle, and a wrong offer can leave parts held. `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
+- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. A majority would have to serve each read. That was not tried.
+- **Pulses.** A builder's leader alone hears which links a ledger has settled. A link that it releases too soon is pruned after the retention, and is then void on a ledger that still has it open.
+  That also takes a ledger that gets no certificate for a whole retention. Signed pulses would let followers check it. That was not tried.
+- **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone vouches for them.
+  After a restart of half of a builder group, its leader alone signs an instalment that leaves doubted bundles open.
+- **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
+- A leader can refuse a good transaction. Nothing is saved then.
 - Two replicas with the same fault still outvote a sound one.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 pub use leader::BuilderLeader;
 pub use link::{CheckedVote, Link, Offer};
-pub use queue::{Archive, Queue, QueueCommand, QueueEvent, QueueSetup};
+pub use queue::{Archive, Queue, QueueCommand, QueueEvent, QueueSetup, Stopped};
 use sb_execution::Rulebook;
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::GroupKey;
@@ -52,6 +52,7 @@ pub struct BuilderConfig {
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
     let BuilderConfig { replica, file, seal_check, key, rulebook } = config;
-    let setup = QueueSetup { network: file.network.name, group: replica.id.group, key };
+    let setup =
+        QueueSetup { network: file.network.name, group: replica.id.group, key, rulebook: rulebook.clone() };
     Server::new(host, disk, (replica, file, seal_check), (setup, rulebook))
 }

@@ -26,7 +26,7 @@ pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
 pub use authority::{Authority, Governed};
 pub use chained::{Chained, Credits, Loan, Shortfalls};
 pub use contained::is_panic_contained;
-pub use fates::Fates;
+pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_single};

@@ -6,7 +6,7 @@
 
 use std::iter;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use sb_protocol::{Bundle, Name, Payment, Step, sabotage::Bug};
 
 use crate::{
@@ -127,6 +127,13 @@ impl Scratch {
     /// Each key, with the holds that have been counted on it.
     pub fn views(&self) -> impl Iterator<Item = (&Key, &View)> {
         iter::zip(&self.footprint.keys, &self.views)
+    }
+
+    /// What would [fill](Footprint::fill) a footprint of this part alone, as things stand.
+    pub fn views_of(&self, part: PartKeys) -> Vec<View> {
+        let mut seen = HashSet::new();
+        let places = self.footprint.places(part.steps).iter().filter(|&&place| seen.insert(place));
+        places.map(|&place| self.views[place as usize].clone()).collect()
     }
 
     /// Counts an admitted part as open, for the parts that are run after it.

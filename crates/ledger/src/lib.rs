@@ -23,8 +23,7 @@ mod policy;
 use std::{io, sync::Arc};
 
 pub use chain::{
-    BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, Evidence, LostParts,
-    Retired,
+    BadCertificate, Candidate, Chain, ChainCommand, ChainEvent, ChainSetup, Delivery, LostParts, Retired,
 };
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use sb_builder::{Link, Offer, Queue, QueueCommand, QueueSetup};
-use sb_protocol::{Base, Decision, Failure, LinkAt, Name, Reason, wire};
+use sb_execution::Rulebook;
+use sb_protocol::{Base, Decision, LinkAt, Name, wire};
 use sb_service::{Command, Core};
 
 use crate::{
@@ -24,8 +25,10 @@ pub(crate) struct Builder {
 
 impl Builder {
     pub(crate) fn new(scenario: Rc<Scenario>, name: Name) -> Self {
-        let setup = QueueSetup { network: scenario.network.name, group: name, key: key_of(name) };
-        let empty = Self { scenario, name, log: Log::new(setup), slots: Vec::new() };
+        let (network, rulebook) = (scenario.network.name, Rulebook::standard());
+        let log =
+            Log::new(QueueSetup { network, group: name, key: key_of(name), rulebook }, &scenario.network);
+        let empty = Self { scenario, name, log, slots: Vec::new() };
         Self { log: empty.log.with(0, [empty.save_all()]), ..empty }
     }
 
@@ -65,8 +68,7 @@ impl Builder {
         let offers = link.offers().map(|Offer { ledger, base, parts, chained }| {
             (ledger, Message::Offer { link: LinkAt::on(&base, self.name, link.number), parts, chained })
         });
-        let certificates =
-            network.ledgers.iter().filter_map(|it| link.certificate(network.name, &key, it.name));
+        let certificates = network.ledgers.iter().filter_map(|it| link.sign(network.name, &key, it.name));
         let certificates = certificates
             .filter(|it| it.parts.iter().any(|&(_, decision)| decision != Decision::Open))
             .map(|it| (it.ledger, Message::Certificate(it)));
@@ -128,8 +130,8 @@ impl Role for Builder {
                 (own(QueueCommand::Vote { number, ledger, vote }), Some(slot))
             }
             &Move::Fail { bundle } => {
-                let failure = (self.scenario.sent[bundle].id, Failure::whole(Reason::Cancelled));
-                (own(QueueCommand::Fail(vec![failure])), None)
+                let cancel = Command::Cancel(self.scenario.sent[bundle].id);
+                (self.log.with(0, [cancel, Command::Own(release.clone())]), None)
             }
             Move::Expire => (
                 self.log.with(

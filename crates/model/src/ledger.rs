@@ -56,14 +56,8 @@ impl Ledger {
         }
         let keys = footprint.keys().to_vec();
         let genesis = Box::new(|| Ok(GENESIS.clone()));
-        let log = Log::new(ChainSetup {
-            network,
-            ledger: name,
-            slot_ms: SLOT_MS,
-            key: key_of(name),
-            rules,
-            genesis,
-        });
+        let setup = ChainSetup { network, ledger: name, slot_ms: SLOT_MS, key: key_of(name), rules, genesis };
+        let log = Log::new(setup, &scenario.network);
         let opening = Values(keys.iter().copied().zip(Chain::views(log.core(), &keys)).collect());
 
         let parts = scenario
@@ -135,9 +129,7 @@ impl Ledger {
     fn receive(&self, message: &Message) -> Result<Log<Chain>, Promise> {
         let Message::Certificate(certificate) = message else { return Ok(self.log.with(0, [])) };
         let checked = self.log.core().check_certificate(certificate, &self.fixed.scenario.network);
-        let settle = |(digest, evidence)| {
-            Command::Own(ChainCommand::Settle { link: certificate.link, digest, evidence })
-        };
+        let settle = |_| Command::Own(ChainCommand::Settle(certificate.clone()));
         Ok(self.log.with(0, checked.map_err(|BadCertificate| Promise::Settles)?.map(settle)))
     }
 

@@ -3,7 +3,7 @@
 use std::{rc::Rc, sync::Arc};
 
 use sb_host::MemoryDisk;
-use sb_protocol::{BundleId, Status, wire};
+use sb_protocol::{BundleId, Network, Status, wire};
 use sb_replica::Machine;
 use sb_service::{Command, Core, GroupMachine, SealCheck};
 use sb_store::{Store, StoreConfig};
@@ -16,8 +16,9 @@ pub(crate) struct Log<C: Core> {
 }
 
 impl<C: Core> Log<C> {
-    pub(crate) fn new(setup: C::Setup) -> Self {
-        Self::replay(Rc::new((setup, SealCheck::accept_all())), Vec::new())
+    pub(crate) fn new(setup: C::Setup, network: &Network) -> Self {
+        let configure = Command::Configure(Arc::new(Arc::new(network.clone()).into()));
+        Self::replay(Rc::new((setup, SealCheck::accept_all())), Vec::new()).with(0, [configure])
     }
 
     fn replay(setup: Rc<(C::Setup, SealCheck)>, entries: Vec<Rc<[u8]>>) -> Self {

@@ -203,8 +203,13 @@ impl Network {
 
     /// Whether bases and offers can each wait one more round trip, for a majority to confirm the state that
     /// they come from, and still meet the slot's deadlines.
-    pub fn has_time_to_confirm_links(&self) -> bool {
+    pub fn has_time_to_confirm_bases(&self) -> bool {
         self.delay_ms <= self.slot_ms / 40
+    }
+
+    /// The same of offers alone. A link then takes ten delays to reach its ledgers, and no grace is over 85% of a slot.
+    pub fn has_time_to_confirm_offers(&self) -> bool {
+        self.delay_ms <= self.slot_ms / 12
     }
 
     /// Bounds a wait for more bundles to share a message. A gateway or builder sends one to each
@@ -222,19 +227,21 @@ impl Network {
         };
         // A vote waits a round trip to be confirmed, and so may the base and the offer before it.
         let vote_ms = (2 * self.delay_ms).saturating_sub(USUAL_CONFIRMING_MS);
-        let base_ms = if self.has_time_to_confirm_links() { vote_ms } else { 0 };
+        let base_ms = if self.has_time_to_confirm_bases() { vote_ms } else { 0 };
+        let far_offer_ms = if self.has_time_to_confirm_offers() { 2 * self.delay_ms } else { 0 };
+        let offer_ms = if self.has_time_to_confirm_bases() { vote_ms } else { far_offer_ms };
         let read_ms = allow(200 + extra_ms / 2 + base_ms, 4, 45);
-        let grace_ms = allow(400 + extra_ms + 2 * base_ms, 7, 85);
-        let overtime_ms = allow(470 + extra_ms + 2 * base_ms, 7, 85);
+        let grace_ms = allow(400 + extra_ms + base_ms + offer_ms, 7, 85);
+        let overtime_ms = allow(470 + extra_ms + base_ms + offer_ms, 7, 85);
         // After the reads the link must be logged and reach the ledgers. That takes its delays and
         // its share of `extra_ms` as ever, but gets only half of the usual time to spare.
-        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + base_ms + extra_ms / 2) / 2;
+        let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + offer_ms + extra_ms / 2) / 2;
         Timing {
             read_ms,
             last_read_ms: overtime_ms.saturating_sub(margin_ms).max(read_ms),
             grace_ms,
             overtime_ms,
-            close_ms: allow(600 + extra_ms + 2 * base_ms + vote_ms, 10, 150),
+            close_ms: allow(600 + extra_ms + base_ms + offer_ms + vote_ms, 10, 150),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Runs bundles on what their ledgers have reported, across all of them at once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter, sync::Arc};
 
 use sb_execution::{Chained, Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
 use sb_host::Point;
@@ -9,7 +9,7 @@ use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
 use super::{Context, draft::Drafted, held::Blocked, reprieve::Short, staging::Staging};
-use crate::QueueCommand;
+use crate::{QueueCommand, Stopped};
 
 /// One ledger's base, as far as the slot's bundles touch it.
 pub(super) struct LedgerCopy {
@@ -29,7 +29,7 @@ pub(super) struct Simulated<'a> {
     /// The bases of the ledgers that those touch.
     pub(super) bases: BTreeMap<Name, Base>,
     /// Those that surely fail.
-    pub(super) failed: Vec<(BundleId, Failure)>,
+    pub(super) failed: Vec<Stopped>,
     /// Those that depend on another, and could not be chained.
     pub(super) blocked: Vec<Blocked>,
     /// Those of the last two kinds that a credit could help.
@@ -38,6 +38,9 @@ pub(super) struct Simulated<'a> {
 
 /// Trying bundles again may take this many times the runs of the first pass.
 const RETRY_FACTOR: usize = 2;
+
+/// An entry that fails bundles ends once it has the state of so many keys, which is 4 MB at most.
+const MAX_VIEWS_PER_ENTRY: usize = 8192;
 
 /// Runs `bundles` in order, on a copy for each sheet of their draft whose ledger answered. Each that
 /// is linked counts as open for those after it. One that `may_link` denies stays as it is.
@@ -69,12 +72,16 @@ pub(super) fn simulate<'a>(
     {
         let lacks =
             |failure: &Failure| matches!(failure.reason, Reason::InsufficientFunds | Reason::NotOwned);
-        if let Some(step) = first_try.map_or_else(|failure| failure.step.filter(|_| lacks(&failure)), Some) {
+        let step = match &first_try {
+            Ok(step) => Some(*step),
+            Err((failure, _)) => failure.step.filter(|_| lacks(failure)),
+        };
+        if let Some(step) = step {
             let (bundle, step) = (&bundle.bundle, &bundle.bundle.steps[usize::from(step) - 1]);
             result.short.push(Short { id: *id, bundle, account: (step.ledger, step.from), is_untried });
         }
         match first_try {
-            Err(failure) => result.failed.push((*id, failure)),
+            Err((_, part)) => result.failed.push(part),
             Ok(step) => result.blocked.push(Blocked {
                 id: *id,
                 weight: bundle.bundle.weight(),
@@ -100,7 +107,7 @@ struct Waiting<'a> {
     /// The part that stopped it at its last try.
     stopped_at: (u16, PartKeys),
     /// The step that depends on an open part, or how it fails on the base.
-    first_try: Result<u8, Failure>,
+    first_try: Result<u8, (Failure, Stopped)>,
     /// Whether only the silence of a ledger kept it from being chained.
     is_untried: bool,
 }
@@ -118,7 +125,13 @@ impl Simulation<'_> {
                 _ if Bug::InclusionOnly.is_planted() => admitted.push(Effects::new()),
                 Verdict::Yes(effects) => admitted.push(effects),
                 Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
-                Verdict::No(failure) => return Some(stop(Err(failure))),
+                Verdict::No(failure) => {
+                    let (ledger, views) = (copy.ledger, copy.state.views_of(keys));
+                    return Some(stop(Err((
+                        failure,
+                        Stopped { id: *id, ledger, views, is_out_of_tries: false },
+                    ))));
+                }
             }
         }
         if admitted.len() == parts.len() && may_link(id) {
@@ -173,6 +186,8 @@ pub(super) enum Moment {
     Settled,
     /// While the link is open, and also for those that depend on an open part. They fail as `held`.
     Open,
+    /// At once, for those that surely fail on a base which no majority has confirmed. This answer waits for one.
+    Now,
 }
 
 /// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
@@ -200,19 +215,30 @@ impl Doubtful {
     pub(super) fn judge(self, cx: &mut Context, staging: &mut Staging, ledger: Name, response: Response) {
         let Response::Seen { views, .. } = response else { return };
         let Some(state) = self.footprint.fill(views) else { return };
-        let failure =
-            |(id, keys)| match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
-                Verdict::No(failure) => Some((id, failure)),
-                Verdict::Depends(step) if self.moment == Moment::Open => {
-                    Some((id, Failure::at(step, ledger, Reason::Held)))
-                }
-                _ => None,
+        let is_out_of_tries = self.moment == Moment::Open;
+        let stopped = |(id, keys)| {
+            let fails = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
+                Verdict::No(_) => true,
+                Verdict::Depends(_) => is_out_of_tries,
+                Verdict::Yes(_) => false,
             };
-        let mut failures: Vec<_> = self.parts.into_iter().filter_map(failure).collect();
-        staging.retain_those_that_may_fail(cx, &mut failures);
-        if !failures.is_empty() {
-            cx.propose(QueueCommand::Fail(failures));
+            fails.then(|| Stopped { id, ledger, views: state.views_of(keys), is_out_of_tries })
+        };
+        let mut parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
+        staging.retain_those_that_may_fail(cx, &mut parts);
+        if !parts.is_empty() {
+            fail(cx, parts);
             cx.host.reach(Point::JudgedAfterLink);
         }
+    }
+}
+
+/// Has the group run these `parts` again, and fail their bundles.
+pub(super) fn fail(cx: &mut Context, parts: Vec<Stopped>) {
+    let mut parts = parts.into_iter().peekable();
+    while parts.peek().is_some() {
+        let mut views = 0;
+        let next = || parts.next_if(|_| views < MAX_VIEWS_PER_ENTRY).inspect(|it| views += it.views.len());
+        cx.propose(QueueCommand::Fail(iter::from_fn(next).collect()));
     }
 }

@@ -1,5 +1,6 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
+mod failures;
 mod inquiry;
 mod resumption;
 mod unreleased;
@@ -10,9 +11,12 @@ use std::{
     sync::Arc,
 };
 
+pub use failures::Stopped;
 use hashbrown::HashMap;
+use sb_execution::Rulebook;
 use sb_protocol::{
-    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto, sabotage::Bug, wire,
+    Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
+    sabotage::Bug, wire,
 };
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
@@ -42,6 +46,8 @@ pub struct QueueSetup {
     pub group: Name,
     /// The group's key.
     pub key: GroupKey,
+    /// The rules of every kind of ledger.
+    pub rulebook: Rulebook,
 }
 
 /// What a builder group's leader writes to the log. One that comes too late changes nothing.
@@ -55,8 +61,8 @@ pub enum QueueCommand {
     Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
     Close { number: u64 },
-    /// Fails these bundles, but for any that is in an open link.
-    Fail(Vec<(BundleId, Failure)>),
+    /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
+    Fail(Vec<Stopped>),
     /// Each of these ledgers lacks no certificate on a link below that number.
     Release(Vec<(Name, u64)>),
     /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
@@ -78,6 +84,8 @@ pub enum QueueCommand {
     Resume(Vec<Name>),
     /// This ledger has seen nothing that the group has forgotten.
     Clear(Name),
+    /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
+    Certify { ledger: Name, link: LinkAt },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -89,6 +97,8 @@ pub enum QueueEvent {
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
     /// With `any_missed`, some are void and back in their old turns.
     Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool },
+    /// The command to certify for `ledger` has made this `certificate`, if any.
+    Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
     Other,
 }
@@ -223,7 +233,10 @@ impl Core for Queue {
                 return QueueEvent::Opened;
             }
             QueueCommand::Vote { number, ledger, vote } => {
-                return self.decide(change, number, |link| link.record(ledger, vote));
+                let network = change.network();
+                return self.decide(change, number, |link| {
+                    link.record(ledger, vote.and_then(|vote| link.check_vote(network, ledger, vote.0)))
+                });
             }
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
             QueueCommand::Inquire { epoch, ledgers } => {
@@ -235,12 +248,11 @@ impl Core for Queue {
             QueueCommand::Confirm => {}
             QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
-            QueueCommand::Fail(failures) => {
-                for (id, failure) in failures {
-                    if self.take_to_fail(&id, failure) {
-                        change.finish(id, Status::Failed(failure));
-                    }
-                }
+            QueueCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
+            QueueCommand::Certify { ledger, link } => {
+                let certificate = self.certify(change.store, ledger, link).map(Box::new);
+                change.compare(&certificate);
+                return QueueEvent::Certified { ledger, certificate };
             }
             QueueCommand::SentAgain(ids) => {
                 let failure = Failure::whole(Reason::Overridden);
@@ -334,6 +346,9 @@ impl Queue {
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
+        for &ledger in &ledgers {
+            change.compare(&link.certify(self.setup.network, &self.setup.key, ledger));
+        }
         let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
         let slot = link.slot;
         if link.is_decided() {
@@ -343,6 +358,16 @@ impl Queue {
             self.head.open.insert(number, link);
         }
         QueueEvent::Decided { slot, ledgers, any_missed }
+    }
+
+    fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
+        let QueueSetup { network, ref key, .. } = self.setup;
+        if let Some(link) = self.head.open.get(&at.number) {
+            return link.sign(network, key, ledger);
+        }
+        let is_pruned =
+            self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);
+        is_pruned.then(|| Certificate::of_lost_link(network, key, at, ledger))
     }
 
     fn meet_fate(&mut self, change: &mut Change, number: u64, id: BundleId, fate: Fate) {

@@ -13,6 +13,7 @@ fn is_a_miss(spoil: fn(&mut Vote, LinkAt)) {
     stage.ledger(a).lie = Box::new(move |request, response| {
         if let (Request::Offer { number, base, .. }, Response::Vote(vote)) = (request, response) {
             spoil(vote, LinkAt::on(base, BUILDER.group, *number));
+            vote.checksum = vote.true_checksum();
         }
     });
     let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());

@@ -4,6 +4,7 @@ mod clocks;
 mod failover;
 mod faulty_ledgers;
 mod faulty_votes;
+mod garbled;
 mod isolation;
 mod ledger;
 mod load;

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use sb_execution::{Effect, Effects, Fates, Halt, Key, State, Verdict, run_single, size::Room};
+use sb_execution::{Effect, Effects, Fates, Halt, Key, State, Trial, Verdict, run_single, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
@@ -18,7 +18,7 @@ pub(super) struct OwnSection {
     /// Whether a lost part has had its first turn in it, or an owed one depends on an open part.
     pub(super) is_restoring: bool,
     room: Room,
-    fates: OnceCell<Option<Fates>>,
+    fates: OnceCell<Fates>,
     /// The cells of open parts that it has written.
     overwritten: BTreeMap<Key, Bytes>,
 }
@@ -67,10 +67,10 @@ impl Chain {
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
             let verdict = is_due.then(|| match is_expired {
-                true => Verdict::No(Failure::whole(Reason::Expired)),
+                true => Some(Verdict::No(Failure::whole(Reason::Expired))),
                 false => self.run_single(&single.bundle, &mut own),
             });
-            match verdict {
+            match verdict.flatten() {
                 Some(Verdict::Yes(effects)) => {
                     self.land(change, &mut own, &single.bundle, &effects);
                     change.finish(id, Status::Applied { at: height });
@@ -120,26 +120,41 @@ impl Chain {
         own.bundles.push(bundle.clone());
     }
 
+    /// `None` if it has not been shown to succeed in every fate of the open parts, nor to depend on them.
     pub(super) fn run_single(
         &self,
         single: &CheckedBundle,
         OwnSection { room, fates, .. }: &mut OwnSection,
-    ) -> Verdict {
+    ) -> Option<Verdict> {
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
         let run_on = |state: &dyn State| run_single(&*self.rules, &single.bundle, self.ledger, state);
+        let fates = || fates.get_or_init(|| self.fates());
         let mut verdict = run_on(state);
-        if let Verdict::Depends(_) = verdict
-            && let Some(fates) = fates.get_or_init(|| self.fates())
-        {
-            verdict = run_on(&fates.narrow(&self.state.values, state));
+        if let Verdict::Depends(_) = verdict {
+            verdict = run_on(&fates().narrow(&self.state.values, state));
         }
-        let Verdict::Yes(effects) = &verdict else { return verdict };
-        match room.take(&self.state, effects) {
-            Ok(()) => verdict,
-            Err(Halt::No(reason)) => Verdict::No(Failure::at(1, self.ledger, reason)),
-            Err(Halt::Depends) => Verdict::Depends(1),
+        let effects = match verdict {
+            Verdict::Yes(effects) => effects,
+            Verdict::No(_) => return Some(verdict),
+            Verdict::Depends(_) => {
+                match fates().try_steps(&*self.rules, &single.bundle, self.ledger, &self.state) {
+                    Trial::Succeeds(effects) => effects,
+                    Trial::Depends => return Some(verdict),
+                    Trial::Undecided => return None,
+                }
+            }
+        };
+        match room.take(&self.state, &effects) {
+            Ok(()) => {}
+            Err(Halt::No(reason)) => return Some(Verdict::No(Failure::at(1, self.ledger, reason))),
+            Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
+                Trial::Succeeds(()) => room.take_anyway(&self.state, &effects),
+                Trial::Depends => return Some(Verdict::Depends(1)),
+                Trial::Undecided => return None,
+            },
         }
+        Some(Verdict::Yes(effects))
     }
 
     /// Has the open parts write what singles have `overwritten` their cells with, so that settling undoes none of it.
@@ -152,12 +167,10 @@ impl Chain {
         }
     }
 
-    /// The ways in which the open parts can go, if any of them is chained. Otherwise the holds are exact.
-    fn fates(&self) -> Option<Fates> {
-        let sections = || self.head.unsettled.values().flatten();
-        sections().find_map(|section| section.open_borrowers().next())?;
+    /// The ways in which the open parts can go.
+    fn fates(&self) -> Fates {
         let mut fates = Fates::default();
-        for Section { parts, .. } in sections() {
+        for Section { parts, .. } in self.head.unsettled.values().flatten() {
             // Each part's number among the fates, if it is open and can still land.
             let mut numbers = Vec::<Option<u32>>::with_capacity(parts.len());
             for part in parts {
@@ -168,6 +181,6 @@ impl Chain {
                 numbers.push(lenders.map(|lenders| fates.add(&part.effects, lenders)));
             }
         }
-        Some(fates)
+        fates
     }
 }

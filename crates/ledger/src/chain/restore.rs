@@ -150,7 +150,8 @@ impl Chain {
         own: &mut OwnSection,
         part: &Arc<CheckedBundle>,
     ) -> Verdict {
-        let verdict = self.run_single(part, own);
+        // One that is undecided waits, as one that depends does.
+        let verdict = self.run_single(part, own).unwrap_or(Verdict::Depends(1));
         if let Verdict::Yes(effects) = &verdict {
             own.weight += part.bundle.weight();
             self.land(change, own, part, effects);

@@ -132,7 +132,7 @@ impl Leader for LedgerLeader {
             {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
             }
-            Request::Settle(certificate) => self.settle(cx, call, &certificate),
+            Request::Settle(certificate) => self.settle(cx, call, certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
             Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
@@ -165,10 +165,12 @@ impl Leader for LedgerLeader {
             ChainEvent::Overridden => return,
             ChainEvent::Restored { is_taken } => self.restoring.applied(cx, ticket, is_taken),
             ChainEvent::Sealed => self.slot.was_sealed(cx),
+            // What was logged may not be what was sent, so this is no verdict on the caller.
+            ChainEvent::Refused => {
+                return self.answer_settling(cx, ticket, Response::Trouble(Trouble::Unavailable));
+            }
             ChainEvent::Settled { link, void, open } => {
-                for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
-                    cx.answer(call, Response::Done);
-                }
+                self.answer_settling(cx, ticket, Response::Done);
                 let settled_ms = cx.since_ms(link.slot);
                 cx.host.observe("settled_ms", settled_ms);
                 let points =
@@ -281,13 +283,19 @@ impl LedgerLeader {
         cx.answer(call, Response::Done);
     }
 
-    fn settle(&mut self, cx: &mut Context, call: Call, certificate: &Certificate) {
-        match cx.core().check_certificate(certificate, cx.network) {
+    fn answer_settling(&mut self, cx: &mut Context, ticket: Option<Ticket>, response: Response) {
+        for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
+            cx.answer(call, response.clone());
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context, call: Call, certificate: Certificate) {
+        match cx.core().check_certificate(&certificate, cx.network) {
             Ok(None) => cx.answer(call, Response::Done),
-            Ok(Some((digest, evidence))) => {
+            Ok(Some(digest)) => {
                 // A copy waits for the first, so that a small message cannot be used to fill the log.
                 let first = self.settling.iter().find(|it| it.1 == digest).map(|it| it.0);
-                let command = ChainCommand::Settle { link: certificate.link, digest, evidence };
+                let command = ChainCommand::Settle(certificate);
                 self.settling
                     .extend(first.or_else(|| cx.propose(command)).map(|ticket| (ticket, digest, call)));
             }

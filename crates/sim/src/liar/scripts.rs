@@ -125,7 +125,7 @@ impl Scripts {
         let after =
             Vec::from_iter((last > 0 && dice.percent(20)).then(|| (last, dice.below(last.into()) as u32)));
         *response =
-            Response::Vote(Vote { after, ..Vote::sign(&group_key(self.group), signer, vetoes, shares) });
+            Response::Vote(Vote::sign(&group_key(self.group), signer, vetoes, shares).with_after(after));
     }
 
     /// Turns some of a certificate's decisions round, for this ledger alone.
@@ -155,6 +155,7 @@ impl Scripts {
         {
             let (signer, shares) = ((network.name, self.group, link), vote.shares.clone());
             vote.signature = Vote::sign(&group_key(self.group), signer, Vec::new(), shares).signature;
+            vote.checksum = vote.true_checksum();
         }
     }
 
@@ -182,6 +183,7 @@ pub(super) fn with_true_lenders(true_vote: &Message, false_vote: &[u8]) -> Optio
     let Message::Answer { response: Response::Vote(vote), .. } = &mut message else { return None };
     let hidden: Vec<_> = truth.after.iter().copied().filter(|pair| !vote.after.contains(pair)).collect();
     vote.after.extend(&hidden);
+    vote.checksum = vote.true_checksum();
     (!hidden.is_empty()).then(|| wire::encode(&message))
 }
 

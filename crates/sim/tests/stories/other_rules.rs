@@ -1,16 +1,21 @@
-//! One replica of three runs a program whose rules differ.
+//! One replica of three runs a program whose rules differ, or all of a ledger's do.
 
 use std::{cell::Cell, rc::Rc};
 
-use sb_client::api::WaitForOutcome;
-use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
+use sb_client::api::{GetTickets, WaitForOutcome};
+use sb_execution::{
+    Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules,
+    kinds::{Money, Ticketing},
+};
 use sb_host::Point;
 use sb_protocol::{Genesis, Name, Network, NodeId, Payment, Reason, Status, Step, action::kind};
 use sb_replica::Standing;
 use sb_service::{Message, Response};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, buy_seats, genesis, is_certificate, is_offer};
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, GIG, SHOP, TICKETS, buy_seats, genesis, is_certificate, is_offer,
+};
 
 /// Money with which nobody can pay.
 struct Stingy;
@@ -102,7 +107,9 @@ fn tells_unconfirmed(delay_ms: u64, group: Name, point: Point, tells: fn(Option<
 
 #[test]
 fn a_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed() {
-    assert!(!tells_unconfirmed(20, BUILDER, Point::AfterOpen, is_offer));
+    for delay_ms in [20, 30, 50, 80] {
+        assert!(!tells_unconfirmed(delay_ms, BUILDER, Point::AfterOpen, is_offer), "{delay_ms} ms each way");
+    }
 }
 
 #[test]
@@ -119,20 +126,34 @@ fn a_ledgers_leader_shows_no_base_that_its_followers_have_not_confirmed() {
     assert!(!tells_unconfirmed(20, CASH, Point::AfterCut, is_base));
 }
 
-// Known issue: where nodes are far apart, bases and offers do not wait for a majority.
+// Known issue: where nodes are over a twelfth of a slot apart, offers do not wait for a majority.
 #[test]
 #[should_panic(expected = "it has sent the offer")]
 fn a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed() {
-    assert!(!tells_unconfirmed(30, BUILDER, Point::AfterOpen, is_offer), "it has sent the offer");
+    assert!(!tells_unconfirmed(100, BUILDER, Point::AfterOpen, is_offer), "it has sent the offer");
 }
 
-// Known issue: what a leader works out alone is not compared.
 #[test]
-#[should_panic(expected = "a good bundle has failed")]
 fn a_builders_leader_with_another_rule_fails_no_good_bundle() {
     let mut story = start(0, 1, BUILDER, 1);
     let (status, _) = outcome(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 30));
     assert!(!matches!(status, Status::Failed(_)), "a good bundle has failed: {status:?}");
+    assert_eq!(story.balance(CASH, SHOP), Ok(30));
+    assert_eq!(story.replica(NodeId { group: BUILDER, number: 1 }).unwrap().standing, Standing::Diverged);
+}
+
+/// A single brings Alice what her purchase needs, but not on the odd leader, whose base is sent unconfirmed.
+#[test]
+fn a_far_ledgers_leader_with_another_rule_shows_no_base_that_fails_a_good_bundle() {
+    let (mut story, alice, donor) = (start(0, 30, CASH, 1), Story::user(1), Story::user(0));
+    story.wait_until_slot_age(10);
+    let gift = story.sign(&donor, 60, vec![Step::transfer(CASH, donor.address(), alice.address(), 50)]);
+    let mut steps = buy_seats(alice.address(), CASH, 1, 30);
+    steps.push(Step::transfer(CASH, alice.address(), SHOP, 100));
+    let purchase = story.sign(&alice, 60, steps);
+    let [_, id] = [gift, purchase].map(|it| story.send(&it).unwrap());
+    let status = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
 }
 
 /// The odd leader vetoes the sale, so its pulse shows the block with nothing open. Its successor votes for it.
@@ -188,4 +209,40 @@ fn a_long_slots_deadlines_leave_room_for_confirming() {
         let status = story.status(id);
         assert!(matches!(status, Status::Applied { .. }), "{delay_ms} ms each way: {status:?}");
     }
+}
+
+/// A ticketing ledger's program that takes every step, and does nothing.
+struct Idle;
+
+impl Rules for Idle {
+    fn check(&self, step: &Step) -> Result<(), BadStep> {
+        Ticketing.check(step)
+    }
+
+    fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
+        Ticketing.keys(step, payment)
+    }
+
+    fn execute(&self, _: &Step, _: Option<Payment>, _: &[Key], _: &mut Access) -> Result<(), Halt> {
+        Ok(())
+    }
+
+    fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
+        Ticketing.opening(genesis, ledger)
+    }
+}
+
+// Known issue: nobody can make a ledger apply what it has voted for.
+#[test]
+#[should_panic(expected = "Alice has paid and has no ticket")]
+fn a_ledger_that_does_not_apply_what_it_voted_for_splits_no_bundle() {
+    let (mut story, alice) =
+        (Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100)), Story::user(1).address());
+    for id in story.members(TICKETS) {
+        story.change_rules(id, Rulebook::standard().with(kind::TICKETING, Idle));
+        story.wait_ms(2000);
+    }
+    outcome(&mut story, buy_seats(alice, CASH, 1, 30));
+    let tickets = story.ask(0, GetTickets { ledger: TICKETS, event: GIG, account: alice }).unwrap().value;
+    assert_eq!(story.balance(CASH, SHOP).unwrap(), tickets, "Alice has paid and has no ticket");
 }

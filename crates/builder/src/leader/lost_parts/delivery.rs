@@ -174,7 +174,7 @@ impl Delivery {
         let (settled, heights) = match &self.source {
             Source::Settled(settled, heights) => (settled, heights),
             Source::Own(link) => {
-                let certificate = link.certificate(*network, key, ledger).expect("a ledger of the link");
+                let certificate = link.sign(*network, key, ledger).expect("a ledger of the link");
                 return Batch { from, ids, bundles, certificate, voters: Vec::new() };
             }
         };

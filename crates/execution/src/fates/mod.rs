@@ -5,6 +5,8 @@
 //! the heaviest sets of parts that include their lenders, which a maximum flow finds. That is too slow for the seal,
 //! so it is done only for a single that would otherwise depend on the open parts.
 
+mod trial;
+
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
@@ -12,10 +14,11 @@ use std::{
 
 use hashbrown::{HashMap, HashSet, hash_map::Entry};
 use smallvec::SmallVec;
+pub use trial::Trial;
 
 use crate::{CellView, Effect, Effects, Key, Range, State};
 
-/// The most steps of all searches together. A search that is cut short gives a range that is too wide, which is safe.
+/// The most steps of all searches together, and of all trials. A search that is cut short gives a range that is too wide, which is safe.
 const MAX_STEPS: usize = 1 << 18;
 
 /// The ways in which some open parts can go.
@@ -25,9 +28,12 @@ pub struct Fates {
     lenders: Vec<SmallVec<[u32; 2]>>,
     /// For each counter, the parts that change it and by how much.
     changes: HashMap<Key, SmallVec<[(u32, i64); 1]>>,
+    /// For each cell, the parts that write it.
+    writers: HashMap<Key, SmallVec<[u32; 1]>>,
     /// How far each counter that was asked about can fall, and rise.
     swings: RefCell<HashMap<Key, (u64, u64)>>,
     steps: Cell<usize>,
+    trial_steps: Cell<usize>,
 }
 
 impl Fates {
@@ -36,8 +42,10 @@ impl Fates {
         let part = self.lenders.len() as u32;
         self.lenders.push(lenders.into_iter().collect());
         for (key, effect) in effects {
-            if let &Effect::Add(delta) = effect {
-                self.changes.entry(*key).or_default().push((part, delta));
+            match *effect {
+                Effect::Add(delta) => self.changes.entry(*key).or_default().push((part, delta)),
+                Effect::Write(_) => self.writers.entry(*key).or_default().push(part),
+                Effect::Read => {}
             }
         }
         part
