@@ -62,6 +62,7 @@ The simulator excuses only that refusal: by a group that has had an outage, whil
 
 - **Who is healthy.** The simulator wanted a majority of the replicas in the network file, which also lists one that has just been removed, and those that are yet to vote. A majority of the voters now does too,
   if they have not changed since the transaction was sent. So more singles and bundles are timed. Test: `two_voters_of_three_are_healthy_though_the_file_still_lists_a_fourth`.
+  Its first form raised a false alarm in seed 930600185: it counted a voter that had been removed and dismissed between two looks. One that has left the file is now never well.
 - **The stolen leader.** Its tests went on once it had diverged, for whatever cause. They now require that the thief's own file is in a peer's log, which takes a leader that had not diverged yet,
   and that both peers still decide by the operator's revision.
 

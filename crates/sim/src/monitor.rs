@@ -131,7 +131,8 @@ impl Monitor {
     }
 
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
-        let undisturbed_ms = world.node(id).undisturbed_since_ms?;
+        // One that has left the file is no longer looked at, and its leader may have died before the look that shows it gone.
+        let undisturbed_ms = world.node(id).undisturbed_since_ms.filter(|_| world.network.has_node(id))?;
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
     }
 
