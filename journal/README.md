@@ -58,11 +58,14 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 46: [The simulator excused too much](bug-46-the-simulator-was-kind.md)
 - 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
 - new: [A group with two histories told its operator to give up the one that it had been serving](bug-new-advice-chose-a-history.md)
-- new: [An overridden ledger lost parts of bundles, and nothing said which](bug-new-a-ledgers-lost-parts.md)
+- new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
+- new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
+- new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
+- new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
 ## Designs, measurements and reviews
@@ -103,6 +106,7 @@ Each is true of the code at the time that it was written.
 - [The live page, and the SDK's transport](live-page.md)
 - [The load driver](load-driver.md)
 - [A lying group in the simulator](lying-group.md)
+- [A medley of faults and changes](medley.md)
 - [A model check on the real state machines](model-check.md)
 - [Groups share no numbers](no-shared-numbers.md)
 - [Other groups are input](other-groups-are-input.md)

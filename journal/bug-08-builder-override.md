@@ -143,8 +143,7 @@ Three stories in `lost_links` broke them. Each failed before its fix.
 | A purchase was told as `overridden` though its payment had landed. The other ledger had lost its part, and was heard first. `..._on_the_word_of_another` | A bundle that was pending fails so only once all its ledgers are heard. It is never linked meanwhile. | While one is down it stays pending, until it expires. |
 | A new void bundle could not expire while a lost link stayed open on its ledgers, because a third was silent. Links are released only in order. `..._while_a_lost_link_stays_open_...` | During an inquiry the leader logs which later links each ledger has settled. | A command, logged five times a second while such bundles wait. |
 
-The second fix does not cover a bundle that expires or is cancelled before the other ledger is heard. It then reads as failed until that ledger answers. That takes a ledger that has lost its part, or two histories.
-Two stories show it with a lost part: see [what is left](#what-is-left).
+The second fix did not cover a bundle that expired or was cancelled before the other ledger was heard. [That was fixed later](#one-ledgers-word-let-a-bundle-fail).
 
 These held. With one ledger down or its votes lost, a void bundle expires and can be cancelled (`..._while_one_of_its_ledgers_is_down`). A bundle that has failed since the override does not land
 (`..._has_failed_since_the_override_...`, which fails without that guard). The random stories now also compare each ending with what the lost leader had told.
@@ -158,6 +157,63 @@ The changed tests were read a second time. The stories and `seeds.rs` are as str
 
 An independent reader found that the first two only narrow what is allowed. So does the comparison in `random_overrides`, which keeps its draws and all its earlier checks.
 
+These fixes were later run in [the medley](medley.md): overrides on the newest log or an older one, repeated, with lost certificates, failovers of ledgers, short retentions and wrong clocks. No bundle was split or stayed pending.
+
+## One ledger's word let a bundle fail
+
+Alice had paid, and was told *expired* or *cancelled*. The ticket ledger had lost its part by an override of its own, and the builder group had not yet heard the ledger that had applied hers.
+The same happened to a bundle that the survivor never had, when it was sent again.
+
+**The cause.** Any one ledger could rule a bundle out, except for the reason `overridden`.
+
+**The fix** is one rule in place of two. While any of its ledgers has yet to say what became of it, a pending bundle is not linked, does not end, and has no status.
+It holds for new bundles too, since the group cannot tell them from those that are sent again.
+
+**Tests**, in `lost_links`: the four `..._on_the_word_of_another...`. Each failed before the fix.
+
+**Tests that were changed.** Two stories demanded *pending* for such a bundle, which had been told as applied. They now demand `in_doubt`.
+In `a_bundle_that_has_failed_since_the_override_...` both ledgers now deny the link, since one is no longer enough to fail it.
+
+**The cost.** While a ledger has not answered since the override, all pending bundles that touch it read `in_doubt`, and fill its backlog without expiring.
+
+## A deposed leader's void stood
+
+The survivor had closed a link in an entry that no follower got. The next leader committed the bundle and told it as applied, but no certificate reached a ledger. After the override it was void.
+
+**The cause.** The survivor's log is the same if its close was committed. Then its own certificate may still be on its way to one ledger, and a commit on the other would split the bundle. So it kept its voids.
+
+**The fix** makes that second case harmless, so that the two need not be told apart.
+
+1. Every call of a builder group carries a mark, and so its epoch. Before a ledger answers the inquiry, it checks the mark's signature and logs that epoch, and from then on it takes no call of an earlier one.
+   That also keeps a late question of an earlier survivor from replacing the list of retired replicas.
+2. The voids of a link that is not known to be committed no longer count, if all of a bundle's ledgers have it open. Nobody can have been told that it failed: that waits until one ledger has settled the void.
+
+**Tests**, in `lost_links`: `a_deposed_leaders_close_does_not_void_what_was_told_as_applied`, and `the_survivors_own_certificate_from_before_the_override_splits_nothing`, which fails with step 2 alone.
+`random_overrides` no longer excuses a survivor that has led.
+
+**The cost.** Two fields in a ledger's log and checkpoint. A thief of a builder's replica could already have a ledger refuse the group's certificates until it is revoked. Now that covers all the group's calls.
+
+## A failed bundle landed when it was sent again
+
+The lost replicas had saved a bundle and told it as cancelled, or as failed for lack of funds. The survivor never had it. Somebody sent it again, and it landed.
+
+**The cause.** An id shows its expiry, and not when it was signed. So the survivor saw the same as for a new bundle.
+
+**The fix** makes them differ before the override. A bundle is sent ahead to its ledgers while it is saved, so nearly always they know of it already.
+
+1. A ledger that drops a staged bundle remembers its id until it expires, with the epoch of its builder group. That goes where it keeps the ids of its parts, and reads as no status.
+2. The builder's leader fails or cancels a bundle only once one of its ledgers has staged it. A cancellation waits up to 600 ms for that, and is otherwise answered *pending*.
+3. When a later epoch stages it again, the ledger says so. The bundle is then never linked, since that needs all its ledgers, and it fails as `overridden`.
+
+**Ways not taken**, by reasoning. To refuse whatever might have been saved before would stop nearly all new bundles for ten minutes. To have a ledger log each failure before it is told would add a commit to every failure's wait.
+
+**Tests**, in `lost_links`: the two `..._does_not_land_when_it_is_sent_again`, and `a_bundle_that_no_ledger_has_staged_...`. `random_overrides` no longer excuses bundles that are sent again.
+With neither excuse it passed `OVERRIDE_SEEDS=0..100`, and so did 60 seeds of `sim --changes override,override,add-builder,override --liar nobody`.
+
+**The cost.** A new answer, a new log command, and an epoch with each staged bundle: the formats are at version 6. A ledger keeps 40 bytes for each bundle that fails, in memory until its expiry and then on disk. That was not timed.
+A bundle that was only pending at the lost replicas now fails too when it is sent again. None can be cancelled before one of its ledgers has staged it, so not while they are all down.
+One that would surely fail waits a slot if no ledger has staged it yet, as a good one does.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -167,12 +223,9 @@ An independent reader found that the first two only narrow what is allowed. So d
 
 ## What is left
 
-- **A failed bundle that the survivor never had lands if it is sent again.** The survivor sees the same as if it were sent for the first time: an id shows its expiry, and not when it was signed.
-  It could only refuse every bundle for a whole lifetime, up to ten minutes. Or each failure would have to be saved outside the group before it is told, so none could be told while the ledgers are down.
-- **A deposed leader's void stands, unless a ledger has applied the bundle.** The next leader may have told it as applied. But the survivor's log is the same if its void was committed,
-  and then a certificate may be on its way to one ledger, so that a commit could split the bundle. Ledgers would have to refuse the survivor's own earlier certificates, which was not tried.
-- **A bundle expires or is cancelled on the word of a ledger that has lost its part**, while the ledger that applied it is not heard. It reads as applied once that one answers.
-  Waiting for all its ledgers should cure that, but then no bundle from before the override could end while one of its ledgers is down. That was not tried.
-- **An override of a ledger loses its own parts**, as told [above](#a-ledger-that-lacks-the-same-link).
+- **A bundle that the survivor never had, and that did not land, reads as *unknown*** until it is sent again, even if it was acknowledged or told as failed. Its reason for failing is lost.
+  To keep it, each bundle and each failure would have to be saved outside the group before it is told. No bundle could then be acknowledged while its ledgers are down.
+  To answer *failed* without a resend, the group would have to ask all ledgers about each unknown id, since an id does not name them. That was not built.
 
-All four have expected failures in `lost_links`.
+That has an expected failure in `lost_links`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md). By reading, the fixes above can fail if a ledger loses data too: a failed bundle can land if the only ledger that had staged it forgets that.
+And an applied bundle that the survivor never had reads as *unknown* while one of its two ledgers has lost its part and the other has not been heard.

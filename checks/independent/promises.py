@@ -214,7 +214,7 @@ def honest_failure(history):
             case "held": honest = was_held(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
                 lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
-        if not honest:
+        if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
             yield f"{id} failed, and is in {history.landed(id)}"
@@ -298,7 +298,8 @@ def homes_called_unknown(history):
         elif call["method"] == "sb_outcomes":
             start, items = call["end"] - CANNOT_TELL_S, [(item["id"], item) for item in call.get("result", [])]
         for id in (id for id, item in items if is_unknown(item)):
-            if not any("refusals" in fault and fault["group"] == history.home(id) and fault["start"] < call["end"] and start < fault["end"] for fault in history.faults):
+            if not any(fault["group"] == history.home(id) and fault["start"] < call["end"]
+                       and start < (fault["end"] if "refusals" in fault else fault.get("in_doubt_until", 0)) for fault in history.faults):
                 yield id, call["gateway"], start, call["end"]
 
 
@@ -350,15 +351,20 @@ def receipts(history):
         headers = [part["block"]["header"] for part in receipt["parts"]]
         good = id == bundle_id(receipt["bundle"], bundle_digest(receipt["bundle"]), list(history.chains))
         good &= [header["ledger"] for header in headers] == ledgers and bool(commit) == (len(ledgers) > 1)
+        restored = []
         for part, header in zip(receipt["parts"], headers):
             top = root_by_proof(id, part["proof"])
-            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit else (
+            is_restored = top == header["own"] and any(fault.get("loses_parts") and fault["group"] == header["ledger"] for fault in history.faults)
+            restored.append(is_restored)
+            good &= is_sealed(history, part["block"]) and (top == header["own"] if not commit or is_restored else (
                 {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
                 and header["slot"] == commit["link"]["slot"]))
             good &= history.chains[header["ledger"]][header["height"] - 1]["seal"] == part["block"]
         if commit:
-            digest = certificate_digest(commit["link"], ledgers[0], root_by_proof(id, commit["proof"]), commit["void"])
-            good &= commit["link"]["height"] == headers[0]["height"] and is_signed(history.keys[commit["link"]["group"]], digest, commit["signature"])
+            digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
+            good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
+                        and is_signed(history.keys[commit["link"]["group"]], digests[place], commit["signature"])
+                        for place in range(len(ledgers) if restored[0] else 1))
         if not good:
             yield f"the receipt of {id} proves nothing"
 

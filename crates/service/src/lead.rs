@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
+use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
@@ -61,6 +61,8 @@ pub(crate) struct Lead<L> {
     flushed_ms: u64,
     awaited: VecDeque<(Ticket, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
+    /// The cancellations that wait until their bundles may fail, each with the uptime at which its patience ends.
+    cancelling: Vec<(u64, Call, BundleId)>,
     announced: (u32, u64),
     settling_until_ms: Option<u64>,
     tidied_second: u64,
@@ -77,13 +79,14 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         Self {
             role: L::new(cx),
-            witness: Witness::new(cx.machine().0.marks.clone()),
+            witness: cx.machine().0.witness.clone(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
             flushed_ms: 0,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
+            cancelling: Vec::new(),
             announced: (0, 0),
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
@@ -99,6 +102,9 @@ impl<L: Leader> Lead<L> {
             return cx.answer(call, Response::Trouble(Trouble::Rejected));
         }
         self.role.heard(cx, call.from);
+        if matches!(request, Request::Offer { .. } | Request::Settle(_)) {
+            self.log_mark(cx, call.from.group);
+        }
         match request {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
@@ -106,6 +112,11 @@ impl<L: Leader> Lead<L> {
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
+    }
+
+    /// Has the marks of `group` logged with the role's next command, so that no act on its word outlasts the evidence.
+    pub(crate) fn log_mark(&self, cx: &mut Context<L>, group: Name) {
+        cx.office.unlogged.get_or_insert_default().extend(self.witness.of(group));
     }
 
     /// Has a read wait until the group has confirmed its leader.
@@ -124,6 +135,9 @@ impl<L: Leader> Lead<L> {
             match request {
                 Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
                 Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
+                Request::Marks => {
+                    cx.answer(call, Response::Marks(self.witness.all(call.from.group).collect()))
+                }
                 request => self.role.request(cx, call, request),
             }
         }
@@ -229,11 +243,27 @@ impl<L: Leader> Lead<L> {
         let Some(pending) = cx.core().pending(id) else { return self.tell_cancelled(cx, call, *id) };
         let signer = signature.signer(&eip712::cancel_digest(cx.network.name, id));
         if signer.is_some_and(|signer| pending.bundle.signers().contains(&signer)) {
-            let ticket = cx.propose_any(&Command::Cancel(*id));
-            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Cancel(call, *id))));
+            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms;
+            self.cancel_or_wait(cx, (until_ms, call, *id));
         } else {
             cx.answer(call, Response::Cancelled(CancelOutcome::NotSigner));
         }
+    }
+
+    fn cancel_or_wait(&mut self, cx: &mut Context<L>, (until_ms, call, id): (u64, Call, BundleId)) {
+        if cx.core().pending(&id).is_none() || cx.host.uptime_ms() >= until_ms {
+            self.tell_cancelled(cx, call, id);
+        } else if self.role.may_fail(cx, &id) {
+            let ticket = cx.propose_any(&Command::Cancel(id));
+            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Cancel(call, id))));
+        } else {
+            self.cancelling.push((until_ms, call, id));
+        }
+    }
+
+    fn advance_cancellations(&mut self, cx: &mut Context<L>) -> u64 {
+        mem::take(&mut self.cancelling).into_iter().for_each(|waiting| self.cancel_or_wait(cx, waiting));
+        self.cancelling.first().map_or(u64::MAX, |&(until_ms, ..)| until_ms)
     }
 
     pub(crate) fn applied(
@@ -392,7 +422,7 @@ impl<L: Leader> Lead<L> {
 
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
         self.confirm_pulse(cx);
-        let checks_ms = cx.advance_checks();
+        let checks_ms = cx.advance_checks().min(self.advance_cancellations(cx));
         let wakes =
             [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
         wakes.into_iter().min().expect("not empty")
@@ -434,8 +464,8 @@ impl<L: Leader> Lead<L> {
         let time_ms = cx.time_ms();
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
         if mem::replace(&mut self.tidied_second, second) != second {
-            if self.witness.marks != cx.machine().0.marks {
-                cx.propose_any(&Command::Witness(self.witness.marks.clone()));
+            if cx.office.unlogged.take().is_some() || self.witness != cx.machine().0.witness {
+                cx.propose_any(&Command::Witness(self.witness.clone()));
             }
             if !self.to_close.is_empty() {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));

@@ -43,6 +43,12 @@ impl Tail {
         self.ended.push((self.changes, pending, failure));
     }
 
+    /// The bundles that the last link has committed, if it may have changed in entries that were not.
+    pub(super) fn unconfirmed_commits(&self) -> Option<impl Iterator<Item = &Pending>> {
+        let commits = self.ended.iter().filter(|(.., failure)| failure.is_none());
+        self.link.map(|_| commits.map(|(_, pending, _)| pending))
+    }
+
     /// Forgets the first so many `changes`, which a leader has seen committed.
     pub(super) fn confirm(&mut self, changes: u64) {
         self.link.take_if(|at| *at <= changes);
@@ -81,13 +87,10 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// Whether a lost leader may have committed it, and some ledger is still to say. Any one of its ledgers can rule that out.
+    /// Whether a lost leader may have committed it, and one of its ledgers is still to say. The word of the others
+    /// is not enough: they may have lost their parts. A bundle that seems new may be an old one that was sent again.
     pub(super) fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
-        !self.ledgers.is_empty() && {
-            let ledgers = bundle.ledgers();
-            ledgers.iter().all(|it| self.awaits(it, id) || self.may_have_pruned(it, id))
-                && ledgers.iter().any(|it| self.awaits(it, id))
-        }
+        !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
     }
 
     /// The same of a bundle of which only the id is known. It has two ledgers at least.
@@ -106,6 +109,15 @@ impl Queue {
         for (_, pending, failure) in std::mem::take(&mut self.head.tail.ended) {
             self.head.inquiry.failures.extend(failure.map(|failure| (pending.bundle.id, failure)));
             self.push(pending);
+        }
+        let is_under_way = self.in_question().is_some();
+        for (number, commits) in self.head.resumption.leave_to_inquiry(is_under_way) {
+            self.head.inquiry.unconfirmed_links.insert(number);
+            for pending in commits {
+                if self.turn(&pending.bundle.id).is_none() {
+                    self.push(pending);
+                }
+            }
         }
         let (last, head) = (self.head.last.0, &mut self.head);
         let is_last_sure = head.tail.link.take().is_none() && head.open.is_empty();
@@ -164,11 +176,7 @@ impl Queue {
             (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
-        // One ledger's word is not enough for a new failure: it may have lost its part, or not be searched far enough yet.
-        let is_awaited = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
-            !inquiry.failures.contains_key(id) && bundle.ledgers().iter().any(|it| inquiry.awaits(it, id))
-        };
-        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle) && !is_awaited(&it.bundle));
+        let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));
         for (id, status) in cleared.map(ending).collect::<Vec<_>>() {
             self.take(&id);
             self.head.inquiry.failures.remove(&id);

@@ -1,16 +1,22 @@
 //! A builder group's replicated state: the pending bundles in line, and the links.
 
+mod failures;
 mod inquiry;
+mod resumption;
 mod unreleased;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
+pub use failures::Stopped;
 use hashbrown::HashMap;
+use sb_execution::Rulebook;
 use sb_protocol::{
-    Base, BundleId, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto, sabotage::Bug, wire,
+    Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
+    sabotage::Bug, wire,
 };
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
@@ -18,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     inquiry::{Inquiry, Tail},
+    resumption::Resumption,
     unreleased::{Aside, Unreleased},
 };
 use crate::{CheckedVote, Link, link::Fate};
@@ -39,6 +46,8 @@ pub struct QueueSetup {
     pub group: Name,
     /// The group's key.
     pub key: GroupKey,
+    /// The rules of every kind of ledger.
+    pub rulebook: Rulebook,
 }
 
 /// What a builder group's leader writes to the log. One that comes too late changes nothing.
@@ -52,8 +61,8 @@ pub enum QueueCommand {
     Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
     Close { number: u64 },
-    /// Fails these bundles, but for any that is in an open link.
-    Fail(Vec<(BundleId, Failure)>),
+    /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
+    Fail(Vec<Stopped>),
     /// Each of these ledgers lacks no certificate on a link below that number.
     Release(Vec<(Name, u64)>),
     /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
@@ -67,8 +76,16 @@ pub enum QueueCommand {
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
     /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
     Settled(Vec<(Name, u64)>),
-    /// The parts that `ledger` has lost by its overrides up to this `epoch` have been listed.
-    Listed { ledger: Name, epoch: u64 },
+    /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
+    Confirm,
+    /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
+    SentAgain(Vec<BundleId>),
+    /// The group may have come back on old disks, and must ask these ledgers whether it has forgotten anything.
+    Resume(Vec<Name>),
+    /// This ledger has seen nothing that the group has forgotten.
+    Clear(Name),
+    /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
+    Certify { ledger: Name, link: LinkAt },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -80,6 +97,8 @@ pub enum QueueEvent {
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
     /// With `any_missed`, some are void and back in their old turns.
     Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool },
+    /// The command to certify for `ledger` has made this `certificate`, if any.
+    Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
     Other,
 }
@@ -113,10 +132,11 @@ struct Head {
     unsettled_voids: BTreeMap<BundleId, u64>,
     tail: Tail,
     inquiry: Inquiry,
-    /// For each first link after an override, the number of the link before it.
-    jumps: BTreeMap<u64, u64>,
-    /// The epoch up to which each overridden ledger's lost parts have been listed.
-    listed: BTreeMap<Name, u64>,
+    resumption: Resumption,
+    /// The number of each ledger's last link.
+    last_links: BTreeMap<Name, u64>,
+    /// The start and the end of the numbers of the links that each override has left in question.
+    once_in_question: BTreeMap<u64, u64>,
 }
 
 /// A builder group's pending bundles and links.
@@ -161,7 +181,7 @@ impl Core for Queue {
     }
 
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {
-        Some(&self.head.line[self.turns.get(id)?].bundle)
+        self.bundle(id).map(Arc::as_ref)
     }
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
@@ -173,8 +193,10 @@ impl Core for Queue {
         self.take_to_fail(id, Failure::whole(Reason::Cancelled))
     }
 
-    fn doubts(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
-        self.is_in_doubt(epoch, id, is_final)
+    fn doubts(&self, epoch: u64, id: &BundleId, is_final: impl Fn() -> bool) -> bool {
+        epoch > 0 && self.is_in_doubt(epoch, id, is_final())
+            || self.head.resumption.doubts_commit(id)
+            || self.head.resumption.doubts_id(id) && self.turn(id).is_none() && !is_final()
     }
 
     fn changes(&self) -> u64 {
@@ -211,18 +233,31 @@ impl Core for Queue {
                 return QueueEvent::Opened;
             }
             QueueCommand::Vote { number, ledger, vote } => {
-                return self.decide(change, number, |link| link.record(ledger, vote));
+                let network = change.network();
+                return self.decide(change, number, |link| {
+                    link.record(ledger, vote.and_then(|vote| link.check_vote(network, ledger, vote.0)))
+                });
             }
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
-            QueueCommand::Inquire { epoch, ledgers } => self.inquire(change, epoch, ledgers),
+            QueueCommand::Inquire { epoch, ledgers } => {
+                self.inquire(change, epoch, ledgers);
+                self.head.once_in_question.extend(self.in_question().map(|it| (it.start, it.end)));
+            }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
-            QueueCommand::Listed { ledger, epoch } => drop(self.head.listed.insert(ledger, epoch)),
-            QueueCommand::Fail(failures) => {
-                for (id, failure) in failures {
-                    if self.take_to_fail(&id, failure) {
-                        change.finish(id, Status::Failed(failure));
-                    }
+            QueueCommand::Confirm => {}
+            QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
+            QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
+            QueueCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
+            QueueCommand::Certify { ledger, link } => {
+                let certificate = self.certify(change.store, ledger, link).map(Box::new);
+                change.compare(&certificate);
+                return QueueEvent::Certified { ledger, certificate };
+            }
+            QueueCommand::SentAgain(ids) => {
+                let failure = Failure::whole(Reason::Overridden);
+                for id in ids.into_iter().filter(|id| self.take_to_fail(id, failure)) {
+                    change.finish(id, Status::Failed(failure));
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
@@ -250,7 +285,9 @@ impl Queue {
 
     /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
     fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
-        self.head.unsettled_voids.contains_key(&bundle.id) || self.head.inquiry.doubts(bundle)
+        self.head.unsettled_voids.contains_key(&bundle.id)
+            || self.head.inquiry.doubts(bundle)
+            || self.head.resumption.doubts(bundle)
     }
 
     /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
@@ -282,10 +319,10 @@ impl Queue {
         if plain.len() + chained.len() > 0 {
             let number = self.head.last.0.max(epoch << COUNTER_BITS) + 1;
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
-            let link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
+            let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
+            link.follow(&mut self.head.last_links);
             self.keep_for_its_ledgers(&link);
             self.head.open.insert(number, link);
-            self.head.jumps.extend((number > self.head.last.0 + 1).then_some((number, self.head.last.0)));
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
         }
@@ -309,6 +346,9 @@ impl Queue {
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
+        for &ledger in &ledgers {
+            change.compare(&link.certify(self.setup.network, &self.setup.key, ledger));
+        }
         let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
         let slot = link.slot;
         if link.is_decided() {
@@ -318,6 +358,16 @@ impl Queue {
             self.head.open.insert(number, link);
         }
         QueueEvent::Decided { slot, ledgers, any_missed }
+    }
+
+    fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
+        let QueueSetup { network, ref key, .. } = self.setup;
+        if let Some(link) = self.head.open.get(&at.number) {
+            return link.sign(network, key, ledger);
+        }
+        let is_pruned =
+            self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);
+        is_pruned.then(|| Certificate::of_lost_link(network, key, at, ledger))
     }
 
     fn meet_fate(&mut self, change: &mut Change, number: u64, id: BundleId, fate: Fate) {
@@ -383,6 +433,11 @@ impl Queue {
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
+    /// The pending bundle `id`.
+    pub(crate) fn bundle(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
+        Some(&self.head.line[self.turns.get(id)?].bundle)
+    }
+
     /// The place in line of the pending bundle `id`.
     pub fn turn(&self, id: &BundleId) -> Option<u64> {
         self.turns.get(id).copied()
@@ -418,19 +473,19 @@ impl Queue {
         self.head.last.1
     }
 
-    /// The number of the link before the one with this `number`, or 0.
-    pub(crate) fn link_before(&self, number: u64) -> u64 {
-        self.head.jumps.get(&number).copied().unwrap_or(number - 1)
+    /// The number of the last link of `ledger`, or 0.
+    pub(crate) fn last_link_of(&self, ledger: Name) -> u64 {
+        self.head.last_links.get(&ledger).copied().unwrap_or(0)
     }
 
-    /// The same, of the links that are set aside.
+    /// The numbers of the links that overrides may have lost.
+    pub(crate) fn once_in_question(&self) -> impl Iterator<Item = Range<u64>> {
+        self.head.once_in_question.iter().map(|(&start, &end)| start..end)
+    }
+
+    /// The number of the last link before the one with this `number`, of those that are set aside, or 0.
     pub(crate) fn aside_before(&self, number: u64) -> u64 {
         self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
-    }
-
-    /// The epoch up to which the parts that `ledger` has lost have been listed.
-    pub(crate) fn listed(&self, ledger: Name) -> u64 {
-        self.head.listed.get(&ledger).copied().unwrap_or(0)
     }
 
     /// For the links that [`Queue::recent`] does not have.

@@ -1,13 +1,27 @@
 //! The cut: fixes and runs a block's own section.
 
-use std::{cell::OnceCell, collections::BTreeMap, mem};
+use std::{cell::OnceCell, collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use sb_execution::{Effect, Fates, Halt, Key, State, Verdict, run_single, size::Room};
+use sb_execution::{Effect, Effects, Fates, Halt, Key, State, Trial, Verdict, run_single, size::Room};
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 use sb_service::Change;
 
-use super::{Chain, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
+use super::{Chain, IndexMap, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
+
+/// The section that a cut is making.
+pub(super) struct OwnSection {
+    pub(super) height: u64,
+    pub(super) bundles: Vec<Arc<CheckedBundle>>,
+    /// What counts against [`MAX_OWN_WEIGHT`].
+    pub(super) weight: usize,
+    /// Whether a lost part has had its first turn in it, or an owed one depends on an open part.
+    pub(super) is_restoring: bool,
+    room: Room,
+    fates: OnceCell<Fates>,
+    /// The cells of open parts that it has written.
+    overwritten: BTreeMap<Key, Bytes>,
+}
 
 impl Chain {
     /// Returns how many singles failed as `held`.
@@ -27,31 +41,38 @@ impl Chain {
             }
         }
         let start_ms = slot * self.slot_ms;
-        let singles = mem::take(&mut self.head.singles);
-        let (mut own, mut weight_run, mut held) = (Vec::with_capacity(singles.len()), 0, 0);
-        let (mut room, fates) = (Room::for_singles(&self.state), OnceCell::new());
-        let mut overwritten = BTreeMap::new();
+        let mut own = OwnSection {
+            height,
+            bundles: Vec::with_capacity(self.head.singles.len()),
+            weight: 0,
+            is_restoring: false,
+            room: Room::for_singles(&self.state),
+            fates: OnceCell::new(),
+            overwritten: BTreeMap::new(),
+        };
+        let singles = if self.restore(change, &mut own) {
+            mem::take(&mut self.head.singles)
+        } else {
+            IndexMap::default()
+        };
+        let (most, mut held) = (own.bundles.len() + max_singles as usize, 0);
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let has_room = own.len() < max_singles as usize && weight_run < MAX_OWN_WEIGHT;
+            let has_room = own.bundles.len() < most && own.weight < MAX_OWN_WEIGHT;
             let is_expired = change.is_too_late(&id, start_ms);
-            weight_run += if is_expired { 0 } else { single.bundle.bundle.weight() };
+            own.weight += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
-            match is_due.then(|| self.run_single(&single.bundle, is_expired, &mut room, &fates)) {
+            let verdict = is_due.then(|| match is_expired {
+                true => Some(Verdict::No(Failure::whole(Reason::Expired))),
+                false => self.run_single(&single.bundle, &mut own),
+            });
+            match verdict.flatten() {
                 Some(Verdict::Yes(effects)) => {
-                    self.state.values.apply(change.store, &effects);
-                    for (key, effect) in &effects {
-                        if let Effect::Write(value) = effect
-                            && self.state.holds.overwrite(key, value)
-                        {
-                            overwritten.insert(*key, value.clone());
-                        }
-                    }
-                    own.push(&*single.bundle);
+                    self.land(change, &mut own, &single.bundle, &effects);
                     change.finish(id, Status::Applied { at: height });
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
@@ -65,43 +86,75 @@ impl Chain {
             }
         }
 
-        if !overwritten.is_empty() {
-            self.supersede(&overwritten);
+        if !singles.is_empty() {
+            self.retry_owed(change, &mut own);
         }
-        self.recent.note_cut(height, own.len());
-        self.history.put_own(change.store, height, &own);
-        let own = root(own.iter().map(|single| single.id));
+        self.end_recovery_if_done(&own);
+        if !own.overwritten.is_empty() {
+            self.supersede(&own.overwritten);
+        }
+        self.recent.note_cut(height, own.bundles.len());
+        self.history.put_own(change.store, height, &own.bundles);
+        let own = root(own.bundles.iter().map(|bundle| bundle.id));
         let parent = self.tip().map(|tip| tip.hash).unwrap_or_default();
         self.head.unsealed = Some(Unsealed { base: Base::new(height, slot, &parent, &own), own });
         self.spent.push(singles);
         held
     }
 
-    fn run_single(
+    pub(super) fn land(
+        &mut self,
+        change: &mut Change,
+        own: &mut OwnSection,
+        bundle: &Arc<CheckedBundle>,
+        effects: &Effects,
+    ) {
+        self.state.values.apply(change.store, effects);
+        for (key, effect) in effects {
+            if let Effect::Write(value) = effect
+                && self.state.holds.overwrite(key, value)
+            {
+                own.overwritten.insert(*key, value.clone());
+            }
+        }
+        own.bundles.push(bundle.clone());
+    }
+
+    /// `None` if it has not been shown to succeed in every fate of the open parts, nor to depend on them.
+    pub(super) fn run_single(
         &self,
         single: &CheckedBundle,
-        is_expired: bool,
-        room: &mut Room,
-        fates: &OnceCell<Option<Fates>>,
-    ) -> Verdict {
-        if is_expired {
-            return Verdict::No(Failure::whole(Reason::Expired));
-        }
+        OwnSection { room, fates, .. }: &mut OwnSection,
+    ) -> Option<Verdict> {
         let state: &dyn State =
             if Bug::SinglesIgnoreHolds.is_planted() { &self.state.values } else { &self.state };
         let run_on = |state: &dyn State| run_single(&*self.rules, &single.bundle, self.ledger, state);
+        let fates = || fates.get_or_init(|| self.fates());
         let mut verdict = run_on(state);
-        if let Verdict::Depends(_) = verdict
-            && let Some(fates) = fates.get_or_init(|| self.fates())
-        {
-            verdict = run_on(&fates.narrow(&self.state.values, state));
+        if let Verdict::Depends(_) = verdict {
+            verdict = run_on(&fates().narrow(&self.state.values, state));
         }
-        let Verdict::Yes(effects) = &verdict else { return verdict };
-        match room.take(&self.state, effects) {
-            Ok(()) => verdict,
-            Err(Halt::No(reason)) => Verdict::No(Failure::at(1, self.ledger, reason)),
-            Err(Halt::Depends) => Verdict::Depends(1),
+        let effects = match verdict {
+            Verdict::Yes(effects) => effects,
+            Verdict::No(_) => return Some(verdict),
+            Verdict::Depends(_) => {
+                match fates().try_steps(&*self.rules, &single.bundle, self.ledger, &self.state) {
+                    Trial::Succeeds(effects) => effects,
+                    Trial::Depends => return Some(verdict),
+                    Trial::Undecided => return None,
+                }
+            }
+        };
+        match room.take(&self.state, &effects) {
+            Ok(()) => {}
+            Err(Halt::No(reason)) => return Some(Verdict::No(Failure::at(1, self.ledger, reason))),
+            Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
+                Trial::Succeeds(()) => room.take_anyway(&self.state, &effects),
+                Trial::Depends => return Some(Verdict::Depends(1)),
+                Trial::Undecided => return None,
+            },
         }
+        Some(Verdict::Yes(effects))
     }
 
     /// Has the open parts write what singles have `overwritten` their cells with, so that settling undoes none of it.
@@ -114,12 +167,10 @@ impl Chain {
         }
     }
 
-    /// The ways in which the open parts can go, if any of them is chained. Otherwise the holds are exact.
-    fn fates(&self) -> Option<Fates> {
-        let sections = || self.head.unsettled.values().flatten();
-        sections().find_map(|section| section.open_borrowers().next())?;
+    /// The ways in which the open parts can go.
+    fn fates(&self) -> Fates {
         let mut fates = Fates::default();
-        for Section { parts, .. } in sections() {
+        for Section { parts, .. } in self.head.unsettled.values().flatten() {
             // Each part's number among the fates, if it is open and can still land.
             let mut numbers = Vec::<Option<u32>>::with_capacity(parts.len());
             for part in parts {
@@ -130,6 +181,6 @@ impl Chain {
                 numbers.push(lenders.map(|lenders| fates.add(&part.effects, lenders)));
             }
         }
-        Some(fates)
+        fates
     }
 }

@@ -1,6 +1,7 @@
 //! What a ledger's leader does.
 
 mod readers;
+mod restore;
 mod room;
 mod slot;
 mod staging;
@@ -21,11 +22,12 @@ use sb_service::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Troubl
 
 use self::{
     readers::Readers,
+    restore::{Restoring, is_recovering},
     room::Room,
     slot::{Offer, Slot},
     staging::Staging,
 };
-use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy};
+use crate::{BadCertificate, Chain, ChainCommand, ChainEvent, Policy, Retired};
 
 type Context<'a> = sb_service::Context<'a, LedgerLeader>;
 
@@ -44,6 +46,7 @@ pub struct LedgerLeader {
     slot: Slot,
     staging: Staging,
     readers: Readers,
+    restoring: Restoring,
     room: Room,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(Ticket, Hash, Call)>,
@@ -60,12 +63,14 @@ impl Leader for LedgerLeader {
 
     fn new(cx: &mut Context) -> Self {
         if cx.core().epoch() < cx.epoch() {
-            cx.propose(ChainCommand::Overridden { epoch: cx.epoch() });
+            let builders = cx.network.builders.iter().map(|builder| builder.name).collect();
+            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), builders });
         }
         Self {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
+            restoring: Restoring::default(),
             room: Room::new(cx),
             settling: Vec::new(),
             retiring: BTreeMap::new(),
@@ -75,7 +80,7 @@ impl Leader for LedgerLeader {
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        self.room.fits(bundle, cx.settings.policy.block_size().singles)
+        !is_recovering(cx) && self.room.fits(bundle, cx.settings.policy.block_size().singles)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -105,20 +110,35 @@ impl Leader for LedgerLeader {
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
+            _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
+            Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
+                let (group, epoch) = (call.from.group, cx.epoch());
+                let is_awaited = cx.core().epoch() < epoch || cx.core().awaits(group, epoch);
+                self.slot.pass(cx, call.from, slot);
+                cx.answer(call, if is_awaited { Response::Overridden { epoch } } else { Response::Missed });
+            }
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
             Request::Offer { number, base, parts, chained } => {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
             }
-            Request::Pass { slot } => self.slot.pass(cx, call, slot),
-            Request::Settle(_) if self.is_retired(cx, call.from) => {
+            Request::Pass { slot } => {
+                self.slot.pass(cx, call.from, slot);
+                cx.answer(call, Response::Done);
+            }
+            Request::Settle(_) | Request::Restore { .. } | Request::Delivered { .. }
+                if is_retired(cx, call) =>
+            {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
             }
-            Request::Settle(certificate) => self.settle(cx, call, &certificate),
+            Request::Settle(certificate) => self.settle(cx, call, certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
-            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call.from.group, retired) => {
+            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
+            Request::Lacks { epoch, .. } | Request::Restore { epoch, .. } | Request::Delivered { epoch } => {
+                self.restoring.serve(cx, call, epoch, request);
             }
             request => self.readers.serve(cx, call, request),
         }
@@ -143,11 +163,14 @@ impl Leader for LedgerLeader {
             ChainEvent::Released => return self.releasing.retain(|_, releasing| *releasing != ticket),
             ChainEvent::Retired => return self.retiring.retain(|_, retiring| *retiring != ticket),
             ChainEvent::Overridden => return,
+            ChainEvent::Restored { is_taken } => self.restoring.applied(cx, ticket, is_taken),
             ChainEvent::Sealed => self.slot.was_sealed(cx),
+            // What was logged may not be what was sent, so this is no verdict on the caller.
+            ChainEvent::Refused => {
+                return self.answer_settling(cx, ticket, Response::Trouble(Trouble::Unavailable));
+            }
             ChainEvent::Settled { link, void, open } => {
-                for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
-                    cx.answer(call, Response::Done);
-                }
+                self.answer_settling(cx, ticket, Response::Done);
                 let settled_ms = cx.since_ms(link.slot);
                 cx.host.observe("settled_ms", settled_ms);
                 let points =
@@ -195,6 +218,19 @@ impl Leader for LedgerLeader {
     }
 
     fn trouble(&self, chain: &Chain) -> Option<String> {
+        let awaited: Vec<_> = chain.awaited_groups().map(|group| group.to_string()).collect();
+        if !awaited.is_empty() {
+            return Some(format!(
+                "it was overridden, and takes nothing new until it has its lost parts from {}",
+                awaited.join(", ")
+            ));
+        }
+        if let Some(first) = chain.owed().next() {
+            let count = chain.owed().len();
+            return Some(format!(
+                "{count} of the parts that an override lost cannot land yet, and the first is of {first}"
+            ));
+        }
         let (bytes, cap_bytes) = (chain.state_bytes(), chain.state_cap_bytes());
         let percent = bytes * 100 / cap_bytes.max(1);
         (percent >= STATE_ALARM_PERCENT).then(|| {
@@ -203,25 +239,35 @@ impl Leader for LedgerLeader {
     }
 }
 
-impl LedgerLeader {
-    /// Once the network has been revised, only that says who is shut out. So a thief's word ends with its revocation.
-    fn is_retired(&self, cx: &Context, id: NodeId) -> bool {
-        let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(id);
-        cx.core()
-            .retired(id.group)
-            .is_some_and(|(revision, retired)| retired.contains(&id.number) && !is_stale(*revision))
-    }
+/// Whether an override has given up the maker of `call`. Once the network has been revised, that says which replicas are
+/// shut out. So a thief's word ends with its revocation.
+fn is_retired(cx: &Context, call: Call) -> bool {
+    let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(call.from);
+    let is_named = |it: &Retired| it.replicas.contains(&call.from.number) && !is_stale(it.revision);
+    cx.core().retired(call.from.group).is_some_and(is_named) || is_outdated(cx, call)
+}
 
-    /// Takes no more certificates from the `retired` replicas of `group`. Says whether that is in the log, for the next
-    /// leader, and the last of theirs has been applied: one that came after an answer could contradict the group's next.
-    fn shut_out(&mut self, cx: &mut Context, group: Name, retired: &[u16]) -> bool {
-        let (revision, replicas) = (cx.network.revision, BTreeSet::from_iter(retired.iter().copied()));
-        if cx.core().retired(group).map_or(!replicas.is_empty(), |it| it.0 != revision || it.1 != replicas) {
-            let retire = ChainCommand::Retire { group, revision, replicas };
-            self.retiring.entry(group).or_insert_with(|| cx.propose(retire));
+/// Whether `call` was made before its group's last override, by the word of a replica that has not been revoked since.
+fn is_outdated(cx: &Context, call: Call) -> bool {
+    cx.core().retired(call.from.group).is_some_and(|it| {
+        let teller = NodeId { number: it.teller, ..call.from };
+        cx.caller_epoch(call) < it.epoch
+            && (it.revision == cx.network.revision || cx.network.has_node(teller))
+    })
+}
+
+impl LedgerLeader {
+    /// Takes no more certificates from these `replicas` of the caller's group, and no calls of its earlier epochs. Says whether that is in the
+    /// log, for the next leader, and their last certificate has been applied: one that came after an answer could contradict the group's next.
+    fn shut_out(&mut self, cx: &mut Context, call: Call, replicas: &[u16]) -> bool {
+        let (NodeId { group, number: teller }, revision) = (call.from, cx.network.revision);
+        let replicas = BTreeSet::from_iter(replicas.iter().copied());
+        let retired = Retired { replicas, epoch: cx.caller_epoch(call), teller, revision };
+        if cx.core().retired(group) != Some(&retired) {
+            self.retiring.entry(group).or_insert_with(|| cx.propose(ChainCommand::Retire { group, retired }));
             return false;
         }
-        !self.settling.iter().any(|(.., call)| self.is_retired(cx, call.from))
+        !self.settling.iter().any(|&(.., call)| is_retired(cx, call))
     }
 
     fn release(&mut self, cx: &mut Context, call: Call, needed: &[Range<u64>]) {
@@ -237,13 +283,19 @@ impl LedgerLeader {
         cx.answer(call, Response::Done);
     }
 
-    fn settle(&mut self, cx: &mut Context, call: Call, certificate: &Certificate) {
-        match cx.core().check_certificate(certificate, cx.network) {
+    fn answer_settling(&mut self, cx: &mut Context, ticket: Option<Ticket>, response: Response) {
+        for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == ticket) {
+            cx.answer(call, response.clone());
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context, call: Call, certificate: Certificate) {
+        match cx.core().check_certificate(&certificate, cx.network) {
             Ok(None) => cx.answer(call, Response::Done),
-            Ok(Some((digest, evidence))) => {
+            Ok(Some(digest)) => {
                 // A copy waits for the first, so that a small message cannot be used to fill the log.
                 let first = self.settling.iter().find(|it| it.1 == digest).map(|it| it.0);
-                let command = ChainCommand::Settle { link: certificate.link, digest, evidence };
+                let command = ChainCommand::Settle(certificate);
                 self.settling
                     .extend(first.or_else(|| cx.propose(command)).map(|ticket| (ticket, digest, call)));
             }

@@ -22,7 +22,7 @@ pub(crate) enum Role {
 pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
     let members = network.members(id.group).expect("a group of the network").to_vec();
     let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
-    sizes(id, members, network.name)
+    ReplicaConfig { is_added: plan.network.members(id.group).is_none(), ..sizes(id, members, network.name) }
 }
 
 impl Role {
@@ -111,6 +111,11 @@ impl Role {
             Self::Gateway(_) => return None,
         };
         Some(crc32fast::hash(&head))
+    }
+
+    /// Whether it is a ledger that takes no new work yet, since an override.
+    pub(crate) fn is_recovering(&self) -> bool {
+        matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::Chain::is_recovering))
     }
 
     pub(crate) fn keys_held(&self) -> usize {
