@@ -31,7 +31,8 @@ A random story overrides a ledger under load, half of the time with a builder gr
 
 It passed 202 seeds (`LOST_PARTS_SEEDS=8..210`).
 
-On real processes, under the independent check's mixed load, four overrides restored 710 parts. Another 14 stayed owed to the end, for lack of funds or of an event: that load has singles, which were lost. The `overrides` trial still passes.
+On real processes, under the independent check's mixed load, four overrides restored 710 parts. Another 14 stayed owed to the end, for lack of funds or of an event: that load has singles, which were lost. A second run restored 471, and 8 stayed owed. The `overrides` trial still passes.
+In the simulator, seed 507049 of `--changes override,override,add-builder,override --liar nobody` at first missed the 2 s, since a builder group was down while the ledger waited. That is the cost below.
 
 ## The cost
 
