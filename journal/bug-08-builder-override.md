@@ -214,6 +214,27 @@ With neither excuse it passed `OVERRIDE_SEEDS=0..100`, and so did 60 seeds of `s
 A bundle that was only pending at the lost replicas now fails too when it is sent again. None can be cancelled before one of its ledgers has staged it, so not while they are all down.
 One that would surely fail waits a slot if no ledger has staged it yet, as a good one does.
 
+## An independent attempt to break the last three fixes
+
+    cargo test -p sb-sim --test stories -- after_overrides
+
+Three stories failed, and pass now.
+
+| What went wrong | Fix | Cost |
+| --- | --- | --- |
+| Bundles in doubt counted as in line for the next slot, and never expired. With two ledgers down at an override, 7,952 of 10,000 bundles between healthy ledgers were refused. `the_backlogs_of_ledgers_...` | The draft passes over them, as it does for any ledger that is down. | They are sent to their ledgers that are up, even those that can only fail. |
+| A ledger that answered all but the inquiry had no bound on its backlog. `a_ledger_that_answers_all_but_...` | It counts as down until it has answered. A new leader counts what it finds. | None is known. |
+| A bundle that one ledger had applied read as *unknown*. The other had lost its part by an override of its own, and was heard first. `..._is_not_called_unknown_...` | The group logs a ledger's mark with what it shows. One that has ever been overridden rules out no unknown id. | In such a network one silent ledger, and not two, leaves unknown ids and those that have left memory `in_doubt`. |
+
+These held, each in a story. An epoch that the group has not signed shuts nobody out. One that a thief has signed stops the group, as any false mark does, and an override then ends the holds.
+A cancelled bundle does not land after a second override on a replica that the first had retired, or after overrides of its ledgers that lose nothing. A bundle that no ledger has staged expires while they are all down.
+A part that lands after its id was recorded as dropped reads as included. A part whose void was overturned comes back when its ledger loses it.
+By reading, a stranger can make a ledger keep 40 bytes for each bundle that the builder group admits, as a failed single always could. They leave memory after the expiry.
+
+One more cost was seen. After all clocks are set back by an hour, no ledger stages a bundle from before, so a new leader cannot cancel it. It ends when the life that it had left is over.
+
+The changed tests were read a second time, and are as strict as they were. `a_bundle_that_has_failed_since_the_override_...` still fails without its guard. `random_overrides` keeps its draws.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -226,6 +247,10 @@ One that would surely fail waits a slot if no ledger has staged it yet, as a goo
 - **A bundle that the survivor never had, and that did not land, reads as *unknown*** until it is sent again, even if it was acknowledged or told as failed. Its reason for failing is lost.
   To keep it, each bundle and each failure would have to be saved outside the group before it is told. No bundle could then be acknowledged while its ledgers are down.
   To answer *failed* without a resend, the group would have to ask all ledgers about each unknown id, since an id does not name them. That was not built.
+- **A failed bundle can land if the ledgers that had staged it lose that too.** One ledger is enough for a failure, and after both losses no disk that is left has a trace of it.
+  To wait for all its ledgers would only make that rarer, and nothing could be cancelled while one is down.
+- **A bundle that was told as applied is void if no ledger had settled it, and one has lost its part too.** What is left is the same as if that ledger had vetoed it, and then it was told as failed. It is not split.
+- **The bundles of a ledger that has not answered do not expire.** Those that expire over ten minutes after the override cannot be old, and could. That was not built:
+  it trusts the survivor's clock, and a wrong one would bring back *expired* for a bundle that has landed.
 
-That has an expected failure in `lost_links`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md). By reading, the fixes above can fail if a ledger loses data too: a failed bundle can land if the only ledger that had staged it forgets that.
-And an applied bundle that the survivor never had reads as *unknown* while one of its two ledgers has lost its part and the other has not been heard.
+Each has an expected failure, the first in `lost_links` and the others in `after_overrides`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md).

@@ -66,7 +66,7 @@ pub(super) struct Inquiry {
     /// The latest expiry that a bundle which a lost leader saved can have.
     last_lost_expiry_s: u64,
     /// The bundles with earlier turns were saved before the override, and are never linked again.
-    pub(super) first_new_turn: u64,
+    first_new_turn: u64,
     /// The ledgers that have not been heard, and those that have parts of such links open, with their ids.
     ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
     /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
@@ -93,10 +93,17 @@ impl Inquiry {
         !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
     }
 
-    /// The same of a bundle of which only the id is known. It has two ledgers at least.
-    fn doubts_id(&self, id: &BundleId) -> bool {
+    /// Whether the `bundle` with this `turn` may not be linked.
+    pub(super) fn bars(&self, turn: u64, bundle: &CheckedBundle) -> bool {
+        turn < self.first_new_turn || self.doubts(bundle)
+    }
+
+    /// [`Inquiry::doubts`] for a bundle of which only the id is known. It has two ledgers at least, and one can
+    /// rule it out, unless that one has pruned it or has been `overridden` itself.
+    fn doubts_id(&self, id: &BundleId, mut overridden: impl Iterator<Item = Name>) -> bool {
         let awaited = self.ledgers.keys().filter(|it| self.awaits(it, id)).count();
-        awaited > 1 || awaited == 1 && self.pruned.keys().any(|it| self.may_have_pruned(it, id))
+        let is_pruned = || self.pruned.keys().any(|it| self.may_have_pruned(it, id));
+        awaited > 1 || awaited == 1 && (is_pruned() || overridden.any(|it| !self.awaits(&it, id)))
     }
 }
 
@@ -185,14 +192,30 @@ impl Queue {
     }
 
     /// Whether the status of `id`, which `is_final` here or not, may be other than a lost leader has told.
-    pub(super) fn is_in_doubt(&self, epoch: u64, id: &BundleId, is_final: bool) -> bool {
+    pub(super) fn is_in_doubt(
+        &self,
+        epoch: u64,
+        id: &BundleId,
+        is_final: bool,
+        overridden: impl Iterator<Item = Name>,
+    ) -> bool {
         let inquiry = &self.head.inquiry;
         inquiry.epoch < epoch
             || !inquiry.ledgers.is_empty()
                 && match self.turns.get(id) {
                     Some(turn) => inquiry.doubts(&self.head.line[turn].bundle),
-                    None => !is_final && inquiry.doubts_id(id),
+                    None => !is_final && inquiry.doubts_id(id, overridden),
                 }
+    }
+
+    /// Whether an override keeps the `bundle` with this `turn` from being linked.
+    pub(crate) fn is_barred(&self, turn: u64, bundle: &CheckedBundle) -> bool {
+        self.head.inquiry.bars(turn, bundle)
+    }
+
+    /// Whether `ledger` has said nothing since the override, so that none of its bundles can be linked or end.
+    pub(crate) fn is_unheard(&self, ledger: Name) -> bool {
+        self.head.inquiry.ledgers.get(&ledger).is_some_and(Option::is_none)
     }
 
     /// Its [head](sb_service::Core::head), without what only an override needs.

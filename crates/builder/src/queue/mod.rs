@@ -193,8 +193,14 @@ impl Core for Queue {
         self.take_to_fail(id, Failure::whole(Reason::Cancelled))
     }
 
-    fn doubts(&self, epoch: u64, id: &BundleId, is_final: impl Fn() -> bool) -> bool {
-        epoch > 0 && self.is_in_doubt(epoch, id, is_final())
+    fn doubts(
+        &self,
+        epoch: u64,
+        id: &BundleId,
+        is_final: impl Fn() -> bool,
+        overridden: impl Iterator<Item = Name>,
+    ) -> bool {
+        epoch > 0 && self.is_in_doubt(epoch, id, is_final(), overridden)
             || self.head.resumption.doubts_commit(id)
             || self.head.resumption.doubts_id(id) && self.turn(id).is_none() && !is_final()
     }
@@ -301,8 +307,9 @@ impl Queue {
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
     fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
-        for turn in turns.iter().filter(|&&turn| turn >= self.head.inquiry.first_new_turn) {
-            if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free(&self.head.inquiry)) {
+        for turn in turns {
+            let may_link = |it: &&mut Pending| it.is_free() && !self.head.inquiry.bars(*turn, &it.bundle);
+            if let Some(pending) = self.head.line.get_mut(turn).filter(may_link) {
                 self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
                 bundles.push(pending.bundle.clone());
@@ -426,10 +433,9 @@ impl Queue {
         self.linked_weight
     }
 
-    /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
+    /// The pending bundles that are in no link, in line from `turn` on, each with its turn.
     pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
-        let turn = turn.max(self.head.inquiry.first_new_turn);
-        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
+        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free());
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
@@ -509,8 +515,8 @@ impl Pending {
         steps.all(|step| unreleased.get(&step.ledger).is_some_and(|it| it.may_lack(number)))
     }
 
-    fn is_free(&self, inquiry: &Inquiry) -> bool {
-        (!self.linked || Bug::LinkOpenBundle.is_planted()) && !inquiry.doubts(&self.bundle)
+    fn is_free(&self) -> bool {
+        !self.linked || Bug::LinkOpenBundle.is_planted()
     }
 }
 
