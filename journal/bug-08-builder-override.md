@@ -235,6 +235,9 @@ One more cost was seen. After all clocks are set back by an hour, no ledger stag
 
 The changed tests were read a second time, and are as strict as they were. `a_bundle_that_has_failed_since_the_override_...` still fails without its guard. `random_overrides` keeps its draws.
 
+With these fixes `OVERRIDE_SEEDS=0..60` passed, and so did 80 fresh seeds with overrides. Of 20 with `--liar builder --changes override,add-ledger`, seed 772800007 failed: the added ledger never began.
+By its log and by reading, the liar had altered its oath, which sent the founders to their second round, where an overridden builder group never swears. That is a matter of founding, and was not fixed here.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
