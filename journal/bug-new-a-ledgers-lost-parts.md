@@ -37,26 +37,55 @@ In the simulator, seed 507049 of `--changes override,override,add-builder,overri
 ## The cost
 
 - **An overridden ledger serves only once every builder group has answered**, even if it has lost nothing. That takes about a slot when all are up. A builder group that is down or lies keeps it waiting, with no way past.
-  So does another ledger that has a lost bundle, and any ledger if a builder group was overridden too. The simulator's check of promise 5 excuses that wait only while such a group is not healthy.
+  So does another ledger that has a lost bundle, and any ledger if a builder group was overridden too, or has restarted and not heard from it since. The simulator's check of promise 5 excuses that wait only while such a group is not healthy.
+- A block restores no more parts than it may have singles, so a ledger with small blocks waits longer.
 - A restored part lands after its expiry, and without the policy. [A lying builder group can misuse that](../docs/security.md) while the ledger waits.
 - A checker of receipts from before this refuses those with a restored part. The audit takes such a part only from a ledger that its setting says was overridden.
 - Three requests, three log commands, and a number for each ledger in a link: both formats are at version 6. A builder group delivers at most 256 units of weight in each call. Large losses were not timed.
 
 ## What is left
 
-Each has an expected failure. In each, the bundle still reads as applied.
+Each has an expected failure. In the first three, the bundle still reads as applied.
 
 - **A part that needs a lost single.** Nothing but the ledger ever holds a single. Its part could land only by making money or a seat up, which promise 3 forbids.
   To prevent it, each single would have to be saved outside its ledger before it is final, and promise 5 forbids that wait. A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
 - **A bundle that all its ledgers have lost.** It is on none, so it is not half applied. A link keeps only ids, so no body is left. Builder groups could keep every body for the retention; that was not tried.
 - **What the other groups have pruned.** They cannot know how far behind a replica is that may one day be chosen, so only keeping everything would cover it. That is the default.
+- **A part whose link is lost, and whose other ledgers have had theirs restored.** That takes three overrides. A ledger keeps no certificate for what it restores, and without one its word would let a lying ledger land any signed bundle on another.
+  Keeping those would change the disk's format, and was not tried. The group says that there may be more.
+- **An owed part lands even in a full block.** If it waited for the next, a bundle in this one could take its seat for good.
 
 By reading, with no test:
 
 - If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
-- A builder group that has come back on old disks, and has yet to hear the ledger that would show that, ends its search without the links that it has forgotten.
+- In a lost link, parts with different other ledgers have lost their order. One may take what a chain needs, if that chain would have given it back.
+- The singles that the survivor had saved run after the lost parts, and not before them as they once did. So one that was told as failed may succeed. Most have expired by then, and are lost.
 - If the survivor is a deposed leader, the singles that it ran last come before the lost parts.
-- A part is not found if its link is lost, and the only ledger that has it has had it restored. The group then says that there may be more.
+
+## An attempt to break it
+
+An independent check wrote stories against the fix. Each of these failed first, and is now in `lost_parts.rs`.
+
+| story | what went wrong | the fix |
+| --- | --- | --- |
+| The builder group is on old disks, and the ledger that knows that is down. | The search ended without the forgotten links. Two buyers **paid and had no ticket**, for good. | No search begins until every ledger is cleared. |
+| The same, and the group has since used those links' numbers again. | The same, even with that wait. | The search goes as far back as the inquiry does. |
+| A lost link has a chain whose bundles have different other ledgers. | The chained part ran before its lender, and was owed. A later part spent its credit. Two bundles were **half applied**, though no single was lost. | A link's failed parts run again while others of it land. |
+| A lying builder group delivers a purchase of 65 seats, where the rules allow 64. | The ledger took it. The other ledger's vote covers only its own steps. | The ledger checks its steps, as it does when it stages. |
+| The ledger's blocks hold 4 singles and 4 parts. | One block had 16 restored parts. | They count against the size for singles. |
+| A part is owed, and its link is lost. | `sb_getReceipt` said *unavailable* for ever. | It says *not found*, as it does if the link is kept. |
+
+The last showed on real processes, in `checks/independent/run BINARY --only losses --seed 844`. There 47 buyers had paid and had no ticket. All were for four events, whose singles had been told as applied and were then lost.
+That trial allows any part to be missing that a node has named and that fails at the end, so it would not have shown the third story. It now also checks that receipts are answered, and each of its own checks has a planted lie.
+
+**What held.** No part landed twice: not one that the survivor had staged and dropped, nor an owed one whose id was pruned, through another override. A ledger that does not wait takes no forged call, of any epoch.
+Parts came back from a builder group that was added while the survivor was cut off, that was overridden in the middle of a delivery, or that had lost every disk and was overridden on a backup or founded again.
+They came back while their other ledger was slow to settle. Their receipts check offline. The TypeScript SDK has no checker of receipts.
+
+With the fixes, the trial passes with that seed: 401 parts were restored, and 74 stayed owed. The random story passed seeds 8 to 59.
+
+**A second reading** of the tests and checks that the fix had changed found none weakened without need. Two allow more than they must. The audit takes any part in an own section once its ledger has been
+overridden, whether or not it was lost. And `losses` does not ask that a missing part needs a lost single.
 
 ## Earlier attempts
 

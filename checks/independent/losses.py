@@ -91,6 +91,13 @@ def restored_parts_have_receipts(history):
     yield from (f"{id} has no receipt" for id in set(history.asked) - served - half)
 
 
+def receipts_are_answered(history):
+    """On the healed network, the last answer about a receipt is no call to ask again, even if a part is missing."""
+    last = {call["params"]["id"]: call for call in history.calls if call["method"] == "sb_getReceipt" and call["start"] > history.closed}
+    yield from (f"{id} still gets {call['error']}" for id, call in last.items()
+                if isinstance(call.get("error"), dict) and call["error"].get("code") in (2002, 2003))
+
+
 def parts_were_restored(history):
     restoring = {ledger for _, ledger in restored_parts(history)}
     yield from (f"{fault['group']} restored nothing" for fault in history.faults if fault["group"] not in restoring)
@@ -106,6 +113,28 @@ def a_restored_part_is_dropped(history):
         block["own"] = [part for part in block["own"] if part["id"] != id]
 
 
+def a_part_is_restored_with_no_override(history):
+    _, ledger = restored_parts(history)[0]
+    history.faults[:] = [fault for fault in history.faults if fault["group"] != ledger]
+
+
+def a_receipt_is_denied(history):
+    id = next(call["params"]["id"] for call in history.answered["sb_getReceipt"] if call["params"]["id"] in history.asked)
+    history.calls[:] = [call for call in history.calls if call["method"] != "sb_getReceipt" or call["params"]["id"] != id]
+
+
+def a_receipt_stays_unavailable(history):
+    call = history.answered["sb_getReceipt"][-1]
+    history.calls.append({"method": "sb_getReceipt", "params": call["params"], "start": history.closed + 1, "end": history.closed + 1, "error": {"code": 2002}})
+
+
+def a_ledger_restores_nothing(history):
+    for block in history.chains[history.faults[0]["group"]]:
+        block["own"] = [part for part in block["own"] if len(ledgers_of(part["bundle"])) == 1]
+
+
 PROMISES, TIMES = [promises.no_reverts, promises.once, promises.receipts, promises.recovers], []
-SAFETY, TIMING = [whole_if_it_can_be, only_what_was_lost_is_restored, restored_parts_have_receipts, parts_were_restored], []
-LIES = [(whole_if_it_can_be, a_restored_part_is_dropped)]
+SAFETY, TIMING = [whole_if_it_can_be, only_what_was_lost_is_restored, restored_parts_have_receipts, receipts_are_answered, parts_were_restored], []
+LIES = [(whole_if_it_can_be, a_restored_part_is_dropped), (only_what_was_lost_is_restored, a_part_is_restored_with_no_override),
+        (restored_parts_have_receipts, a_receipt_is_denied), (receipts_are_answered, a_receipt_stays_unavailable),
+        (parts_were_restored, a_ledger_restores_nothing)]

@@ -114,12 +114,14 @@ impl Monitor {
         }
     }
 
-    /// It needs every builder group. One that was overridden too needs every ledger. Once those are healthy, its wait
-    /// excuses nothing.
+    /// It needs every builder group. One that was overridden too needs every ledger, and so does one that has restarted.
+    /// Once those are healthy, its wait excuses nothing.
     fn note_recovery(&mut self, world: &World, ledger: Name) {
         let is_recovering = |id| world.node(id).role().is_some_and(|role| role.is_recovering());
         let is_builder = |group| world.network.builder(group).is_some();
-        let needs_all = world.overrides.iter().any(|&(group, _)| is_builder(group));
+        let has_uncleared = |id| world.node(id).role().is_some_and(|role| role.has_uncleared());
+        let needs_all = world.overrides.iter().any(|&(group, _)| is_builder(group))
+            || world.network.builders.iter().any(|it| world.leader(it.name).is_some_and(has_uncleared));
         let mut needed = world.network.groups().filter(|&it| it != ledger && (needs_all || is_builder(it)));
         if world.leader(ledger).is_some_and(is_recovering)
             && needed.any(|it| {

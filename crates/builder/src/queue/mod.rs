@@ -247,7 +247,9 @@ impl Core for Queue {
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
             QueueCommand::Inquire { epoch, ledgers } => {
                 self.inquire(change, epoch, ledgers);
-                self.head.once_in_question.extend(self.in_question().map(|it| (it.start, it.end)));
+                // A group that has gone on from old disks has used the numbers of its forgotten links again.
+                let first = self.inquired().filter_map(|it| self.first_inquired(it)).fold(u64::MAX, u64::min);
+                self.head.once_in_question.extend(self.in_question().map(|it| (it.start.min(first), it.end)));
             }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),

@@ -100,6 +100,11 @@ impl Queue {
         self.head.resumption.uncleared.keys().copied()
     }
 
+    /// Whether some ledger has yet to show that a restart has made the group forget nothing.
+    pub fn has_uncleared(&self) -> bool {
+        !self.head.resumption.uncleared.is_empty()
+    }
+
     /// The number of the first link that `ledger` may know better than this log does, unless it is cleared.
     pub(crate) fn first_uncleared(&self, ledger: Name) -> Option<u64> {
         self.head.resumption.uncleared.get(&ledger).copied()

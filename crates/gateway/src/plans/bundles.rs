@@ -96,7 +96,8 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
         let is_its_body = |body: &Bundle| !body.steps.is_empty() && body.id(&network) == Some(id);
         let proof_of = |ledger: &Name| match heard.get(ledger) {
             Some(Ok(Response::PartProof(proof))) if is_its_body(&proof.0) => Ok(&**proof),
-            Some(Err(ApiError::Pruned)) => Err(ApiError::Pruned),
+            // An overridden ledger may lack its part for good, so asking again is no use.
+            Some(Err(error @ (ApiError::Pruned | ApiError::NotFound))) => Err(error.clone()),
             _ => Err(MISFIT),
         };
         let is_pruned = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));

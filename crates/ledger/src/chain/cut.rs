@@ -50,7 +50,7 @@ impl Chain {
             fates: OnceCell::new(),
             overwritten: BTreeMap::new(),
         };
-        let singles = if self.restore(change, &mut own) {
+        let singles = if self.restore(change, &mut own, max_singles as usize) {
             mem::take(&mut self.head.singles)
         } else {
             IndexMap::default()

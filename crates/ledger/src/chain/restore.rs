@@ -4,10 +4,14 @@
 //! passed, so they come in their old order, and puts them in its own section. One that fails needed something else that
 //! was lost. It stays *owed*, and every later cut tries it again, before its singles and after them.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use sb_execution::Verdict;
-use sb_protocol::{BundleId, CheckedBundle, LinkAt, Name};
+use sb_protocol::{BundleId, CheckedBundle, Failure, LinkAt, Name};
 use sb_service::{Change, Core};
 use serde::{Deserialize, Serialize};
 
@@ -87,38 +91,67 @@ impl Chain {
         }
     }
 
-    /// Runs the lost parts that are due. Says whether singles may follow them in this cut.
-    pub(super) fn restore(&mut self, change: &mut Change, own: &mut OwnSection) -> bool {
+    /// Runs the lost parts that are due, up to a block's `size`. Says whether singles may follow them in this cut.
+    pub(super) fn restore(&mut self, change: &mut Change, own: &mut OwnSection, size: usize) -> bool {
         let is_undecided = self.retry_owed(change, own);
         let Some(mut recovery) = self.head.recovery.take() else { return true };
-        let (reached_slot, mut done) = (recovery.reached_slot(), 0);
+        let (reached_slot, mut done) = (recovery.reached_slot(), BTreeSet::new());
         let mut owed_weight: usize = self.head.owed.values().map(|part| part.bundle.weight()).sum();
         recovery.waiting.sort_by(|_, (one, _), _, (other, _)| one.cmp(other));
-        for (turn, part) in recovery.waiting.values() {
-            if turn.0 >= reached_slot || own.weight >= MAX_OWN_WEIGHT {
-                break;
-            }
-            match self.run_lost_part(change, own, part) {
-                Verdict::Yes(_) => {}
-                Verdict::Depends(_) => break,
-                Verdict::No(failure) => {
-                    let (id, ledger, reason) = (part.id, self.ledger, failure.reason.name());
-                    owed_weight += part.bundle.weight();
-                    if owed_weight <= MAX_OWED_WEIGHT {
-                        self.head.owed.insert(id, part.clone());
-                        tracing::error!(%id, %ledger, reason, "its lost part fails, so it is half applied until that can land");
-                    } else {
-                        tracing::error!(%id, %ledger, reason, "its lost part fails and is given up, so it is half applied");
-                    }
+        let due: Vec<_> = recovery.waiting.values().take_while(|(turn, _)| turn.0 < reached_slot).collect();
+        for link in due.chunk_by(|(one, _), (next, _)| (one.1, one.2) == (next.1, next.2)) {
+            let parts = link.iter().map(|(_, part)| part).collect();
+            let Some(failed) = self.run_link(change, (own, size), parts, &mut done) else { break };
+            for (part, failure) in failed {
+                let (id, ledger, reason) = (part.id, self.ledger, failure.reason.name());
+                owed_weight += part.bundle.weight();
+                if owed_weight <= MAX_OWED_WEIGHT {
+                    self.head.owed.insert(id, part.clone());
+                    tracing::error!(%id, %ledger, reason, "its lost part fails, so it is half applied until that can land");
+                } else {
+                    tracing::error!(%id, %ledger, reason, "its lost part fails and is given up, so it is half applied");
                 }
+                done.insert(id);
             }
-            done += 1;
         }
-        recovery.waiting.drain(..done);
-        own.is_restoring = is_undecided || done > 0;
+        recovery.waiting.retain(|id, _| !done.contains(id));
+        own.is_restoring = is_undecided || !done.is_empty();
         let is_drained = recovery.is_drained();
         self.head.recovery = Some(recovery);
-        is_drained && !is_undecided
+        let is_crowded = !own.bundles.is_empty() && own.bundles.len() + self.head.singles.len() > size;
+        is_drained && !is_undecided && !is_crowded
+    }
+
+    /// Lands what it can of one link's `parts`, and returns the rest, unless some must wait for the next cut.
+    ///
+    /// If the link is lost, its places come from several ledgers' candidates, and a chained part may be ahead of its
+    /// lender. So those that fail are run again, for as long as others land.
+    fn run_link<'a>(
+        &mut self,
+        change: &mut Change,
+        (own, size): (&mut OwnSection, usize),
+        mut parts: Vec<&'a Arc<CheckedBundle>>,
+        landed: &mut BTreeSet<BundleId>,
+    ) -> Option<Vec<(&'a Arc<CheckedBundle>, Failure)>> {
+        loop {
+            let mut failed = Vec::new();
+            for &part in &parts {
+                // Even a ledger that takes no singles must get on.
+                if own.weight >= MAX_OWN_WEIGHT || own.bundles.len() >= size.max(1) {
+                    return None;
+                }
+                match self.run_lost_part(change, own, part) {
+                    Verdict::Yes(_) => _ = landed.insert(part.id),
+                    Verdict::Depends(_) => return None,
+                    Verdict::No(failure) => failed.push((part, failure)),
+                }
+            }
+            if failed.len() == parts.len() {
+                return Some(failed);
+            }
+            parts = failed.into_iter().map(|(part, _)| part).collect();
+            own.weight += parts.iter().map(|part| part.bundle.weight()).sum::<usize>();
+        }
     }
 
     /// Says whether one of them depends on an open part.

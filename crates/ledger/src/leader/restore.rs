@@ -67,8 +67,9 @@ impl Restoring {
     }
 }
 
-/// Each of `bundles` with its place in the candidate, if it is that of its id, its signers have signed it, its home has
-/// committed it, and all its other ledgers have voted for it. This ledger's own vote may be lost everywhere.
+/// Each of `bundles` with its place in the candidate, if it is that of its id, its signers have signed it, its steps here
+/// are valid, its home has committed it, and all its other ledgers have voted for it. This ledger's own vote may be
+/// lost everywhere.
 fn check(
     cx: &Context,
     certificate: &Certificate,
@@ -87,6 +88,7 @@ fn check(
             && checked.id == *id
             && cx.network.home(id) == Some(certificate.link.group)
             && ledgers.contains(&cx.group)
+            && cx.settings.rulebook.check_part(cx.network, &checked.bundle, cx.group).is_ok()
             && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place));
         is_sound.then(|| (place, Arc::new(checked)))
     };

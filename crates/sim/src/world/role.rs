@@ -118,6 +118,11 @@ impl Role {
         matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::Chain::is_recovering))
     }
 
+    /// Whether it is a builder group that has restarted, and has yet to hear from some ledger.
+    pub(crate) fn has_uncleared(&self) -> bool {
+        matches!(self, Self::Builder(builder) if builder.core().is_some_and(sb_builder::Queue::has_uncleared))
+    }
+
     pub(crate) fn keys_held(&self) -> usize {
         match self {
             Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::Chain::keys_held),

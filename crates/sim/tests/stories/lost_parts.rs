@@ -12,8 +12,12 @@ use sb_client::{
     ApiError,
     api::{GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
+use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
-    BundleId, Decision, Name, Network, NodeId, PartStatus, Refusal, SignedBundle, Status, Step,
+    BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, PartStatus, Refusal, Share, SignedBundle,
+    Status, Step, Vote,
+    action::{CREATE_NUMBERED_EVENT, MAX_ADJACENT_SEATS, kind::PAYMENTS},
+    root,
 };
 use sb_replica::Operation;
 use sb_service::{Message, Request, Response};
@@ -25,6 +29,7 @@ use crate::{
     random_overrides::Dice,
 };
 
+const TIPS: Name = Name::new("payments-2");
 const OTHER_BUILDER: Name = Name::new("builder-1");
 
 /// The fields of the warnings and errors that nodes log about a ledger.
@@ -62,9 +67,14 @@ struct Sale {
 
 impl Sale {
     fn start(network: Network) -> Self {
+        Self::start_with_policy(network, StandardPolicy::default())
+    }
+
+    /// The policy is that of `TICKETS`.
+    fn start_with_policy(network: Network, policy: StandardPolicy) -> Self {
         let log = Log::default();
         let _guard = tracing::subscriber::set_default(log.clone());
-        let story = Story::start(0, network.clone(), genesis(2, 10_000));
+        let story = Story::start_with_policy(0, network.clone(), genesis(2, 10_000), (TICKETS, policy));
         let mut sale = Self { story, network, purchases: Vec::new(), ids: Vec::new(), log, _guard };
         sale.sell(2);
         sale
@@ -599,6 +609,380 @@ fn lost_parts_come_back_after_the_retention() {
     let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
     let owner = lose_tickets_for_longer_than_the_retention().story.ask(0, seat).unwrap();
     assert!(owner.value.is_some(), "paid for, with no ticket");
+}
+
+const SHOW: Name = Name::new("show");
+
+fn send_the_show(story: &mut Story) -> Result<BundleId, ApiError> {
+    let issuer = Story::user(0);
+    let create = Step::new(TICKETS, CREATE_NUMBERED_EVENT, issuer.address());
+    let create = Step { asset: SHOW, amount: 10, price: 1, accepts: vec![PAYMENTS], ..create };
+    let single = story.sign(&issuer, 60, vec![create]);
+    story.send(&single)
+}
+
+fn create_the_show(story: &mut Story) {
+    send_the_show(story).unwrap();
+    story.wait_ms(2000);
+}
+
+/// The survivors of these `groups` miss the single that makes an event, and a purchase for it.
+fn lose_an_event_and_its_ticket<const N: usize>(mut sale: Sale, groups: [Name; N]) -> (Sale, BundleId) {
+    let survivors = sale.leave_behind(groups);
+    create_the_show(&mut sale.story);
+    let buyer = Story::user(1);
+    let steps = vec![
+        Step::transfer(CASH, buyer.address(), Story::user(0).address(), 1),
+        Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), SHOW, 1, 1) },
+    ];
+    let purchase = sale.story.sign(&buyer, 10, steps);
+    let id = sale.story.send(&purchase).unwrap();
+    sale.ids.push(id);
+    sale.story.wait_ms(2000);
+    survivors.into_iter().for_each(|survivor| sale.kill_peers(survivor));
+    survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+    (sale, id)
+}
+
+// Known issue: an override of a ledger forgets its last singles, and a ticket for an event that one made cannot land.
+#[test]
+#[should_panic(expected = "paid for, with no ticket")]
+fn a_lost_ticket_comes_back_though_a_lost_single_made_its_event() {
+    let (mut sale, _) = lose_an_event_and_its_ticket(Sale::start(Story::network(&THREE_LEDGERS)), [TICKETS]);
+    assert_eq!(sale.missing_on(TICKETS), [].into(), "paid for, with no ticket");
+}
+
+#[test]
+fn a_bundle_has_no_receipt_until_its_owed_part_lands_whether_or_not_its_link_is_lost() {
+    for is_link_lost in [false, true] {
+        let sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let (mut sale, id) = match is_link_lost {
+            false => lose_an_event_and_its_ticket(sale, [TICKETS]),
+            true => lose_an_event_and_its_ticket(sale, [TICKETS, BUILDER]),
+        };
+        assert_eq!(sale.story.ask(0, GetReceipt { id }).err(), Some(ApiError::NotFound));
+        create_the_show(&mut sale.story);
+        sale.log.0.lock().unwrap().clear();
+        sale.assert_whole();
+    }
+}
+
+#[test]
+fn an_owed_part_lands_once_though_its_id_is_pruned() {
+    let network = Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) };
+    let (mut sale, id) = lose_an_event_and_its_ticket(Sale::start(network), [TICKETS]);
+    sale.story.wait_ms(120_000);
+    create_the_show(&mut sale.story);
+    sale.story.wait_ms(3000);
+    assert_eq!(landed(&mut sale.story, TICKETS).get(&id), Some(&1));
+    let survivor = sale.story.leader(TICKETS);
+    let disk = sale.story.back_up(survivor);
+    sale.story.wait_ms(2000);
+    sale.go_back_to(survivor, &disk);
+    assert_eq!(landed(&mut sale.story, TICKETS).get(&id), Some(&1));
+}
+
+/// The survivor has them staged, and so marks their ids as dropped, before or after they are restored.
+#[test]
+fn a_lost_part_that_the_survivor_had_staged_comes_back_once() {
+    for after_ms in [3000, 40_000, 100_000] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let buyer = Story::user(1);
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+        sale.story.wait_until_slot_age(300);
+        sale.ids.push(sale.story.send(&purchase).unwrap());
+        sale.story.wait_ms(300);
+        let [survivor] = sale.leave_behind([CASH]);
+        sale.story.wait_ms(2000);
+        let earned = sale.story.balance(CASH, SHOP);
+        sale.override_apart(survivor);
+        sale.story.wait_ms(after_ms);
+        sale.heal();
+        sale.story.wait_ms(100_000);
+        let disk = sale.story.back_up(survivor);
+        sale.story.wait_ms(2000);
+        sale.go_back_to(survivor, &disk);
+        sale.assert_whole();
+        assert_eq!(sale.story.balance(CASH, SHOP), earned);
+    }
+}
+
+fn sale_in_blocks_of(singles: u32) -> Sale {
+    let block_size = BlockSize { singles, parts: 4 };
+    let policy = StandardPolicy { block_size, ..StandardPolicy::default() };
+    Sale::start_with_policy(Story::network(&THREE_LEDGERS), policy)
+}
+
+fn largest_own_section(story: &mut Story) -> usize {
+    let heights = 1..story.ask(0, GetHead { ledger: TICKETS }).unwrap().height;
+    heights.map(|height| story.ask(0, GetBlock { ledger: TICKETS, height }).unwrap().own.len()).max().unwrap()
+}
+
+/// The survivor has a single waiting too, unless the ledger takes none.
+#[test]
+fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
+    for singles in [4, 0] {
+        let mut sale = sale_in_blocks_of(singles);
+        sale.story.wait_until_slot_age(300);
+        let saved = send_the_show(&mut sale.story).ok();
+        sale.story.wait_ms(200);
+        let [survivor] = sale.leave_behind([TICKETS]);
+        (0..4).for_each(|_| sale.sell(4));
+        sale.override_on(survivor, 3000);
+        sale.story.wait_ms(15_000);
+        sale.assert_whole();
+        assert_eq!(largest_own_section(&mut sale.story), singles.max(1) as usize);
+        assert_eq!(
+            saved.is_some_and(|id| matches!(sale.story.status(id), Status::Applied { .. })),
+            singles > 0
+        );
+    }
+}
+
+// Known issue: an owed part lands as soon as it can, even in a full block, since a rival could take its seat in the next.
+#[test]
+#[should_panic(expected = "a block is over its size")]
+fn an_owed_part_lands_in_a_block_of_the_ledgers_own_size() {
+    let (mut sale, _) = lose_an_event_and_its_ticket(sale_in_blocks_of(1), [TICKETS]);
+    create_the_show(&mut sale.story);
+    sale.story.wait_ms(2000);
+    assert_eq!(largest_own_section(&mut sale.story), 1, "a block is over its size");
+}
+
+// Known issue: an overridden ledger cannot know what it has lost until every builder group has said.
+#[test]
+#[should_panic(expected = "it takes no singles")]
+fn an_overridden_ledger_takes_singles_while_the_builder_is_down() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let survivor = sale.story.leader(CASH);
+    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    sale.override_on(survivor, 3000);
+    assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "it takes no singles");
+}
+
+/// The other ledger votes on its own part alone, so its vote says nothing of this one's.
+#[test]
+fn a_builder_group_cannot_have_a_part_restored_that_the_ledgers_rules_call_invalid() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.override_apart(survivor);
+    overhear_restores(&mut sale, true);
+    for (seats, is_valid) in [(MAX_ADJACENT_SEATS + 1, false), (MAX_ADJACENT_SEATS, true)] {
+        let buyer = Story::user(1);
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, seats));
+        let call = forged_restore(&sale.network, 1, purchase);
+        assert_eq!(send_as_builder(&mut sale, survivor, call), [is_valid], "{seats} seats");
+    }
+}
+
+/// The survivor is cut off from before the second builder group is added.
+#[test]
+fn lost_parts_come_back_from_a_builder_group_that_the_survivor_had_not_heard_of() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [survivor] = sale.leave_behind([TICKETS]);
+    let added = Story::builder(1, sale.story.latest_expiry_s() + 1);
+    sale.story.revise_without(&[survivor], |network| network.builders.push(added.clone()));
+    sale.network.builders.push(added);
+    sale.story.wait_ms(620_000);
+    sale.sell(8);
+    // The command gives it the newest revision first.
+    sale.story.publish(survivor);
+    sale.override_on(survivor, 3000);
+    sale.assert_whole();
+}
+
+/// Only `CASH` could tell the builder group that its disks are backups, and that is down. Meanwhile the group may use the
+/// numbers of the forgotten links again, on other ledgers.
+#[test]
+fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
+    for links_meanwhile in [0, 3] {
+        let mut sale = Sale::start(four_ledgers());
+        let [builders, cash, fees, tips, gateways] =
+            [BUILDER, CASH, FEES, TIPS, NodeId::GATEWAYS].map(|group| sale.story.members(group));
+        fees.iter().chain(&tips).for_each(|&id| sale.story.kill(id));
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.story.wait_ms(1000);
+        let backups: Vec<_> = builders.iter().map(|&id| sale.story.back_up(id)).collect();
+        sale.sell(2);
+        [&builders[..], &cash, &gateways].concat().into_iter().for_each(|id| sale.story.kill(id));
+        sale.kill_peers(survivor);
+        sale.story.wait_ms(100);
+        builders.iter().zip(&backups).for_each(|(&id, disk)| drop(sale.story.swap_disk(id, disk)));
+        [builders, fees, tips, gateways].concat().into_iter().for_each(|id| sale.story.boot(id));
+        sale.override_on(survivor, 3000);
+        for _ in 0..links_meanwhile {
+            let id = give(&mut sale.story, [1, 0], [FEES, TIPS]);
+            sale.story.wait_ms(2000);
+            assert_eq!(sale.story.tally(&[id]), [("applied", 1)].into());
+        }
+        let builder = sale.story.leader(BUILDER);
+        cash.into_iter().for_each(|id| sale.story.boot(id));
+        sale.story.wait_for("the stop", |story| story.replica(builder).unwrap().stoppage.is_some());
+        sale.override_on(builder, 3000);
+        sale.assert_whole();
+    }
+}
+
+fn four_ledgers() -> Network {
+    Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat())
+}
+
+fn give(story: &mut Story, [from, to]: [u64; 2], ledgers: [Name; 2]) -> BundleId {
+    let (from, to) = (Story::user(from), Story::user(to).address());
+    let gift = story.sign(&from, 60, ledgers.map(|it| Step::transfer(it, from.address(), to, 1)).into());
+    story.send(&gift).unwrap()
+}
+
+/// The second bundle is chained on the first. Their link is lost, and no other ledger has both, to show their order.
+/// The unit then comes back, and is spent.
+#[test]
+fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_credit() {
+    for [first, second] in [[FEES, TIPS], [TIPS, FEES]] {
+        let mut sale = Sale::start(four_ledgers());
+        for (ledger, user) in [FEES, TIPS].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+            sale.pay(ledger, [1, user], 100).unwrap();
+        }
+        sale.story.wait_ms(2000);
+        let survivors = sale.leave_behind([BUILDER, CASH]);
+        let story = &mut sale.story;
+        story.wait_until_slot_age(300);
+        let mut ids = vec![give(story, [1, 5], [CASH, first]), give(story, [5, 6], [CASH, second])];
+        for users in [[6, 5], [5, 7]] {
+            story.wait_ms(2000);
+            ids.push(give(story, users, [CASH, FEES]));
+        }
+        story.wait_ms(2000);
+        assert_eq!(story.status(ids[0]), story.status(ids[1]), "the story needs a chain");
+        sale.kill_peers(survivors[1]);
+        survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+        sale.ids = ids;
+        assert_eq!((sale.missing_on(CASH), sale.named()), ([].into(), [].into()));
+    }
+}
+
+/// The ledger has never been overridden, or has its parts back.
+#[test]
+fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_for_it() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    let buyer = Story::user(1);
+    let unsent = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+    let id = unsent.bundle.id(&sale.network).unwrap();
+    for is_overridden in [false, true] {
+        if is_overridden {
+            sale.override_on(survivor, 3000);
+        }
+        for epoch in 0..3 {
+            let (from, to) = (sale.story.leader(BUILDER), sale.story.leader(TICKETS));
+            let request = forged_restore(&sale.network, epoch, unsent.clone()).into();
+            sale.story.forge(from, to, &Message::Call { serial: u64::MAX - epoch, request, mark: None });
+            sale.story.wait_ms(2000);
+        }
+        assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Absent));
+    }
+}
+
+/// A call to restore `purchase` on `TICKETS`, by a builder group that has got the vote of `CASH` for it.
+fn forged_restore(network: &Network, epoch: u64, purchase: SignedBundle) -> Request {
+    let (id, key) = (purchase.bundle.id(network).unwrap(), Story::key(BUILDER));
+    let link = LinkAt { height: 1, slot: 1, group: BUILDER, number: 1 };
+    let share = Share { peer: TICKETS, accepted: root([id]) };
+    let vote = Vote::sign(&Story::key(CASH), (network.name, CASH, link), Vec::new(), vec![share]);
+    let votes = vec![vote.for_peer(&vote.tree(), (CASH, link.height), TICKETS, vec![0]).unwrap()];
+    let parts = vec![(id, Decision::Committed)];
+    let mut certificate = Certificate { link, ledger: TICKETS, parts, votes, signature: vote.signature };
+    certificate.signature = key.sign(&certificate.digest(network.name));
+    Request::Restore { epoch, certificate, ids: vec![id], bundles: vec![purchase] }
+}
+
+/// The operator starts one replica on an old backup, or founds it again.
+#[test]
+fn a_builder_group_that_has_lost_every_disk_restores_the_parts_once_it_is_overridden() {
+    for has_backup in [true, false] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let builders = sale.story.members(BUILDER);
+        let founders = Story::found(0, sale.network.clone(), genesis(2, 10_000));
+        let disk = if has_backup { &sale.story } else { &founders }.back_up(builders[0]);
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        builders.iter().for_each(|&id| sale.story.kill(id));
+        sale.override_on(survivor, 3000);
+        sale.go_back_to(builders[0], &disk);
+        sale.assert_whole();
+        sale.sell(1);
+    }
+}
+
+/// The builder group has delivered one link of two, or both, when it is overridden on a replica that has neither.
+#[test]
+fn lost_parts_come_back_though_the_builder_group_is_overridden_in_the_middle() {
+    for is_delivered in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [survivor, builder] = sale.leave_behind([TICKETS, BUILDER]);
+        sale.sell(2);
+        sale.sell(1);
+        sale.kill_peers(survivor);
+        let mut restores = 0;
+        sale.story.lose(move |_, from, to, message| {
+            restores += usize::from(matches!(request(message), Some(Request::Restore { .. })));
+            [from, to].contains(&builder)
+                || !is_delivered && restores > 1 && to == survivor && from.group == BUILDER
+        });
+        sale.story.wait_ms(3000);
+        assert!(sale.story.operate(survivor, Operation::Override));
+        sale.story.wait_ms(5000);
+        sale.override_on(builder, 3000);
+        sale.assert_whole();
+    }
+}
+
+/// `TICKETS` has settled the purchase, and loses that. `CASH` has it open throughout both overrides.
+#[test]
+fn a_lost_part_comes_back_though_its_other_ledger_is_slow_to_settle_it() {
+    for is_link_lost in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [survivor, builder] = sale.leave_behind([TICKETS, BUILDER]);
+        let is_slow =
+            move |to: NodeId, message: Option<&Message>| to.group == CASH && is_certificate(message);
+        sale.story.lose(move |_, from, to, message| {
+            is_slow(to, message)
+                || [from, to].contains(&survivor)
+                || is_link_lost && [from, to].contains(&builder)
+        });
+        let buyer = Story::user(1);
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
+        sale.ids.push(sale.story.send(&purchase).unwrap());
+        sale.story.wait_ms(4000);
+        for next in [builder, survivor] {
+            sale.kill_peers(next);
+            sale.story.lose(move |_, from, to, message| {
+                is_slow(to, message) || next == builder && [from, to].contains(&survivor)
+            });
+            sale.story.wait_ms(3000);
+            assert!(sale.story.operate(next, Operation::Override));
+            sale.story.wait_ms(5000);
+        }
+        sale.heal();
+        sale.assert_whole();
+    }
+}
+
+/// `TICKETS` has had the purchase restored, and is all that has it when `CASH` loses it, with the link.
+// Known issue: no group keeps a record of a restored part's link, so the bundle is not found if the rest is lost too.
+#[test]
+#[should_panic(expected = "a ticket is not paid for")]
+fn a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let behind @ [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
+    sale.sell(2);
+    sale.kill_peers(tickets);
+    sale.story.lose(move |_, from, to, _| behind[1..].contains(&from) || behind[1..].contains(&to));
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(tickets, Operation::Override));
+    sale.story.wait_ms(8000);
+    sale.kill_peers(cash);
+    sale.override_on(builder, 3000);
+    sale.override_on(cash, 3000);
+    let has_part = |ledger| sale.story.ask(0, GetPart { ledger, id: sale.ids[2] }) != Ok(PartStatus::Absent);
+    assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "a ticket is not paid for");
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.

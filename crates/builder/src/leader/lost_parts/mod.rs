@@ -71,9 +71,12 @@ pub(super) struct LostParts {
 }
 
 impl LostParts {
-    /// `ledger` waits for what it has lost by the override into this `epoch`.
+    /// `ledger` waits for what it has lost by the override into this `epoch`. It asks again in each slot.
+    ///
+    /// After a restart, the group may have forgotten links with any ledger that is not cleared.
     pub(super) fn begin(&mut self, cx: &mut Context, ledger: Name, epoch: u64) {
         if !self.searches.contains_key(&ledger)
+            && !cx.core().has_uncleared()
             && let Some(ticket) = cx.propose(QueueCommand::Confirm)
         {
             let search = Search {
