@@ -100,7 +100,8 @@ An independent reader agrees: no assertion or limit has changed, and the old ord
   That is [a second for each replica that is asked](bug-25-missed-replacement.md) for the restored one's peers.
 
 **A later attempt on the marks in calls.** A ledger's leader logs such a mark only at its next housekeeping. In a story, the ledgers' leaders died within that second together with the builder group, whose old disks then went on
-without a decision that one ledger had settled. No gateway had heard of it from the builder group. That is part of the first two known issues.
+without a decision that one ledger had settled. No gateway had heard of it from the builder group. That is the mark that was lost with a witness's leader, above. The story passes now, as
+`old_disks_do_not_lose_a_decision_though_the_leader_that_has_just_settled_it_is_gone`.
 
 ## Why the rest cannot be fixed
 

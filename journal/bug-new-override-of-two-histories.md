@@ -69,3 +69,39 @@ none of its messages are lost, and shows what a power cut and a failover cost. `
 asked only if the network file that the group restarts with has it. Otherwise it stops the group as any witness does, when it is first heard.
 
 **Runs.** `superbuilder sim --from 62800000 --seeds 15 --liar builder --changes override,add-ledger`, which the first attempt failed, passes. The cost in speed was not measured.
+
+## An independent attempt to break it
+
+It told stories by hand, which are now in `restarted_builder`. Each of these failed.
+
+| what happened | cause | fix | test |
+| --- | --- | --- | --- |
+| A link was decided twice. | A paused leader woke beside two followers on backups of its own term, and closed the link. Nobody resumed, since that entry was newer than their restart. | Replicas that find a majority restarted under a leader move to the next term. An entry of an earlier term does not show that they have been running. | `a_leader_that_wakes_…` |
+| A purchase was paid with no ticket. | The ledger that knew better was down for 128 leads. A mark that old counted as known, so it was cleared. | `Resume` records where the log ended. An old mark counts only within that, and no witness is told to drop it before. | `a_ledger_that_is_down_for_many_leads_…` |
+| The same. | A forgotten leader's certificate arrived after its ledger had been cleared. | A ledger logs the mark of the question before it answers, and takes no certificate of an earlier term. | `a_late_certificate_…` |
+| The same, and the bundle read as `expired`. | An overridden ledger had lost its marks with its part, and was cleared. It then went on without that part. | It is cleared last, and gets its parts only then. | `a_ledger_that_is_overridden_beside_backups_…` |
+| A bundle that had landed read as failed. | The backups ended in a failure that only a deposed leader had logged. Only commits were doubted. | Such a failure is in doubt until one of its ledgers is cleared. Sending a bundle again tells no status that is in doubt. | `a_failure_in_the_last_entries_…` |
+| One read as *unknown*. | The clocks had stepped back, so its expiry lay before the backups' last entry. | An expiry rules nothing out. | `…_not_called_unknown_though_the_clocks_…` |
+
+Three more followed a plain power cut:
+
+- With two ledgers down, every bundle on the others went from *applied* to *in doubt* soon after its expiry, with its receipt. Only the statuses in memory had counted as final. Now the disk is read first (`what_lands_after_a_power_cut_…`).
+- The last link's certificates were in doubt while any ledger was down, even one with no part in it (`after_a_power_cut_a_link_without_…`).
+- A later bundle that had missed a link could not expire, if its ledgers all kept the interrupted link open for a third (`after_a_power_cut_a_bundle_expires_…`).
+
+**Cost.** Commands, an answer and the replicas' reports have new fields. A ledger commits an entry for each question for its marks. While two ledgers are not cleared, old unknown ids and pruned ones are in doubt too.
+A ledger that hears a restarted group, cannot answer it, and is then down for 128 leads, is never cleared though nothing was lost: that takes an override.
+
+The simulator's lying builder now keeps its mark current after it has stopped lying. Otherwise ledgers refused the certificates with which it relents, as those of an earlier term (seeds 23, 244 and 293).
+
+**What held.** A second override of one backup. The mark of a ledger whose leader dies just after it has settled. `random_backups` restarts groups of one, three and five replicas up to three times in a row,
+on backups or intact disks, with `vouch`, chains, a retention, and any ledgers down, cut off or deaf. Sixty of those passed.
+Five of the fix's eight new tests fail on the code before it, and the other three show its cost. By reading, the changes to existing tests are as strict as before.
+One now demands *applied* where it demanded *in doubt*, which is the true status. The wait that it used to check is covered by `a_bundle_that_one_ledger_has_applied_does_not_fail_on_the_word_…` in `lost_links`.
+
+**What is left.**
+
+- A ledger that the restored network file lacks is not asked, so an id can read as *unknown* while only one known ledger is not cleared. Doubting it then would put every unknown id in doubt after each power cut with one ledger down.
+- By reading: machines that are restored with their memory have not restarted, and go on in the same lead. Nothing tells that from a pause.
+- By reading: a late certificate still counts if its lead had the same term as the one that resumed, or a later one, and the ledger had never heard of that lead.
+- Lying ledgers, and a second builder group, were left to the simulator's seeds. They were not told together with backups.

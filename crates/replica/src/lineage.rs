@@ -61,6 +61,15 @@ impl Lineage {
     pub(crate) fn accounts_for(&self, mark: &Mark, epoch: u64) -> bool {
         mark.progress.epoch < epoch
             || self.0.iter().any(|&(lead, last)| lead == mark.lead && last >= mark.progress.position)
-            || (self.0.len() == MAX_LEADS && mark.progress.position.term < self.0[0].1.term)
+            || self.is_too_old(mark)
+    }
+
+    pub(crate) fn is_too_old(&self, mark: &Mark) -> bool {
+        self.0.len() == MAX_LEADS && mark.progress.position.term < self.0[0].1.term
+    }
+
+    /// The last entry that a leader wrote before `term`.
+    pub(crate) fn end_before(&self, term: u64) -> Position {
+        self.0.iter().map(|&(_, last)| last).rfind(|last| last.term < term).unwrap_or_default()
     }
 }

@@ -7,7 +7,7 @@ use sb_protocol::{
     Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
     WaitingFor, wire,
 };
-use sb_replica::{Machine, Replica, Ticket};
+use sb_replica::{Machine, Replica, Ticket, probe::Position};
 use sb_store::{Store, StoreError};
 
 use crate::{
@@ -27,9 +27,19 @@ pub trait Leader: Sized {
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
 
-    /// What to commit before taking the lead in this `epoch`, if the group may have come back on old disks.
-    fn resume(core: &Self::Core, network: &Network, epoch: u64) -> Option<<Self::Core as Core>::Command> {
+    /// What to commit before taking the lead in this `epoch`, if the group may have come back on old disks, whose log
+    /// has this `end`.
+    fn resume(
+        core: &Self::Core,
+        network: &Network,
+        (epoch, end): (u64, Position),
+    ) -> Option<<Self::Core as Core>::Command> {
         None
+    }
+
+    /// Whether it has yet to see the marks that `witness` holds, since it resumed.
+    fn awaits_marks(core: &Self::Core, witness: Name) -> bool {
+        false
     }
 
     /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
@@ -86,6 +96,11 @@ pub trait Leader: Sized {
 
     /// Whether those who could tell of such an `id` have pruned it.
     fn is_pruned_elsewhere(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
+    /// Whether the group has been overridden, and waits for other groups to bring what it has lost.
+    fn is_recovering(cx: &Context<Self>) -> bool {
         false
     }
 
@@ -190,9 +205,14 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.doubts(self.epoch(), id)
     }
 
-    /// Whether this group has made `mark`, and this leader's log lacks what it marks.
-    pub fn has_forgotten(&self, mark: &SignedMark) -> bool {
-        mark.is_forgotten_by(self.network, self.replica)
+    /// The same, even if the disk turns out to have a final status for it.
+    pub fn doubts_if_final(&self, id: &BundleId) -> bool {
+        self.core().doubts(self.epoch(), id, || true, self.machine().0.witness.overridden())
+    }
+
+    /// Whether this group has made `mark`, and this leader's log may lack what it marks, having resumed from `end`.
+    pub fn has_forgotten(&self, mark: &SignedMark, end: Position) -> bool {
+        mark.is_forgotten_by(self.network, self.replica, end)
     }
 
     /// The numbers of the replicas that are no longer this group's.

@@ -49,6 +49,7 @@ pub(crate) enum Checking {
 enum Awaited {
     Save(Vec<Saving>),
     Cancel(Call, BundleId),
+    Marks(Call),
 }
 
 pub(crate) struct Lead<L> {
@@ -109,6 +110,11 @@ impl<L: Leader> Lead<L> {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
             }
+            // The caller's own mark is logged first, since it shuts out the certificates of earlier leaders.
+            Request::Marks => {
+                let ticket = cx.propose_any(&Command::Witness(self.witness.of(call.from.group)));
+                self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Marks(call))));
+            }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
@@ -135,9 +141,6 @@ impl<L: Leader> Lead<L> {
             match request {
                 Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
                 Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
-                Request::Marks => {
-                    cx.answer(call, Response::Marks(self.witness.all(call.from.group).collect()))
-                }
                 request => self.role.request(cx, call, request),
             }
         }
@@ -198,8 +201,9 @@ impl<L: Leader> Lead<L> {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
-            if bundle.id.is_expired_at(cx.time_ms()) && cx.doubts(&bundle.id) {
-                // It may have landed, and then its sender must hear that and not that it is too late.
+            let has_ended = || cx.core().pending(&bundle.id).is_none() && !cx.is_new(&bundle.id);
+            if cx.doubts(&bundle.id) && (bundle.id.is_expired_at(cx.time_ms()) || has_ended()) {
+                // It may have landed, and then its sender must hear that, and not that it has failed or is too late.
                 return Err(OVERLOADED);
             }
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
@@ -289,6 +293,10 @@ impl<L: Leader> Lead<L> {
                 cx.reach_once_answered(Point::AfterSave);
             }
             Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
+            Some((_, Awaited::Marks(call))) => {
+                let marks = self.witness.all(call.from.group).collect();
+                cx.answer(call, Response::Marks { marks, is_recovering: L::is_recovering(cx) })
+            }
             None => {}
         }
     }
@@ -312,16 +320,22 @@ impl<L: Leader> Lead<L> {
     }
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
-        if !watch && !ids.is_empty() && ids.iter().all(|id| cx.doubts(id)) {
-            return cx.answer(call, Response::Trouble(Trouble::InDoubt));
-        }
-        let are_own: Vec<_> = ids.iter().map(|id| cx.is_home(id) && !cx.doubts(id)).collect();
-        let mut is_own = are_own.iter();
-        ids.retain(|_| is_own.next() == Some(&true));
+        let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
+        let asked: Vec<_> = ids.iter().map(|id| (is_own(id), cx.doubts(id))).collect();
+        ids.retain(is_own);
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
-            Response::Statuses(are_own.into_iter().map(|is_own| is_own.then(|| statuses.next())?).collect())
+            // Only the disk may show that an id has a final status, which ends the doubt.
+            let told = asked.iter().map(|&(is_own, is_doubted)| {
+                is_own.then(|| statuses.next())?.filter(|it| !is_doubted || it.is_final())
+            });
+            let told: Vec<_> = told.collect();
+            let are_all_doubted = asked.iter().zip(&told).all(|(it, status)| it.1 && status.is_none());
+            if !watch && !told.is_empty() && are_all_doubted {
+                return Response::Trouble(Trouble::InDoubt);
+            }
+            Response::Statuses(told)
         });
     }
 
@@ -339,7 +353,8 @@ impl<L: Leader> Lead<L> {
     /// ids that they had. An idle group closes those that it is asked about, and says so when asked again.
     fn close_soon(&mut self, cx: &Context<L>, ids: &[BundleId]) {
         let machine = cx.machine().0;
-        let open = ids.iter().filter(|id| machine.statuses.may_reopen(id)).map(BundleId::expiry_s);
+        let open =
+            ids.iter().filter(|id| machine.statuses.may_reopen(id) && !cx.doubts(id)).map(BundleId::expiry_s);
         let room = MAX_CLOSED_AT_ONCE - self.to_close.len();
         self.to_close.extend(open.filter(|&second| machine.running.has_run_since(second)).take(room));
     }

@@ -2,8 +2,10 @@
 //!
 //! A ledger logs the group's mark with each seal and each settling. So if this log accounts for all its marks, it has
 //! sealed and settled nothing that the log lacks. If not, it stays uncleared, and as a witness it stops the group.
+//!
+//! An overridden ledger may have lost marks with its parts, so it is cleared only after all that have lost nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_protocol::Name;
 use sb_service::{Request, Response};
@@ -14,14 +16,23 @@ use crate::QueueCommand;
 /// A ledger that is busy is asked again after this long.
 const RETRY_MS: u64 = 200;
 
-/// The uptime at which to ask each ledger, unless it has been asked.
 #[derive(Default)]
-pub(super) struct Recollection(BTreeMap<Name, Option<u64>>);
+pub(super) struct Recollection {
+    /// The uptime at which to ask each ledger, unless it has been asked.
+    due_ms: BTreeMap<Name, Option<u64>>,
+    /// The overridden ledgers that have shown no forgotten mark.
+    recovering: BTreeSet<Name>,
+}
 
 impl Recollection {
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) {
+        if cx.core().uncleared().all(|ledger| self.recovering.contains(&ledger)) {
+            std::mem::take(&mut self.recovering)
+                .into_iter()
+                .for_each(|it| _ = cx.propose(QueueCommand::Clear(it)));
+        }
         for ledger in cx.core().uncleared().collect::<Vec<_>>() {
-            let due_ms = self.0.entry(ledger).or_insert(Some(0));
+            let due_ms = self.due_ms.entry(ledger).or_insert(Some(0));
             if cx.network.ledger(ledger).is_none() {
                 // It was withdrawn before it ever served.
                 if due_ms.replace(u64::MAX) != Some(u64::MAX) {
@@ -34,12 +45,14 @@ impl Recollection {
     }
 
     pub(super) fn answered(&mut self, cx: &mut Context, ledger: Name, response: Response) {
+        let end = cx.core().resumed_from(ledger);
         match response {
-            Response::Marks(marks) if marks.iter().any(|mark| cx.has_forgotten(mark)) => {
+            Response::Marks { marks, .. } if marks.iter().any(|mark| cx.has_forgotten(mark, end)) => {
                 tracing::error!(%ledger, "it has seen more of this group's log than this leader has");
             }
-            Response::Marks(_) => drop(cx.propose(QueueCommand::Clear(ledger))),
-            _ => drop(self.0.insert(ledger, Some(cx.host.uptime_ms() + RETRY_MS))),
+            Response::Marks { is_recovering: true, .. } => drop(self.recovering.insert(ledger)),
+            Response::Marks { .. } => drop(cx.propose(QueueCommand::Clear(ledger))),
+            _ => drop(self.due_ms.insert(ledger, Some(cx.host.uptime_ms() + RETRY_MS))),
         }
     }
 }

@@ -49,6 +49,11 @@ impl Tail {
         self.link.map(|_| commits.map(|(_, pending, _)| pending))
     }
 
+    /// The bundles that have failed in entries that may not have been committed.
+    pub(super) fn unconfirmed_failures(&self) -> impl Iterator<Item = (Pending, Failure)> {
+        self.ended.iter().filter_map(|(_, pending, failure)| Some((pending.clone(), (*failure)?)))
+    }
+
     /// Forgets the first so many `changes`, which a leader has seen committed.
     pub(super) fn confirm(&mut self, changes: u64) {
         self.link.take_if(|at| *at <= changes);
@@ -116,6 +121,12 @@ impl Queue {
         for (_, pending, failure) in std::mem::take(&mut self.head.tail.ended) {
             self.head.inquiry.failures.extend(failure.map(|failure| (pending.bundle.id, failure)));
             self.push(pending);
+        }
+        for (id, (pending, failure)) in std::mem::take(&mut self.head.resumption.failures) {
+            self.head.inquiry.failures.insert(id, failure);
+            if self.turn(&id).is_none() {
+                self.push(pending);
+            }
         }
         let is_under_way = self.in_question().is_some();
         for (number, commits) in self.head.resumption.leave_to_inquiry(is_under_way) {

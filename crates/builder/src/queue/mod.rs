@@ -18,6 +18,7 @@ use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
     sabotage::Bug, wire,
 };
+use sb_replica::probe::Position;
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
@@ -74,14 +75,14 @@ pub enum QueueCommand {
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
-    /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
-    Settled(Vec<(Name, u64)>),
+    /// Each of these `ledgers` lacks no certificate on a link below that number, from the number `first` on.
+    Settled { ledgers: Vec<(Name, u64)>, first: u64 },
     /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
     Confirm,
     /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
     SentAgain(Vec<BundleId>),
-    /// The group may have come back on old disks, and must ask these ledgers whether it has forgotten anything.
-    Resume(Vec<Name>),
+    /// The group may have come back on old disks, whose log has this `end`. It must ask these `ledgers` what it has forgotten.
+    Resume { ledgers: Vec<Name>, end: Position },
     /// This ledger has seen nothing that the group has forgotten.
     Clear(Name),
     /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
@@ -201,8 +202,8 @@ impl Core for Queue {
         overridden: impl Iterator<Item = Name>,
     ) -> bool {
         epoch > 0 && self.is_in_doubt(epoch, id, is_final(), overridden)
-            || self.head.resumption.doubts_commit(id)
-            || self.head.resumption.doubts_id(id) && self.turn(id).is_none() && !is_final()
+            || self.head.resumption.doubts_end(id)
+            || self.head.resumption.doubts_unknown_ids() && self.turn(id).is_none() && !is_final()
     }
 
     fn changes(&self) -> u64 {
@@ -254,7 +255,7 @@ impl Core for Queue {
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
             QueueCommand::Confirm => {}
-            QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
+            QueueCommand::Resume { ledgers, end } => self.resume(change, ledgers, end),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
             QueueCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
             QueueCommand::Certify { ledger, link } => {
@@ -269,7 +270,7 @@ impl Core for Queue {
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
-            QueueCommand::Settled(ledgers) => self.settled(&ledgers),
+            QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
             QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other

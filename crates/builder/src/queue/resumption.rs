@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sb_protocol::{BundleId, CheckedBundle, Name};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name};
+use sb_replica::probe::Position;
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +18,13 @@ use crate::Link;
 pub(super) struct Resumption {
     /// The ledgers that are not cleared, each with the number of the first link that it may know better.
     uncleared: BTreeMap<Name, u64>,
-    /// The same as of the last override, whose inquiry searches them that far back.
+    /// Where the log ended at the first restart since which each of them has not been cleared.
+    ends: BTreeMap<Name, Position>,
+    /// As `uncleared` was at the last override, whose inquiry searches them that far back.
     inquired: BTreeMap<Name, u64>,
-    /// The time of the last entry before the earliest of those restarts.
-    from_s: u64,
+    /// The bundles that have failed in the last entries before a restart, until one of their ledgers is cleared.
+    /// Those may be a deposed leader's entries, and a forgotten leader may have landed the bundles.
+    pub(super) failures: BTreeMap<BundleId, (Pending, Failure)>,
     /// The links that were being decided at a restart, by number.
     interrupted: BTreeMap<u64, Interrupted>,
 }
@@ -31,13 +35,15 @@ struct Interrupted {
     ids: BTreeSet<BundleId>,
     /// Those of them that the log has committed, for as long as one of their ledgers is not cleared.
     commits: BTreeMap<BundleId, Pending>,
-    /// The ledgers that have not been cleared since.
+    /// Its ledgers that have not been cleared since.
     uncleared: BTreeSet<Name>,
 }
 
 impl Resumption {
     pub(super) fn hear(&mut self, ledger: Name) {
         self.uncleared.remove(&ledger);
+        self.ends.remove(&ledger);
+        self.failures.retain(|_, (it, _)| it.bundle.bundle.part(ledger).next().is_none());
         for Interrupted { commits, uncleared, .. } in self.interrupted.values_mut() {
             uncleared.remove(&ledger);
             commits
@@ -60,9 +66,14 @@ impl Resumption {
         interrupted.into_iter().map(|(number, it)| (number, it.commits.into_values().collect())).collect()
     }
 
-    /// Whether a forgotten leader may have voided `id`, which this log has committed.
-    pub(super) fn doubts_commit(&self, id: &BundleId) -> bool {
-        self.interrupted.values().any(|it| it.commits.contains_key(id))
+    /// Whether a forgotten leader may have ended `id` otherwise than this log has.
+    pub(super) fn doubts_end(&self, id: &BundleId) -> bool {
+        self.failures.contains_key(id) || self.interrupted.values().any(|it| it.commits.contains_key(id))
+    }
+
+    /// Whether a forgotten leader may have decided `id` otherwise, in a link that this log has.
+    pub(super) fn was_interrupted(&self, id: &BundleId) -> bool {
+        self.interrupted.values().any(|it| it.ids.contains(id))
     }
 
     /// Whether it may have landed in a forgotten link. Any one of its ledgers can rule that out.
@@ -70,15 +81,16 @@ impl Resumption {
         bundle.steps.iter().all(|step| self.uncleared.contains_key(&step.ledger))
     }
 
-    /// The same of a bundle of which only the id is known. It has two ledgers at least.
-    pub(super) fn doubts_id(&self, id: &BundleId) -> bool {
-        self.uncleared.len() > 1 && u64::from(id.expiry_s()) >= self.from_s
+    /// The same of a bundle of which only the id is known. It has two ledgers at least. Its expiry rules nothing out,
+    /// since the clocks may have stepped back.
+    pub(super) fn doubts_unknown_ids(&self) -> bool {
+        self.uncleared.len() > 1
     }
 }
 
 impl Queue {
     /// Closes the open link, since a commit would be told at once and a void is not: see `unsettled_voids`.
-    pub(super) fn resume(&mut self, change: &mut Change, ledgers: Vec<Name>) {
+    pub(super) fn resume(&mut self, change: &mut Change, ledgers: Vec<Name>, end: Position) {
         let last = self.head.last.0;
         self.decide(change, last, Link::close);
         let mut first = last + 1;
@@ -87,12 +99,16 @@ impl Queue {
             let interrupted = self.head.resumption.interrupted.entry(last).or_default();
             interrupted.commits.extend(commits.map(|it| (it.bundle.id, it.clone())));
             interrupted.ids.extend(interrupted.commits.keys().chain(voids.map(|(id, _)| id)));
-            interrupted.uncleared.extend(&ledgers);
+            let linked = self.head.last_links.iter().filter(|(_, number)| **number == last);
+            interrupted.uncleared.extend(linked.map(|(&ledger, _)| ledger));
             first = last;
         }
-        let Resumption { uncleared, from_s, .. } = &mut self.head.resumption;
-        *from_s = (change.time_ms / 1000).min(if uncleared.is_empty() { u64::MAX } else { *from_s });
-        ledgers.into_iter().for_each(|ledger| _ = uncleared.entry(ledger).or_insert(first));
+        let Resumption { uncleared, ends, failures, .. } = &mut self.head.resumption;
+        failures.extend(self.head.tail.unconfirmed_failures().map(|it| (it.0.bundle.id, it)));
+        for ledger in ledgers {
+            uncleared.entry(ledger).or_insert(first);
+            ends.entry(ledger).or_insert(end);
+        }
     }
 
     /// The ledgers that are not cleared.
@@ -110,6 +126,11 @@ impl Queue {
         self.head.resumption.uncleared.get(&ledger).copied()
     }
 
+    /// Where the log ended when `ledger` ceased to be cleared.
+    pub(crate) fn resumed_from(&self, ledger: Name) -> Position {
+        self.head.resumption.ends.get(&ledger).copied().unwrap_or_default()
+    }
+
     /// Whether some ledger may know of another link with this `number`.
     pub(crate) fn may_have_forgotten(&self, number: u64) -> bool {
         self.head.resumption.uncleared.values().any(|&first| first <= number)
@@ -123,6 +144,12 @@ impl Queue {
     /// Whether a ledger may have settled the link with this `number` otherwise than this log has it.
     pub(crate) fn is_interrupted(&self, number: u64) -> bool {
         self.head.resumption.interrupted.contains_key(&number)
+    }
+
+    /// The number after that of the last such link, if a later link has a void bundle that cannot fail yet.
+    pub(crate) fn first_past_interrupted(&self) -> Option<u64> {
+        let (&last, _) = self.head.resumption.interrupted.last_key_value()?;
+        self.head.unsettled_voids.values().any(|&number| number > last).then_some(last + 1)
     }
 
     /// The bundles of `link` whose decisions no ledger may be told yet, since another may have settled otherwise.

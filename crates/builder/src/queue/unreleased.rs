@@ -69,12 +69,14 @@ impl Queue {
         });
     }
 
-    pub(super) fn settled(&mut self, ledgers: &[(Name, u64)]) {
-        let Head { unsettled_voids, line, .. } = &mut self.head;
+    pub(super) fn settled(&mut self, ledgers: &[(Name, u64)], first: u64) {
+        let Head { unsettled_voids, line, resumption, .. } = &mut self.head;
         unsettled_voids.retain(|id, &mut number| {
-            let has_settled =
-                |step: &Step| ledgers.iter().any(|&(it, below)| it == step.ledger && number < below);
-            self.turns.get(id).is_some_and(|turn| !line[turn].bundle.bundle.steps.iter().any(has_settled))
+            let has_settled = |step: &Step| {
+                ledgers.iter().any(|&(it, below)| it == step.ledger && (first..below).contains(&number))
+            };
+            let is_open = |turn| !line[turn].bundle.bundle.steps.iter().any(has_settled);
+            self.turns.get(id).is_some_and(|turn| is_open(turn) || resumption.was_interrupted(id))
         });
     }
 

@@ -176,7 +176,7 @@ impl Ledger {
                 self.certificates.push(certificate.clone());
                 Response::Done
             }
-            Request::Marks => Response::Marks(Vec::new()),
+            Request::Marks => Response::Marks { marks: Vec::new(), is_recovering: false },
             _ => Response::Done,
         })
     }

@@ -196,6 +196,10 @@ impl Leader for LedgerLeader {
         &chain.key
     }
 
+    fn is_recovering(cx: &Context) -> bool {
+        is_recovering(cx)
+    }
+
     fn pulse(chain: &Chain) -> Pulse {
         Pulse {
             slot: chain.sealed_slot(),

@@ -86,7 +86,7 @@ pub(crate) struct Liar {
     outbox: BTreeMap<u64, Vec<Letter>>,
     /// What a lying gateway has sent as it lied, and when.
     passed_on: Vec<(u64, Bytes)>,
-    /// The last that its group's calls have truly carried. After an override a ledger takes no call without it.
+    /// The last that its group's calls have truly carried. A ledger takes no call of an earlier epoch, and no certificate of an earlier term.
     mark: Option<SignedMark>,
     forger: Forger,
     scripts: Scripts,
@@ -183,6 +183,13 @@ impl Liar {
         }
         let is_studied =
             !is_internal && channel == Channel::Service && letter.bytes.len() <= MAX_STUDIED_BYTES;
+        if is_studied
+            && self.plan.has(from)
+            && self.plan.role == LiarRole::Builder
+            && let Ok(Message::Call { mark: Some(mark), .. }) = wire::decode(&letter.bytes)
+        {
+            self.mark = Some(mark);
+        }
         if !is_studied || self.stopped_ms.is_some() {
             return Some(letter);
         }
@@ -217,8 +224,6 @@ impl Liar {
         let &Letter { from, to, .. } = letter;
         if !self.plan.has(from) {
             self.scripts.overhear(network, (from, to), message);
-        } else if let Message::Call { mark: Some(mark), .. } = message {
-            self.mark = Some(*mark);
         }
         // Whoever has a signed bundle may have it saved, and so takes part in it.
         let is_private = match message {

@@ -1,17 +1,22 @@
 //! A builder group restarts while a ledger is down. It cannot tell whether its disks are backups, so it does nothing
 //! that could contradict what that ledger has settled. An ordinary failover pays nothing for that.
 
+use std::{cell::RefCell, rc::Rc};
+
 use sb_client::{
     ApiError,
-    api::{GetPart, GetStatus},
+    api::{GetCertificate, GetPart, GetReceipt, GetStatus},
 };
 use sb_host::MemoryDisk;
-use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status};
+use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status, Step};
 use sb_replica::Operation;
 use sb_service::{Message, Response};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis};
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    is_certificate, is_offer,
+};
 
 const GATEWAYS: Name = NodeId::GATEWAYS;
 
@@ -200,4 +205,312 @@ fn a_failover_leaves_nothing_held_for_a_ledger_that_is_down() {
         story.wait_ms(21_000);
         assert_eq!(story.tally(&ids), [("applied", 1), ("expired", 1)].into());
     }
+}
+
+fn power_cut(story: &mut Story, down: &[Name]) {
+    kill(story, &[BUILDER]);
+    let disks = back_up(story);
+    restart_on(story, &disks, down);
+}
+
+/// The user with this number pays on both `ledgers`, within 5 s.
+fn pay_twice(story: &mut Story, number: u64, ledgers: [Name; 2]) -> BundleId {
+    let payer = Story::user(number);
+    let payments =
+        story.sign(&payer, 5, ledgers.map(|it| Step::transfer(it, payer.address(), SHOP, 1)).into());
+    story.send(&payments).unwrap()
+}
+
+/// The backups end in a failure that only a deposed leader had logged. The buyer got money, and the next leader landed it.
+#[test]
+fn a_failure_in_the_last_entries_of_backups_is_not_told_of_a_bundle_that_has_landed() {
+    let mut story = start();
+    let purchase = story.sign(&Story::user(7), 20, buy_seats(Story::user(7).address(), CASH, 7, 1));
+    let (id, deposed) = (story.send(&purchase).unwrap(), story.leader(BUILDER));
+    story.wait_until_slot_age(990);
+    story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.kill(deposed);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group != BUILDER);
+    let (giver, buyer) = (Story::user(1), Story::user(7).address());
+    let gift = story.sign(&giver, 20, vec![Step::transfer(CASH, giver.address(), buyer, 1)]);
+    story.send(&gift).unwrap();
+    story.wait_ms(2000);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+    assert!(story.send(&purchase).is_err(), "whoever sends it again would be notified of the failure");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+#[test]
+fn what_lands_after_a_power_cut_keeps_its_status_while_two_other_ledgers_are_down() {
+    let network = Story::network(&[0, 1, 2, 3].map(|number| (PAYMENTS, number)));
+    let mut story = Story::start(0, network.clone(), Story::genesis(5, 100));
+    power_cut(&mut story, &[2, 3].map(|place| network.ledgers[place].name));
+    let id = pay_twice(&mut story, 1, [CASH, FEES]);
+    story.wait_ms(2000);
+    let status = story.status(id);
+    assert!(matches!(status, Status::Applied { .. }));
+    story.wait_ms(90_000);
+    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(status));
+    assert_eq!(story.ask(0, GetReceipt { id }).map(|it| it.verify(&network)), Ok(Ok(id)));
+}
+
+#[test]
+fn after_a_power_cut_a_link_without_the_ledger_that_is_down_has_its_certificates() {
+    let mut story = start();
+    let id = order(&mut story, 1, FEES);
+    story.wait_until_slot_age(200);
+    let Status::Applied { at: link } = story.status(id) else { panic!("the story needs a commit") };
+    power_cut(&mut story, &[CASH]);
+    assert_eq!(story.ask(0, GetCertificate { group: BUILDER, link, ledger: FEES }).err(), None);
+}
+
+/// `FEES` and `TICKETS` both keep the last link open for `CASH`. A later bundle of theirs misses its first link.
+#[test]
+fn after_a_power_cut_a_bundle_expires_though_its_ledgers_wait_for_another() {
+    let mut story = start();
+    pay_twice(&mut story, 2, [CASH, FEES]);
+    order(&mut story, 1, CASH);
+    story.lose(|_, _, _, message| is_certificate(message));
+    story.wait_until_slot_age(200);
+    power_cut(&mut story, &[CASH]);
+    let id = order(&mut story, 3, FEES);
+    story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    story.wait_ms(21_000);
+    story.heal();
+    story.wait_ms(15_000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into());
+}
+
+/// The backups have the link open, and only `CASH` has settled it.
+fn settle_on_cash(story: &mut Story) -> (BundleId, Vec<MemoryDisk>) {
+    let [id, _] = open_a_link(story);
+    let backups = back_up(story);
+    story.lose(|_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(story, CASH, id), Ok(true), "the story needs a commit");
+    (id, backups)
+}
+
+#[test]
+fn a_ledger_that_is_down_for_many_leads_is_not_cleared_for_that() {
+    let mut story = start();
+    let (id, backups) = settle_on_cash(&mut story);
+    restart_on(&mut story, &backups, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    // The next leader asks again.
+    pass_the_lead(&mut story);
+    story.wait_ms(5000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    override_the_leader(&mut story);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+#[test]
+fn after_a_power_cut_a_ledger_that_is_down_for_many_leads_is_cleared() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    power_cut(&mut story, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    assert!([CASH, TICKETS].into_iter().all(|it| has_part(&mut story, it, id).is_ok()), "it is held");
+}
+
+fn pass_the_lead(story: &mut Story) {
+    let next = NodeId { number: (story.leader(BUILDER).number + 1) % 3, group: BUILDER };
+    story.make_leader(next);
+    story.wait_ms(100);
+}
+
+fn outlast_the_remembered_leads(story: &mut Story) {
+    (0..130).for_each(|_| pass_the_lead(story));
+}
+
+fn override_the_leader(story: &mut Story) {
+    let survivor = story.leader(BUILDER);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+}
+
+// Known issue: after a restart of its builder group, a bundle of the last link waits for a ledger that is down.
+#[test]
+#[should_panic(expected = "it is pending long after its expiry")]
+fn after_a_power_cut_a_bundle_of_the_open_link_expires_though_its_ledger_stays_down() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    power_cut(&mut story, &[CASH]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into(), "it is pending long after its expiry");
+}
+
+/// The certificate of the forgotten leader is slower than the restart.
+#[test]
+fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    let backups = back_up(&story);
+    let late = Rc::new(RefCell::new(None));
+    let kept = late.clone();
+    story.lose(move |_, from, to, message| {
+        if to.group == CASH && is_certificate(message) {
+            kept.borrow_mut().get_or_insert((from, to, message.unwrap().clone()));
+        }
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && to.group != BUILDER && is_news
+    });
+    story.wait_until_slot_age(750);
+    kill(&mut story, &[BUILDER, GATEWAYS]);
+    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
+    boot(&mut story, &[BUILDER, GATEWAYS]);
+    story.wait_ms(3000);
+    story.heal();
+    let (from, to, certificate) = late.take().expect("the story needs a decision");
+    story.forge(from, to, &certificate);
+    story.wait_ms(3000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
+    assert_ne!(has_part(&mut story, CASH, id), Ok(true), "she has paid and has no seat");
+}
+
+/// The leader is paused, its followers void its link, and they come back on disks of its own term.
+#[test]
+fn a_leader_that_wakes_beside_old_disks_resumes_too() {
+    for pause_ms in [1500, 1800, 2100, 2500, 3000, 6000] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let (backups, sleeper) = (back_up(&story), story.leader(BUILDER));
+        story.stall_for(sleeper, 1, pause_ms);
+        story.lose(move |_, from, to, _| {
+            from.group == BUILDER && [TICKETS, FEES].contains(&to.group) || to == sleeper
+        });
+        story.wait_ms(1200);
+        let settled = has_part(&mut story, CASH, id);
+        assert_eq!(settled, Ok(false), "the story needs a void");
+        let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != sleeper).collect();
+        others.iter().for_each(|&it| story.kill(it));
+        kill(&mut story, &[CASH, GATEWAYS]);
+        others.iter().for_each(|&it| drop(story.swap_disk(it, &backups[usize::from(it.number)])));
+        story.heal();
+        others.iter().for_each(|&it| story.boot(it));
+        boot(&mut story, &[GATEWAYS]);
+        story.wait_ms(12_000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
+    }
+}
+
+/// `TICKETS` loses its part and the group's marks with it, so it is cleared.
+#[test]
+fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link() {
+    let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
+    let (spare, mut story) = (Name::new("payments-2"), Story::start(0, network, genesis(5, 100)));
+    story.wait_until_slot_age(500);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(50);
+    let (backups, survivor) = (back_up(&story), story.leader(TICKETS));
+    let old = story.back_up(survivor);
+    story.lose(move |_, from, to, _| from.group == BUILDER && [FEES, spare].contains(&to.group));
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    // The group uses the forgotten link's number again.
+    pay_twice(&mut story, 2, [FEES, spare]);
+    story.swap_disk(survivor, &old);
+    story.boot(survivor);
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(30_000);
+    let told = story.tally(&[id]);
+    stop_and_override(&mut story, &[CASH]);
+    story.wait_ms(10_000);
+    assert_eq!(
+        ([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), told),
+        ([Ok(true), Ok(true)], [("pending", 1)].into())
+    );
+}
+
+/// The survivor's disk is put back to before its override, and is overridden again.
+#[test]
+fn a_second_override_of_one_backup_splits_nothing() {
+    let mut story = start();
+    let survivor = story.leader(BUILDER);
+    let override_on = |story: &mut Story| {
+        story.boot(survivor);
+        story.wait_ms(3000);
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(5000);
+    };
+    kill(&mut story, &[BUILDER]);
+    let backup = story.back_up(survivor);
+    override_on(&mut story);
+    story.wait_until_slot_age(500);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(2000);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true));
+    kill(&mut story, &[BUILDER, CASH, GATEWAYS]);
+    story.swap_disk(survivor, &backup);
+    story.heal();
+    boot(&mut story, &[GATEWAYS]);
+    override_on(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(10_000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+#[test]
+fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_have_stepped_back() {
+    let mut story = start();
+    let nodes = [BUILDER, CASH, FEES, TICKETS, GATEWAYS].map(|group| story.members(group)).concat();
+    nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
+    story.wait_ms(40_000);
+    let backups = back_up(&story);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
+    story.wait_ms(40_000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+}
+
+// Known issue: a builder group on backups does not ask a ledger that its network file lacks.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
+    let (backups, informed) = (back_up(&story), story.leader(BUILDER));
+    let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    story.revise_without(&others, |network| {
+        network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
+    });
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == TICKETS);
+    story.wait_ms(5000);
+    let id = pay_twice(&mut story, 1, [CASH, FEES]);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    kill(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
+    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    // The one replica with the newer file is not to lead.
+    story.wipe(informed);
+    story.heal();
+    boot(&mut story, &[BUILDER, GATEWAYS]);
+    story.wait_ms(5000);
+    assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it has landed");
 }
