@@ -28,3 +28,9 @@ It sees the same as after a shorter outage with the other clock fast, so no rule
 **An independent attempt to break it** read what lying, stale and overflowing readings can do. They only choose between two clocks that are over 300 ms apart, so they cannot move a group whose clocks are right.
 
 That was later run, in twelve stories: all witnesses told a ledger of two voters times such as 0 and 2^64 − 1, with one of its clocks up to an hour off. Its singles landed, and its bundles did afterwards.
+
+**An independent attempt on the third clock** found that half of the witness groups were enough. The fix went by the time that most of them had *not passed*, which of two is the later. So one builder group of two,
+ahead or lying, made a ledger restart on its fast clock, which it had not done before. It now goes by the time that most have reached: `one_fast_clock_of_two_is_not_chosen_on_the_word_of_one_builder_group_of_two`.
+The cost named above is real, and had no test. Where the only builder group is as fast as that clock, the ledger refuses good singles that it took before the fix. It sees the same when the other clock and the gateways are slow,
+which one machine can cause. Expected failure: `one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_fast`.
+What held: every group had two voters, and one machine booted a minute ahead after a power cut. In 24 orders of booting, no good bundle was refused.

@@ -107,6 +107,12 @@ impl Readings {
             groups_until_ms: unpassed_by_most(&groups, now_ms),
         }
     }
+
+    /// The time that most witness groups of `group` have reached. It can take `group` ahead, so half are too few.
+    pub(crate) fn groups_time_ms(&self, network: &Network, group: Name, now_ms: u64) -> Option<u64> {
+        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
+        reached_by_most(&groups, now_ms, |reading| reading.time_ms)
+    }
 }
 
 /// This can get a transaction refused, so a witness that has fallen silent does not count towards it.
