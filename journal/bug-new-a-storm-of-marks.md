@@ -21,3 +21,13 @@ So the leader answered the follower, which passed the answer on to *every* witne
 Before that, `3a80c9f` had refused 35, 0 and 0 in three runs, against none at `bc5612f`, whose medians were 671, 658 and 662. With the refusals logged, it refused 12, 1,865 and 143 in the three of seven runs whose host was busiest.
 
 **Cost.** None. The median is still about 60 ms above that of `bc5612f`, and on a busy host it can pass its bound.
+
+**An independent attempt to break it** found a mark that no longer reached the leader. A node drops a route that names a node it does not know. So a leader that was restored with an old network file
+did not hear a newer gateway's proof of a loss through its followers, and went on from old disks. Before the fix it stopped. A follower now passes a mark on as its own if the route is not in its group's committed file,
+and its own log does not account for the mark. That is too rare for a storm. Test: `a_leader_hears_of_a_loss_from_a_witness_that_only_its_followers_know`.
+
+Its first form also did so in a follower that had yet to load its state. That one accounts for no mark, and so would have passed on every one as its own. Two of the 600 seeds that this redrew failed, for another reason:
+a single near the state's cap [waited for an open link](bug-20-false-held.md) while its builder group was down. Both passed once an undecided trial counted as `held`.
+
+What held: a leader that is cut off from all outsiders still stops on a gateway's mark, while another gateway shows forgeries, also in the first one's name (`a_leader_that_is_cut_off_hears_of_a_loss_…`).
+With the leaders of both groups cut off, a new lead's marks were still taken within 1.5 s.

@@ -37,6 +37,11 @@ impl Route {
         self.relays.len()
     }
 
+    /// Whether `network` lists every node on it.
+    pub(crate) fn lies_in(&self, network: &Network) -> bool {
+        self.relays.iter().chain([&self.peer]).all(|&node| network.has_node(node))
+    }
+
     pub(crate) fn send(&self, host: &mut dyn Host, message: &Message) {
         let Some((&first, others)) = self.relays.split_first() else { return message.send(host, self.peer) };
         let ahead = others.iter().copied().chain([self.peer]).collect();
