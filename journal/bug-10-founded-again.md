@@ -108,6 +108,9 @@ after an override looks. `an_added_ledger_that_is_founded_again_does_not_begin_b
 
 On real processes, emptied hosts were passed off as hosts of gateways alone, by renaming their replicas' configs. `--found` then founded nothing, was refused once they were renamed back, and no group began.
 
+**An independent attempt to break that** found no way. It overrode a builder group that was founded again at 40 random moments, with slow disks, restarts and a newer builder group, and the ledger never began.
+Nor did a builder group that was founded again begin beside a newer ledger. Without the fix both of those stories fail, as do its two tests.
+
 ## Why the rest cannot be fixed
 
 If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets

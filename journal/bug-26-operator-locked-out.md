@@ -30,3 +30,6 @@ A hard link to the old file, and then a rename over it, would leave no gap. But 
 
 **Cost.** Only where there is no exchange: a command that reads the file without the lock, such as `status`, fails if it meets that gap. On a file system that has neither hard links
 nor `RENAME_NOREPLACE`, `init` and every change are refused.
+
+**An independent attempt to break it** killed `admin add-host` at each of its renames, links and unlinks, with `strace -e inject` and `renameat2` refused. An edit waited in the file or in `replaced/`.
+Then came another edit, another kill, or neither. In 266 such cases no edit was lost, and the 18 that had no `network.toml` were mended by the next command. In 14 there were two edits, and it stopped and named the file.

@@ -30,3 +30,6 @@ It missed two bounds on waits, by up to 0.2 s, at a load average of 96 to 173 on
 **Why the simulator probably missed it.** Its leaders keep only 8 KiB of log behind a checkpoint. Under load a new replica soon falls off the end of that, fetches a checkpoint, and is sent entries again. Real nodes keep 128 MiB.
 
 **Cost.** None.
+
+**An independent attempt to break it** grew groups of one, two and three twice each, under reads without a pause, with the new replica cut off for 100 to 730 ms. All 60 were promoted within 700 ms of the mending.
+By reading, the cause has no other instance: no read begins during a hand-over, and `raft` changes its voters in the same step as the replica does. Both tests fail without the fix.

@@ -83,3 +83,9 @@ The simulator no longer times a bundle while that median may be off, by the cloc
 A ledger's founders were frozen from the network's first moment, and a builder group was overridden before they had begun. The ledger then waited for `admin vouch`, and said so.
 That is [the price of not beginning on an overridden group's word](bug-10-founded-again.md). The simulator's operator never gave that word, so the run never came to rest.
 It now vouches for such a founder, but only until it has once seen every group serve. Seed 970600037 was the same, with a late builder group and an overridden ledger. These two have no story.
+
+## A second reading
+
+REPLAY
+The excuses for refusals, for a full block and for a misled builder group are wider than they were. Each was read against the code that it excuses, and the last follows the median in `leader/pace.rs` for one to four ledgers.
+The changes to the monitor and to the stolen leader's tests only add to what is checked.
