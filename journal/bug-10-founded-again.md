@@ -110,6 +110,7 @@ On real processes, emptied hosts were passed off as hosts of gateways alone, by 
 
 **An independent attempt to break that** found no way. It overrode a builder group that was founded again at 40 random moments, with slow disks, restarts and a newer builder group, and the ledger never began.
 Nor did a builder group that was founded again begin beside a newer ledger. Without the fix both of those stories fail, as do its two tests.
+`a_witness_that_is_newer_than_the_lost_payment…` asserts what it did. The simulator's operator vouches only for a founder that waits beside an overridden witness group, as the documents tell a real one to.
 
 ## Why the rest cannot be fixed
 

@@ -86,6 +86,9 @@ It now vouches for such a founder, but only until it has once seen every group s
 
 ## A second reading
 
-REPLAY
-The excuses for refusals, for a full block and for a misled builder group are wider than they were. Each was read against the code that it excuses, and the last follows the median in `leader/pace.rs` for one to four ledgers.
-The changes to the monitor and to the stolen leader's tests only add to what is checked.
+An independent check replayed the five seeds at `3a80c9f`, where all fail as told above. With only the changes to the simulator and the audit, and the same nodes, all five pass.
+So the known issue of wrong clocks during changes was rightly dropped: its late single was the simulator's error, and its refusals are those of witnesses that are ahead.
+
+The two excuses for refusals have the conditions of their expected failures, and are listed [among the kind checks](open.md#checks-that-are-still-kind).
+The excuse for a misled builder group was wider than its story: it added up groups that were off in opposite ways, which cannot move a median. It now counts each way by itself.
+The old count of a full block was wrong, since an acknowledged single holds room. The changes to the monitor and to the stolen leader's tests only add to what was checked.

@@ -14,7 +14,7 @@ use sb_protocol::{BundleId, Name, NodeId};
 use crate::{
     Check, Waits,
     clients::{Clients, Transaction},
-    clock_errors::ClockErrors,
+    clock_errors::{ClockErrors, Way},
     monitor::Monitor,
     waits::Wait,
     world::{Conditions, World},
@@ -108,7 +108,7 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
 
 /// Whether the ledger's own policy or clock may be keeping parts out now.
 fn is_excused(world: &World, clock_errors: &ClockErrors, ledger: Name) -> bool {
-    is_off(world, clock_errors, ledger)
+    is_off(world, clock_errors, ledger, Way::Either)
         || world.plan.policy(ledger).block_size.parts < BlockSize::default().parts
         || world.members(ledger).into_iter().any(|id| world.node(id).conditions.not_now_percent > 0)
 }
@@ -116,15 +116,17 @@ fn is_excused(world: &World, clock_errors: &ClockErrors, ledger: Name) -> bool {
 /// Whether the median by which the builder group begins its slots (rule 8) may be off: a known issue.
 fn is_misled(world: &World, clock_errors: &ClockErrors, builder: Name) -> bool {
     let ledgers = &world.network.ledgers;
-    let off = ledgers.iter().filter(|it| is_off(world, clock_errors, it.name)).count();
-    // In a tie it keeps to its own time.
-    if is_off(world, clock_errors, builder) {
-        2 * off + 1 >= ledgers.len()
-    } else {
-        2 * off > ledgers.len() + 1
-    }
+    [Way::Ahead, Way::Behind].into_iter().any(|way| {
+        let off = ledgers.iter().filter(|it| is_off(world, clock_errors, it.name, way)).count();
+        // In a tie it keeps to its own time.
+        if is_off(world, clock_errors, builder, way) {
+            2 * off + 1 >= ledgers.len()
+        } else {
+            2 * off > ledgers.len() + 1
+        }
+    })
 }
 
-fn is_off(world: &World, clock_errors: &ClockErrors, group: Name) -> bool {
-    clock_errors.of(group) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
+fn is_off(world: &World, clock_errors: &ClockErrors, group: Name, way: Way) -> bool {
+    clock_errors.of(group, way) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
 }

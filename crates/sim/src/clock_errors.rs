@@ -12,31 +12,54 @@ use crate::{monitor::LOOK_EVERY_MS, world::World};
 /// Between two looks, a replica's clock and a group's time gain or lose this much at most: 5%.
 const SLEW_MS: u64 = LOOK_EVERY_MS / 20;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Way {
+    Either,
+    Ahead,
+    Behind,
+}
+
+impl Way {
+    /// How far a clock that is `ahead_ms` ahead is off in this way.
+    fn of(self, ahead_ms: i64) -> u64 {
+        match self {
+            Self::Either => ahead_ms,
+            Self::Ahead => ahead_ms.max(0),
+            Self::Behind => ahead_ms.min(0),
+        }
+        .unsigned_abs()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ClockErrors {
     /// Each replica's life, and how far ahead its clock may be.
     replicas: BTreeMap<NodeId, (u64, i64)>,
-    groups_ms: BTreeMap<Name, u64>,
+    groups_ms: BTreeMap<(Name, Way), u64>,
 }
 
 impl ClockErrors {
-    /// The most that the time of `group` may be off now.
-    pub(crate) fn of(&self, group: Name) -> u64 {
-        self.groups_ms.get(&group).copied().unwrap_or(0)
+    /// The most that the time of `group` may be off now, in this `way`.
+    pub(crate) fn of(&self, group: Name, way: Way) -> u64 {
+        self.groups_ms.get(&(group, way)).copied().unwrap_or(0)
     }
 
     pub(crate) fn look(&mut self, world: &World) {
         for group in world.network.groups() {
-            let error_of =
-                |id| (world.node(id).undisturbed_since_ms.is_none(), self.follow(world, id).unsigned_abs());
-            let mut errors_ms: Vec<_> = world.members(group).into_iter().map(error_of).collect();
-            errors_ms.sort_unstable();
-            // The median lies among any majority that is heard. Without one, any clock may decide.
-            let median_ms = match errors_ms[errors_ms.len() / 2] {
-                (false, error_ms) => error_ms,
-                (true, _) => errors_ms.iter().map(|&(_, error_ms)| error_ms).max().unwrap_or(0),
-            };
-            self.groups_ms.insert(group, median_ms.max(self.of(group).saturating_sub(SLEW_MS)));
+            let error_of = |id| (world.node(id).undisturbed_since_ms.is_none(), self.follow(world, id));
+            let clocks: Vec<_> = world.members(group).into_iter().map(error_of).collect();
+            for way in [Way::Either, Way::Ahead, Way::Behind] {
+                let mut errors_ms: Vec<_> =
+                    clocks.iter().map(|&(is_disturbed, ms)| (is_disturbed, way.of(ms))).collect();
+                errors_ms.sort_unstable();
+                // The median lies among any majority that is heard. Without one, any clock may decide.
+                let median_ms = match errors_ms[errors_ms.len() / 2] {
+                    (false, error_ms) => error_ms,
+                    (true, _) => errors_ms.iter().map(|&(_, error_ms)| error_ms).max().unwrap_or(0),
+                };
+                self.groups_ms
+                    .insert((group, way), median_ms.max(self.of(group, way).saturating_sub(SLEW_MS)));
+            }
         }
     }
 
