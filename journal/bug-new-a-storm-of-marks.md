@@ -26,7 +26,7 @@ Before that, `3a80c9f` had refused 35, 0 and 0 in three runs, against none at `b
 did not hear a newer gateway's proof of a loss through its followers, and went on from old disks. Before the fix it stopped. A follower now passes a mark on as its own if the route is not in its group's committed file,
 and its own log does not account for the mark. That is too rare for a storm. Test: `a_leader_hears_of_a_loss_from_a_witness_that_only_its_followers_know`.
 
-Its first form also did so in a follower that had yet to load its state. That one accounts for no mark, and so would have passed on every one as its own. Two of the 600 seeds that this redrew failed, for another reason:
+Its first form also did so in a follower that had yet to load its state. That one accounts for no mark, and so would have passed on every one as its own. An extra look at the uptime in that build redrew the simulator's stalls, and two of 600 seeds then failed for another reason:
 a single near the state's cap [waited for an open link](bug-20-false-held.md) while its builder group was down. Both passed once an undecided trial counted as `held`.
 
 What held: a leader that is cut off from all outsiders still stops on a gateway's mark, while another gateway shows forgeries, also in the first one's name (`a_leader_that_is_cut_off_hears_of_a_loss_…`).
