@@ -112,6 +112,9 @@ On real processes, emptied hosts were passed off as hosts of gateways alone, by 
 Nor did a builder group that was founded again begin beside a newer ledger. Without the fix both of those stories fail, as do its two tests.
 `a_witness_that_is_newer_than_the_lost_payment…` asserts what it did. The simulator's operator vouches only for a founder that waits beside an overridden witness group, as the documents tell a real one to.
 
+It did cost a wait with no end. A lying builder group swore to an added ledger that it had never been led, which sent the founders to the second round. It was overridden, and so never answered there, even once it was honest.
+An added group now goes back to the first round every 3 s. A restart does the same, so that allows nothing new. Test: `an_added_ledger_begins_though_an_overridden_builder_group_has_once_sworn_…`.
+
 ## Why the rest cannot be fixed
 
 If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets
