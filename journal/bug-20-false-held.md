@@ -49,21 +49,35 @@ towards the sums, for every later single of that cut. And a single that read a c
 
 **The missing principle** was that a failure needs a witness. A single is now `held` only if there is a fate in which it fails, or does something else. An end of an exact range is such a fate.
 Any other doubt is put to a trial (`crates/execution/src/fates/trial.rs`): the single is run on each fate of the parts that bear on it. If it does the same in all, it lands.
-Of more than ten parts, only four fates are tried. If those show nothing, or the cut's steps are used up, the single waits for the link to be settled.
+Of more than ten parts, only four fates are tried. If those show nothing, or the cut's steps are used up, the single is *undecided*. At first it then waited for the link to be settled.
 
-**Tests.** The three expected failures in `false_held.rs` pass as they were written. `a_single_with_too_many_fates_to_try_waits_for_the_link_and_holds_up_no_other` is new.
+**Tests.** The three expected failures in `false_held.rs` pass as they were written.
 `every_fate.rs` now also demands, for each `held`, a fate in which the single fails or has other effects.
 
 A first version counted all parts that may change the state's size as bearing on a single near the cap. One simulator seed in about a hundred fresh ones then had a single wait past its 2 s
 (`superbuilder sim --seed 772800005 --liar builder --changes override,add-ledger`). Those parts are now split into groups that share no key, and the largest fate of each is found by itself:
 `a_single_that_fits_beside_many_unrelated_parts_does_not_wait`.
 
-**Cost.** The open parts are now listed in each cut in which a single depends, with or without a chain. Trials take about 262,144 steps in a cut at most. A single that is left undecided
-misses its 2 s if the link stays open, which takes a builder group that is down or cut off. It is run again in each cut and takes room in the block, so a flood of such singles then gets others refused.
+**Cost.** The open parts are now listed in each cut in which a single depends, with or without a chain. Trials take about 262,144 steps in a cut at most.
+
+## Waiting let a stranger fill the block
+
+An independent attempt on the trials found that the waiting broke promise 5, for singles that have nothing to do with the link.
+
+**How it showed.** Alice has a chain of 1,600 parts open when the builder group goes down. In each slot she sends singles that want what the chain holds, a third of a block of them.
+A cut's steps decide about two thirds of those. The rest waited, and piled up. Within ten slots other people's singles were refused as overloaded. She needs no grant, and the ledger need not be near its cap.
+
+**Fix.** An undecided single waits only as long as one that depends. It then fails as `too_busy`, a new reason, which says just what happened. `held` stays true, and every single is final in 2 s again.
+The audit and the independent check believe `too_busy` only of a single, and only where they would believe `held`.
+
+**Tests**, in `false_held.rs`. `singles_that_there_is_no_time_to_try_do_not_pile_up_while_the_builder_is_down` failed before the fix. `a_single_with_too_many_fates_to_try_is_final_while_the_link_is_open` was expected to fail, and passes.
+`every_fate.rs` did not notice a single that waited for good. It accepts no `too_busy`, so it now demands that each single beside up to eight open parts is decided.
+
+**Cost.** Clients meet one more reason. A single that would have landed once the link was settled now fails, and must be signed again.
 
 ## What is left
 
-- **Some singles wait.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,
-  which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_is_final_while_the_link_is_open`.
+- **Some singles fail as `too_busy`, though they would succeed.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,
+  which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`.
 - A single that succeeds in every fate but with other effects, such as an `earn` whose programme an open part changes, is `held`. What it does depends on that part, as rule 7 asks.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate. It would not have succeeded.

@@ -212,6 +212,7 @@ def honest_failure(history):
                                             and start < fault.get("overridden", fault["end"]) and fault["start"] < end for fault in history.faults)
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
+            case "too_busy": honest = len(ledgers_of(bundle)) == 1 and was_held(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
                 lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
         if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):

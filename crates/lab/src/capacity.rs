@@ -119,8 +119,10 @@ pub fn next_rate(first_rate: f64, tried: &[(f64, bool)], goal: Goal) -> Option<f
 fn fault_of(report: &Report, goal: Goal) -> Option<String> {
     let refused = report.singles.refused + report.bundles.refused;
     // With time to spare, these would have had another outcome.
-    let timed_out: u64 =
-        [Reason::Expired, Reason::Held].iter().map(|reason| report.failures[reason.name()]).sum();
+    let timed_out: u64 = [Reason::Expired, Reason::Held, Reason::TooBusy]
+        .iter()
+        .map(|reason| report.failures[reason.name()])
+        .sum();
     let p99_ms = report.singles.p99_ms.into_iter().chain(report.bundles.p99_ms).fold(0.0, f64::max);
     let faults = [
         (report.shows_a_defect(), "a promise broken or not checked, or a node that stopped".to_owned()),

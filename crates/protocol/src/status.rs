@@ -70,6 +70,9 @@ reasons! {
     /// It was sent before its builder group was overridden, and may have been reported as failed by a replica that
     /// is lost. Sign a new one.
     Overridden = "overridden",
+    /// A single might have needed what undecided bundles held, and its ledger had no time to find out within its 2 s.
+    /// Sign a new one.
+    TooBusy = "too_busy",
 }
 
 /// A final failure. Nothing of the bundle took effect.

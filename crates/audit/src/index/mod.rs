@@ -174,10 +174,11 @@ impl Indexer<'_> {
             return Ok(());
         };
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(&bundle, step));
-        let hangs_on_size = matches!(reason, Reason::StateFull | Reason::Held);
+        let hangs_on_holds = matches!(reason, Reason::Held | Reason::TooBusy);
+        let hangs_on_size = hangs_on_holds || reason == Reason::StateFull;
         let all_matter = hangs_on_size || reason == Reason::Overflow || bundle.part(ledger).count() > 1;
         let mut watch = lock(watch);
-        watch.holds |= reason == Reason::Held;
+        watch.holds |= hangs_on_holds;
         let size = [(Key::Size, Use::Needs), (Key::Cap, Use::Needs)].into_iter().filter(|_| hangs_on_size);
         for (key, usage) in keys.chain(size) {
             if usage == Use::Needs || all_matter {

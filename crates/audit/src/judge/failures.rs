@@ -42,7 +42,8 @@ impl Judge<'_> {
             }
             // Its admission is reported, and the model runs only what is well formed.
             _ if known.is_invalid => return Ok(()),
-            (Reason::Held, Some(body)) => {
+            (Reason::TooBusy, _) if id.single_on().is_none() => Some(false),
+            (Reason::Held | Reason::TooBusy, Some(body)) => {
                 self.was_held(known, &audit.record.sent.get(body)?.signed.bundle, failure)
             }
             (Reason::StateFull, Some(body)) => {
@@ -78,6 +79,7 @@ impl Judge<'_> {
             && match failure.reason {
                 Reason::Expired | Reason::Cancelled | Reason::Overridden => false,
                 Reason::Held => self.may_fail_as_held(known, &bundle),
+                Reason::TooBusy => bundle.only_ledger().is_some(),
                 _ => true,
             })
     }

@@ -31,7 +31,7 @@ fn a_liar_is_taken_at_its_word_only_about_its_own_steps() {
     assert!(!passes(MARKET, Failure::at(2, MARKET, Reason::SoldOut)), "it has no part there");
     assert!(!passes(BUILDER, Failure::at(2, BUILDER, Reason::SoldOut)), "that is no ledger");
     assert!(!passes(TICKETS, Failure::at(1, TICKETS, Reason::SeatTaken)), "another ledger's step");
-    for reason in [Reason::Expired, Reason::Cancelled, Reason::Held] {
+    for reason in [Reason::Expired, Reason::Cancelled, Reason::Held, Reason::TooBusy] {
         assert!(!passes(TICKETS, Failure::at(2, TICKETS, reason)), "{reason:?} is the builder's to decide");
     }
 }

@@ -1,6 +1,6 @@
 //! Tries a single on the open parts' fates, one by one, where ranges cannot say whether it succeeds in all of them.
 //!
-//! In general that takes more time than a cut has. So it may end [`Trial::Undecided`], and the single must then wait:
+//! In general that takes more time than a cut has. So it may end [`Trial::Undecided`], and the single is then not `held`:
 //! it has not been shown to fail in any fate.
 
 use std::collections::{BTreeMap, BTreeSet};

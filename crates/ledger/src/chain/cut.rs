@@ -66,19 +66,21 @@ impl Chain {
             // One that has expired only by a step of the time waits, since the step may be taken back.
             let is_due =
                 if is_expired { change.has_expired(&id, single.deadline, start_ms) } else { has_room };
-            let verdict = is_due.then(|| match is_expired {
-                true => Some(Verdict::No(Failure::whole(Reason::Expired))),
-                false => self.run_single(&single.bundle, &mut own),
-            });
-            match verdict.flatten() {
+            let may_wait = (patient_from_ms..=change.time_ms).contains(&single.since_ms);
+            let too_busy = (!may_wait).then(|| Verdict::No(Failure::at(1, self.ledger, Reason::TooBusy)));
+            let verdict = match (is_due, is_expired) {
+                (false, _) => None,
+                (true, true) => Some(Verdict::No(Failure::whole(Reason::Expired))),
+                // If undecided ones waited for the link, anyone could fill the blocks with them while its builder is down.
+                (true, false) => self.run_single(&single.bundle, &mut own).or(too_busy),
+            };
+            match verdict {
                 Some(Verdict::Yes(effects)) => {
                     self.land(change, &mut own, &single.bundle, &effects);
                     change.finish(id, Status::Applied { at: height });
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
-                Some(Verdict::Depends(step))
-                    if !(patient_from_ms..=change.time_ms).contains(&single.since_ms) =>
-                {
+                Some(Verdict::Depends(step)) if !may_wait => {
                     held += 1;
                     change.finish(id, Status::Failed(Failure::at(step, self.ledger, Reason::Held)));
                 }
