@@ -107,7 +107,23 @@ Each of these but the one about a lost link failed with its fix taken out. A fir
 
 **The cost.** Each follower now does the checks that only the leader did, and the leader does them twice. A ledger logs 32 more bytes for each part, and the votes. A builder group logs the state of each failed part's keys.
 An instalment takes one more commit. Where nodes are far apart, a failure takes one more call to its ledger. None of this was measured under load. The formats are at version 6.
-A builder group's replicas must now all have the rules of every kind of ledger, or those that lack them diverge at the first such failure.
+
+## One team could stop the builder group
+
+An independent attempt found this in the change above, which had every builder replica run every team's rules.
+
+**How it showed.** In a simulated story, a ticketing rule failed a purchase as `rule_broken`. The rule was mended, and the builder's replicas were restarted on it in turn.
+Each replayed that failure, and came to another outcome. Two of the three diverged, and the group took no bundle for any ledger. Going back to the old program did not help.
+Rules that gave each replica another reason stopped the group too. Teams are told not to change a rule, but before that change their doing so could not stop a builder group.
+
+**Fix.** Replicas run a failing part again only on the four built-in kinds, whose rules change only with a release. For a team's own kind they take the leader's failure, which is now logged too.
+The network file says which is which, so all replicas agree, even one that lacks the kind. A program that replaces the rules of a built-in kind is still replayed.
+
+**Tests**, in `cargo test -p sb-builder garbled`. `replicas_agree_on_a_failure_whatever_rules_they_have_for_a_teams_own_kind` fails with the fix taken out.
+`a_replica_does_not_take_a_leaders_word_for_a_built_in_rule` keeps the rest.
+
+**Cost.** This takes back a part of the earlier fix. A builder's leader with other rules for a team's own kind can again fail that ledger's good bundles. Nothing is charged, and no other ledger is harmed.
+That was judged the lesser harm, since a group with two diverged replicas serves no ledger until an operator steps in. Having the ledger itself confirm each failure would avoid both. It takes a new call, and was not tried.
 
 ## Offers where nodes are far apart
 
@@ -128,10 +144,14 @@ So offers now wait up to a twelfth of a slot, which is 83 ms with the usual slot
 ## What is left
 
 - **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. A majority would have to serve each read. That was not tried.
+  Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
+- **A team's own rules** are run by a builder's leader alone: `a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle`.
 - **Pulses.** A builder's leader alone hears which links a ledger has settled. A link that it releases too soon is pruned after the retention, and is then void on a ledger that still has it open.
   That also takes a ledger that gets no certificate for a whole retention. Signed pulses would let followers check it. That was not tried.
+  Expected failure: `a_link_that_a_leader_releases_too_soon_is_not_called_lost`.
 - **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone vouches for them.
   After a restart of half of a builder group, its leader alone signs an instalment that leaves doubted bundles open.
+  Expected failure: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle`.
 - **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
 - A leader can refuse a good transaction. Nothing is saved then.
 - Two replicas with the same fault still outvote a sound one.

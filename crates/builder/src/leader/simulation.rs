@@ -74,14 +74,14 @@ pub(super) fn simulate<'a>(
             |failure: &Failure| matches!(failure.reason, Reason::InsufficientFunds | Reason::NotOwned);
         let step = match &first_try {
             Ok(step) => Some(*step),
-            Err((failure, _)) => failure.step.filter(|_| lacks(failure)),
+            Err(Stopped { failure, .. }) => failure.step.filter(|_| lacks(failure)),
         };
         if let Some(step) = step {
             let (bundle, step) = (&bundle.bundle, &bundle.bundle.steps[usize::from(step) - 1]);
             result.short.push(Short { id: *id, bundle, account: (step.ledger, step.from), is_untried });
         }
         match first_try {
-            Err((_, part)) => result.failed.push(part),
+            Err(part) => result.failed.push(part),
             Ok(step) => result.blocked.push(Blocked {
                 id: *id,
                 weight: bundle.bundle.weight(),
@@ -107,7 +107,7 @@ struct Waiting<'a> {
     /// The part that stopped it at its last try.
     stopped_at: (u16, PartKeys),
     /// The step that depends on an open part, or how it fails on the base.
-    first_try: Result<u8, (Failure, Stopped)>,
+    first_try: Result<u8, Stopped>,
     /// Whether only the silence of a ledger kept it from being chained.
     is_untried: bool,
 }
@@ -127,10 +127,7 @@ impl Simulation<'_> {
                 Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
                 Verdict::No(failure) => {
                     let (ledger, views) = (copy.ledger, copy.state.views_of(keys));
-                    return Some(stop(Err((
-                        failure,
-                        Stopped { id: *id, ledger, views, is_out_of_tries: false },
-                    ))));
+                    return Some(stop(Err(Stopped { id: *id, ledger, views, failure })));
                 }
             }
         }
@@ -215,14 +212,15 @@ impl Doubtful {
     pub(super) fn judge(self, cx: &mut Context, staging: &mut Staging, ledger: Name, response: Response) {
         let Response::Seen { views, .. } = response else { return };
         let Some(state) = self.footprint.fill(views) else { return };
-        let is_out_of_tries = self.moment == Moment::Open;
         let stopped = |(id, keys)| {
-            let fails = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
-                Verdict::No(_) => true,
-                Verdict::Depends(_) => is_out_of_tries,
-                Verdict::Yes(_) => false,
+            let failure = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
+                Verdict::No(failure) => failure,
+                Verdict::Depends(step) if self.moment == Moment::Open => {
+                    Failure::at(step, ledger, Reason::Held)
+                }
+                _ => return None,
             };
-            fails.then(|| Stopped { id, ledger, views: state.views_of(keys), is_out_of_tries })
+            Some(Stopped { id, ledger, views: state.views_of(keys), failure })
         };
         let mut parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
         staging.retain_those_that_may_fail(cx, &mut parts);

@@ -47,7 +47,7 @@ pub struct QueueSetup {
     pub group: Name,
     /// The group's key.
     pub key: GroupKey,
-    /// The rules of every kind of ledger.
+    /// The rules by which it runs failing parts again.
     pub rulebook: Rulebook,
 }
 

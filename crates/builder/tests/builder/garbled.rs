@@ -6,14 +6,14 @@ use std::{
 };
 
 use sb_builder::{Link, Queue, QueueCommand, QueueEvent, QueueSetup};
-use sb_execution::Rulebook;
+use sb_execution::{Range, Rulebook, View, kinds::Money};
 use sb_host::MemoryDisk;
 use sb_protocol::{
-    Address, Base, Bundle, BundleId, CheckedBundle, Decision, LinkAt, Name, Salt, Share, Status, Step, Veto,
-    Vote, root, wire,
+    Address, Base, Bundle, BundleId, CheckedBundle, Decision, Failure, LinkAt, Name, Network, Reason, Salt,
+    Share, Status, Step, Veto, Vote, action::kind, root, wire,
 };
 use sb_replica::Machine;
-use sb_service::{Command, GroupMachine, SealCheck};
+use sb_service::{Command, GroupMachine, SealCheck, Tidy};
 use sb_store::{Store, StoreConfig};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -21,6 +21,8 @@ use crate::stage::{BUILDER, LEDGERS, NETWORK, key, network};
 
 const A: Name = LEDGERS[0];
 const B: Name = LEDGERS[1];
+const OWN_KIND: Name = Name::new("parking");
+const RETENTION_S: u32 = 30;
 
 /// A sound replica, whose link number 1 has one bundle, of `A` and `B`.
 struct Replica {
@@ -31,14 +33,20 @@ struct Replica {
 
 impl Replica {
     fn with_open_link() -> Self {
+        Self::with_open_link_on(kind::PAYMENTS, Rulebook::standard())
+    }
+
+    /// `A` is of this `kind`.
+    fn with_open_link_on(kind: Name, rulebook: Rulebook) -> Self {
         let steps = [A, B].map(|it| Step::transfer(it, Address([1; 20]), Address([7; 20]), 1)).into();
         let bundle = Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() };
         let id = bundle.id(&network()).unwrap();
-        let setup =
-            QueueSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook: Rulebook::standard() };
+        let setup = QueueSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
         let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
         let mut machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
-        machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network()).into())));
+        let mut network = Network { retention_s: Some(RETENTION_S), ..network() };
+        network.ledgers[0].kind = kind;
+        machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
         let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
         let (mut replica, bases) =
@@ -134,5 +142,83 @@ fn a_group_calls_no_link_lost_that_only_its_leader_takes_for_pruned() {
     for link in [at, LinkAt { number: 2, ..at }] {
         let event = replica.log(QueueCommand::Certify { ledger: A, link });
         assert_eq!(event, QueueEvent::Certified { ledger: A, certificate: None });
+    }
+}
+
+/// What a replica makes of a leader's word that the part on `A` fails as `rule_broken`, with the payer's `balance`.
+fn status_after_failing(kind: Name, rulebook: Rulebook, balance: u64) -> Status {
+    let mut replica = Replica::with_open_link_on(kind, rulebook);
+    let views = [balance, 0].map(|it| View::Counter(Range { low: it, high: it })).to_vec();
+    let part = wire::encode(&(replica.id, A, views, Failure::at(1, A, Reason::RuleBroken)));
+    replica.log(QueueCommand::Close { number: 1 });
+    replica.log(QueueCommand::Release(vec![(A, 2), (B, 2)]));
+    replica.log(QueueCommand::Fail(vec![wire::decode(&part).unwrap()]));
+    replica.machine.statuses.in_memory(&replica.id).unwrap()
+}
+
+/// They would diverge, and two of three stop their group. One has a mended rule, and one lacks the kind.
+#[test]
+fn replicas_agree_on_a_failure_whatever_rules_they_have_for_a_teams_own_kind() {
+    for rulebook in [Rulebook::standard().with(OWN_KIND, Money::Currency), Rulebook::standard()] {
+        let status = status_after_failing(OWN_KIND, rulebook, 1);
+        assert_eq!(status, Status::Failed(Failure::at(1, A, Reason::RuleBroken)));
+    }
+}
+
+#[test]
+fn a_replica_does_not_take_a_leaders_word_for_a_built_in_rule() {
+    let status = |balance| status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+    assert_eq!(status(1), Status::Unknown);
+    assert_eq!(status(0), Status::Failed(Failure::at(1, A, Reason::InsufficientFunds)));
+}
+
+// Known issue: no follower runs a team's own rules.
+#[test]
+#[should_panic(expected = "a good bundle has failed")]
+fn a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle() {
+    let status = status_after_failing(OWN_KIND, Rulebook::standard().with(OWN_KIND, Money::Currency), 1);
+    assert_eq!(status, Status::Unknown, "a good bundle has failed");
+}
+
+// Known issue: no follower has seen what the ledger showed.
+#[test]
+#[should_panic(expected = "a good bundle has failed")]
+fn no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle() {
+    for balance in garbled(&1u64) {
+        let status = status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+        assert_eq!(status, Status::Unknown, "a good bundle has failed");
+    }
+}
+
+// Known issue: no follower has heard which links a ledger has settled.
+#[test]
+#[should_panic(expected = "a committed link is called lost")]
+fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
+    let is_lost_if_released_below = |number| {
+        let mut replica = Replica::with_committed_link();
+        let link = replica.link().at(A).unwrap();
+        replica.log(QueueCommand::Release(vec![(A, number), (B, 2)]));
+        for second in 1..4 * u64::from(RETENTION_S) {
+            let tidy = Command::Tidy(Tidy { ran_ms: 1000, ..Tidy::default() });
+            replica.machine.run(&mut replica.store, second * 1000, tidy);
+        }
+        let signed = replica.log(QueueCommand::Certify { ledger: A, link });
+        matches!(signed, QueueEvent::Certified { certificate: Some(it), .. } if it.is_of_lost_link())
+    };
+    assert!(!is_lost_if_released_below(1), "the ledger has link 1 open");
+    assert!(!garbled(&1u64).any(is_lost_if_released_below), "a committed link is called lost");
+}
+
+// Known issue: after an override or a restart, a leader signs from its own copy of a link.
+#[test]
+#[should_panic(expected = "it voids a committed bundle")]
+fn no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle() {
+    let (replica, network) = (Replica::with_committed_link(), network());
+    for link in garbled(replica.link()) {
+        let certificate =
+            panic::catch_unwind(AssertUnwindSafe(|| link.sign(NETWORK, &key(), A))).ok().flatten();
+        if let Some(certificate) = certificate.filter(|it| it.verify(&network).is_some()) {
+            assert_eq!(certificate.ids(Decision::Void).count(), 0, "it voids a committed bundle");
+        }
     }
 }
