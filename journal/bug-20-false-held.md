@@ -75,9 +75,13 @@ The audit and the independent check believe `too_busy` only of a single, and onl
 
 **Cost.** Clients meet one more reason. A single that would have landed once the link was settled now fails, and must be signed again.
 
+**What held.** No single landed that overdraws, passes the cap or fails in any fate. That was tried with `every_fate.rs`, with the odds moved towards caps, grants and open links: 2,500 histories with up to eight open parts, and 300 with up to twelve.
+In 1,300 more the trials' bounds were cut to two or three parts and a few hundred steps, and 1,262 singles were `too_busy`. A second reader found the changes to `every_fate.rs` stricter than before.
+
 ## What is left
 
 - **Some singles fail as `too_busy`, though they would succeed.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,
   which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`.
 - A single that succeeds in every fate but with other effects, such as an `earn` whose programme an open part changes, is `held`. What it does depends on that part, as rule 7 asks.
+- Once a cut's search for exact ranges has used up its steps, a single that fails in every fate can be `held` instead of having its own reason. It would not have succeeded. This was seen only with the steps cut to three, and has no test.
 - A single of several steps is `held` at the first that depends, even if a later one fails in every fate. It would not have succeeded.

@@ -125,6 +125,11 @@ The network file says which is which, so all replicas agree, even one that lacks
 **Cost.** This takes back a part of the earlier fix. A builder's leader with other rules for a team's own kind can again fail that ledger's good bundles. Nothing is charged, and no other ledger is harmed.
 That was judged the lesser harm, since a group with two diverged replicas serves no ledger until an operator steps in. Having the ledger itself confirm each failure would avoid both. It takes a new call, and was not tried.
 
+**What held.** With slots of 0.1 to 10 s and delays from a fortieth to a tenth of a slot, a good bundle landed and a bad one failed within two slots, in each of 40 simulated networks.
+Reading found no way for revisions, pruning, checkpoints, a rule that always panics, or a liar's base or vote to make sound replicas differ or panic. A liar's pulse can cause about five `Certify` entries a second.
+The changed tests are as strict as they were. `faulty_votes` and the simulator's liar mend the checksum, so that their lies still reach the other checks. The model's `Cancel` runs the same code as its `Fail` did.
+The far offer is now demanded at 30 ms, where it was expected to fail.
+
 ## Offers where nodes are far apart
 
 Having every offer wait, but not every base, was tried. The deadlines were given room for it. Five bundles were sent in each simulated network:

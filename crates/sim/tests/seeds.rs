@@ -42,7 +42,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             // Too few of these seeds lose a link. The test of disasters requires it.
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken. Few of these seeds override a builder group with bundles pending.
-            // None has enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
+            // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
             lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
