@@ -1,6 +1,6 @@
 # What the fixes cost in time
 
-The newest runs are [further down](#after-the-later-fixes), and are worse. First, `bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has the first fix of each. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
+The newest runs are [at the end](#after-the-fixes-for-overrides-and-faulty-leaders), and are worse. First, `bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has the first fix of each. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
 Signatures were checked by `libsecp256k1`, the default, and each run drew its own seed. Every run is here, and none was repeated.
 **None had a violation, lost a transaction or left anything unchecked.**
 
@@ -88,6 +88,33 @@ One run of each other scenario at `f150f90` is in [`docs/testing.md`](../docs/te
 | healthy bundles refused | 15,857 / 3,715 / 1,226 | 4,244 / 5 / 3,177 |
 | healthy singles refused | 35,823 / 1,048 / 0 | 0 |
 | seconds that the vCPUs waited for the host | 442 / 284 / 4 | 67 / 72 / 84 |
+
+[A storm of marks](bug-new-a-storm-of-marks.md) was one cause of those refusals.
+
+## After the fixes for overrides and faulty leaders
+
+Every replica now [repeats votes, certificates and failures](bug-new-a-leader-that-diverges.md). The same kind of machine ran `bc5612f` and `0aafaae` alternately.
+The mends that the attempts to break those fixes led to came later, and were not timed. No run had a violation or lost a transaction, and none was repeated.
+
+| | `bc5612f` | `0aafaae` |
+| --- | --- | --- |
+| `tidewell`, bundles' p99 (bound 1,100) | 1,019 / 1,019 / 1,019 | 1,028 / 1,027 / 1,029 |
+| `tidewell`, CPU, µs a transaction | 455 / 439 / 447 | 535 / 513 / 528 |
+| `on-sale`, bundles' p99 (bound 1,300) | **1,811 / 1,313 / 1,329** | **1,462 / 1,520 / 3,131** |
+| `on-sale`, bundles refused (bound 0) | **17,083** / 0 / 0 | 0 / 0 / **91,098** |
+| `on-sale`, singles refused (bound 0) | **4,109** / 0 / 0 | 0 |
+| seconds that the vCPUs waited for the host | 8 / 2 / 33 | 10 / 5 / 23 |
+
+All the fixes together cost `tidewell` about 9 ms and 18% more CPU. They cost `on-sale` 150 to 200 ms in the runs that refuse nothing.
+
+One run of each other scenario at `0aafaae` is in [`docs/testing.md`](../docs/testing.md#runs-on-real-processes). Their seeds, in that order: 112501474, 2250392358, 2055864511, 4129611261, 1483114077, 3652274948 and 3393280106.
+That host was busy: the vCPUs waited for it for 113 s in the first three, 67 s in the next three, and 325 s in `federation` and `overload`. **Three scenarios missed.**
+
+- `builder-outage` refused 248 bundles. That was not traced.
+- `federation` missed five bounds, among them the 2 s for singles (2,950 ms). It had met all in three runs of three on a quiet host, before the fixes for backups, lost parts and faulty leaders.
+- `overload` (seed 574671006) had a single of 2,679 ms, and applied 1,239,506 singles where its bound is 1,310,000.
+
+Some runs take about 50 s longer than others. One that was watched spent them waiting for its last outcomes. By reading, the driver asks after a send that had no answer until that has expired.
 
 ## The commands
 
