@@ -12,7 +12,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X3 | Late singles under overload; singles refused after a builder outage | **open** | The refusals: [36](bug-36-refused-after-an-outage.md). The longest single fell from 3.3 s to 2.4 s: [37](bug-37-late-singles-under-overload.md). | Issue 13: `a_single_that_is_sent_to_a_second_gateway_is_refused_or_final_within_2_s`. `overload.toml` misses its bound. |
 | X4 | Time at a frozen or cut-off gateway is not counted | **open** | A gateway now notices more kinds of bad link: [39](bug-39-failure-detectors.md). | The simulator still excuses that time. Issue 14: `a_client_leaves_a_gateway_whose_machine_is_heard_for_30_ms_in_every_150` |
 | X5 | One replica dead and one restarting stop a group of three | **impossible** | Two of three acknowledge a write, and they may be just those two. If the restarted disk is an old copy, the two that run see exactly what they would see had the write never been made. So a design that serves with one replica down, and loses nothing to one old disk, must wait. Five replicas outlast it. | A newer wait, for a witness, is issue 10. |
-| X6 | A single or a bundle fails as `held` | **open** | A single is held only if some fate of the open parts changes what it does: [20](bug-20-false-held.md). One that needs exactly what an undecided bundle holds can only wait, fail, or risk spending it twice. | Issue 25: `no_rival_fails_as_held_by_a_bundle_that_never_lands` |
+| X6 | A single or a bundle fails as `held` | **open** | A single is held only if some fate of the open parts changes what it does: [20](bug-20-false-held.md). One that needs exactly what an undecided bundle holds can only wait, fail, or risk spending it twice. | Issue 12: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`. Issue 25: `no_rival_fails_as_held_by_a_bundle_that_never_lands` |
 | X7 | A linked section is in doubt while its builder group cannot be reached | **impossible** | A ledger that has voted, and then hears nobody, sees the same whether the bundle was committed on the other ledgers or voided. Either guess can split it. Every protocol for atomic commit blocks there. | |
 | X8 | Old disks on half of a group lose the last moments, or make two histories | **open** | A restarted group waits for a witness: [5](bug-05-old-disks.md), [6](bug-06-restored-machine.md), [9](bug-09-marks-not-relayed.md). Every answer carries a mark. True disks are kept: [13](bug-13-true-disk-diverged.md). | Issue 1: `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` |
 | X9 | After an override, bundles vanish, change status or stay half applied | **open** | A builder group asks its ledgers what it has lost: [8](bug-08-builder-override.md). A ledger [gets its lost parts back](bug-new-a-ledgers-lost-parts.md). What only the lost disks held cannot be brought back. | Issues 3 and 4: `a_lost_part_comes_back_though_a_lost_single_paid_for_it`, `a_cancelled_bundle_that_the_survivor_never_had_still_reads_as_failed` |
