@@ -105,3 +105,11 @@ One now demands *applied* where it demanded *in doubt*, which is the true status
 - By reading: machines that are restored with their memory have not restarted, and go on in the same lead. Nothing tells that from a pause.
 - By reading: a late certificate still counts if its lead had the same term as the one that resumed, or a later one, and the ledger had never heard of that lead.
 - Lying ledgers, and a second builder group, were left to the simulator's seeds. They were not told together with backups.
+
+## A later attempt on those fixes
+
+Two stories held. A failure that is in doubt is told again after an override, even two minutes later (`a_doubted_failure_is_told_again_…`).
+Nothing stays held when both followers restart under their leader and all ledgers fail over (`nothing_stays_held_after_followers_restart_…`).
+
+One split a purchase (`a_late_certificate_splits_nothing_though_its_ledger_fails_over_…`). A forgotten leader's late offer left its marks waiting for the ledger's next command.
+The ledger logged the new mark and was cleared. Its next block then logged the older marks in place of that. Its leader died before the next housekeeping, and the next one took the forgotten leader's certificate.

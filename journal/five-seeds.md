@@ -92,3 +92,4 @@ So the known issue of wrong clocks during changes was rightly dropped: its late 
 The two excuses for refusals have the conditions of their expected failures, and are listed [among the kind checks](open.md#checks-that-are-still-kind).
 The excuse for a misled builder group was wider than its story: it added up groups that were off in opposite ways, which cannot move a median. It now counts each way by itself.
 The old count of a full block was wrong, since an acknowledged single holds room. The changes to the monitor and to the stolen leader's tests only add to what was checked.
+A further reading agrees: whatever the new count excuses, the old one did too. And the lying builder's current mark changes no check, and only gets more of its certificates heard.

@@ -514,3 +514,130 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
     story.wait_ms(5000);
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it has landed");
 }
+
+/// The failure is doubted for so long that it has left memory, and the override makes the bundle pending again.
+#[test]
+fn a_doubted_failure_is_told_again_after_an_override_long_after_its_expiry() {
+    for down_ms in [0, 120_000] {
+        let mut story = start();
+        let id = pay_twice(&mut story, 7, [CASH, FEES]);
+        story.wait_until_slot_age(100);
+        let told = story.status(id);
+        assert!(matches!(told, Status::Failed { .. }), "the story needs a failure");
+        power_cut(&mut story, &[CASH, FEES]);
+        assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+        story.wait_ms(down_ms);
+        override_the_leader(&mut story);
+        boot(&mut story, &[CASH, FEES]);
+        story.wait_ms(10_000);
+        assert_eq!(story.status(id), told);
+        let new = order(&mut story, 1, CASH);
+        story.wait_ms(60_000);
+        assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+        assert_eq!(story.status(id), told);
+    }
+}
+
+/// Both followers restart under their leader with a link open, and each ledger loses its leader around the question for its marks.
+#[test]
+fn nothing_stays_held_after_followers_restart_and_the_ledgers_fail_over() {
+    for after_ms in [0, 20, 50, 100, 200, 400, 700] {
+        let mut story = start();
+        let ids = open_a_link(&mut story);
+        let leader = story.leader(BUILDER);
+        let followers: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != leader).collect();
+        let ledgers_leaders = [CASH, FEES, TICKETS].map(|it| story.leader(it));
+        followers.iter().for_each(|&it| story.kill(it));
+        story.wait_ms(1);
+        followers.iter().for_each(|&it| story.boot(it));
+        story.lose(|_, _, _, message| {
+            matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+        });
+        story.wait_ms(after_ms);
+        ledgers_leaders.into_iter().for_each(|it| story.kill(it));
+        story.wait_ms(after_ms);
+        story.heal();
+        story.wait_ms(10_000);
+        assert_eq!(story.tally(&ids), [("applied", 2)].into(), "{after_ms} ms");
+        assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+/// A repeated offer of the forgotten leader leaves its marks waiting for the next command of `CASH`. That comes after
+/// the question for the marks, and then `CASH` fails over.
+// Known issue: older marks take the place of the one that shuts out a late certificate.
+#[test]
+#[should_panic(expected = "she has paid and has no seat")]
+fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_cleared() {
+    for age_ms in (0..1000).step_by(100) {
+        let mut story = start();
+        let calls = Rc::new(RefCell::new([None, None, None]));
+        let keep = |calls: &RefCell<[Option<_>; 3]>, from: NodeId, to: NodeId, message: Option<&Message>| {
+            let is_question = matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_service::Request::Marks));
+            let kind = [is_offer(message), is_certificate(message), is_question].iter().position(|it| *it);
+            if let Some(kind) = kind.filter(|_| to.group == CASH) {
+                calls.borrow_mut()[kind].get_or_insert((from, message.unwrap().clone()));
+            }
+        };
+        let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+        let kept = calls.clone();
+        story.lose(move |_, from, to, message| {
+            keep(&kept, from, to, message);
+            from.group == TICKETS && is_vote(message)
+        });
+        story.wait_until_slot_age(100);
+        let (backups, kept) = (back_up(&story), calls.clone());
+        story.lose(move |_, from, to, message| {
+            keep(&kept, from, to, message);
+            let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+            from.group == BUILDER && to.group != BUILDER && is_news
+        });
+        story.wait_until_slot_age(750);
+        kill(&mut story, &[BUILDER, GATEWAYS]);
+        story
+            .members(BUILDER)
+            .into_iter()
+            .zip(&backups)
+            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        let kept = calls.clone();
+        let only_pings = move |_, from: NodeId, to: NodeId, message: Option<&Message>| {
+            keep(&kept, from, to, message);
+            from.group == BUILDER && to.group == CASH && !matches!(message, Some(Message::Ping { .. }))
+        };
+        story.lose(only_pings.clone());
+        boot(&mut story, &[BUILDER, GATEWAYS]);
+        story.wait_ms(3000);
+        story.wait_until_slot_age(age_ms);
+        let [mut offer, certificate, question] =
+            calls.take().map(|it| it.expect("the story needs that call"));
+        // A copy of the very same call would be ignored.
+        if let Message::Call { serial, .. } = &mut offer.1 {
+            *serial += 1000;
+        }
+        let (payer, old) = (Story::user(3), story.leader(CASH));
+        let single = story.sign(&payer, 20, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+        let single = story.send(&single).unwrap();
+        story.heal();
+        story.forge(offer.0, old, &offer.1);
+        story.lose(only_pings.clone());
+        story.wait_ms(10);
+        story.heal();
+        story.forge(question.0, old, &question.1);
+        story.lose(only_pings.clone());
+        while !story.status(single).is_final() {
+            story.wait_ms(10);
+        }
+        story.kill(old);
+        story.wait_ms(1000);
+        let new = story.leader(CASH);
+        story.heal();
+        story.forge(certificate.0, new, &certificate.1);
+        story.lose(only_pings);
+        story.wait_ms(50);
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
+        story.heal();
+        story.wait_ms(5000);
+        let [paid, seated] = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
+        assert_eq!(paid, seated, "she has paid and has no seat, at {age_ms} ms");
+    }
+}
