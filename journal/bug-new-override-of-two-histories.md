@@ -113,3 +113,4 @@ Nothing stays held when both followers restart under their leader and all ledger
 
 One split a purchase (`a_late_certificate_splits_nothing_though_its_ledger_fails_over_…`). A forgotten leader's late offer left its marks waiting for the ledger's next command.
 The ledger logged the new mark and was cleared. Its next block then logged the older marks in place of that. Its leader died before the next housekeeping, and the next one took the forgotten leader's certificate.
+Now the waiting marks are brought up to date and logged with the question, which costs nothing.

@@ -112,7 +112,10 @@ impl<L: Leader> Lead<L> {
             }
             // The caller's own mark is logged first, since it shuts out the certificates of earlier leaders.
             Request::Marks => {
-                let ticket = cx.propose_any(&Command::Witness(self.witness.of(call.from.group)));
+                // Older marks that still wait for the role's next command would take its place in the log.
+                self.log_mark(cx, call.from.group);
+                let marks = cx.office.unlogged.take().unwrap_or_default();
+                let ticket = cx.propose_any(&Command::Witness(marks));
                 self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Marks(call))));
             }
             request if !request.reads() => self.role.request(cx, call, request),

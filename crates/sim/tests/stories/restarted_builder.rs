@@ -565,9 +565,7 @@ fn nothing_stays_held_after_followers_restart_and_the_ledgers_fail_over() {
 
 /// A repeated offer of the forgotten leader leaves its marks waiting for the next command of `CASH`. That comes after
 /// the question for the marks, and then `CASH` fails over.
-// Known issue: older marks take the place of the one that shuts out a late certificate.
 #[test]
-#[should_panic(expected = "she has paid and has no seat")]
 fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_cleared() {
     for age_ms in (0..1000).step_by(100) {
         let mut story = start();
