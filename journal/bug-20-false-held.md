@@ -78,6 +78,8 @@ The audit and the independent check believe `too_busy` only of a single, and onl
 **What held.** No single landed that overdraws, passes the cap or fails in any fate. That was tried with `every_fate.rs`, with the odds moved towards caps, grants and open links: 2,500 histories with up to eight open parts, and 300 with up to twelve.
 In 1,300 more the trials' bounds were cut to two or three parts and a few hundred steps, and 1,262 singles were `too_busy`. A second reader found the changes to `every_fate.rs` stricter than before.
 
+A later reading found that the audit and the independent check believe `too_busy` beside even one open part, where the ledger has time. The ledger's `every_fate.rs` is what keeps it from being given too freely.
+
 ## What is left
 
 - **Some singles fail as `too_busy`, though they would succeed.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,

@@ -87,6 +87,11 @@ With the fixes, the trial passes with that seed: 401 parts were restored, and 74
 **A second reading** of the tests and checks that the fix had changed found none weakened without need. Two allow more than they must. The audit takes any part in an own section once its ledger has been
 overridden, whether or not it was lost. And `losses` does not ask that a missing part needs a lost single.
 
+**A later attempt on these mends** looked for a wait with no end, and found none. Parts came back to two ledgers that were overridden beside a restarted builder group, and when an added ledger or builder group
+began only after the override. They also came back one in each block, through eight restarts of the ledger or the builder group. Those three stories are in `lost_parts.rs`.
+It also read the simulator's excuse for a waiting ledger, which is wider than it must be. After any override of a builder group, or while one has an uncleared ledger, any unhealthy ledger excuses the wait,
+even one that is not needed. A wait that never ends still fails the run.
+
 ## Earlier attempts
 
 **A list.** At first the builder groups only logged the ids. An independent check ran three stories against that, and each broke it.

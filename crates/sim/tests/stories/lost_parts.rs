@@ -822,6 +822,80 @@ fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
     }
 }
 
+/// Each of the two ledgers is cleared only after those that have lost nothing, and waits until all are cleared.
+#[test]
+fn two_overridden_ledgers_get_their_parts_back_from_a_builder_group_that_has_restarted() {
+    for restarts_first in [true, false] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [tickets] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        let survivors = [tickets, sale.story.leader(CASH)];
+        let [builders, fees] = [BUILDER, FEES].map(|group| sale.story.members(group));
+        survivors.into_iter().for_each(|survivor| sale.kill_peers(survivor));
+        builders.iter().chain(&fees).for_each(|&id| sale.story.kill(id));
+        sale.story.wait_ms(100);
+        builders.iter().filter(|_| restarts_first).for_each(|&id| sale.story.boot(id));
+        survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+        builders.iter().filter(|_| !restarts_first).for_each(|&id| sale.story.boot(id));
+        sale.story.wait_ms(5000);
+        fees.into_iter().for_each(|id| sale.story.boot(id));
+        sale.story.wait_ms(8000);
+        sale.assert_whole();
+        sale.sell(1);
+    }
+}
+
+/// The added group needs an oath to begin, and the overridden ledger needs the added group.
+#[test]
+fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override() {
+    for (ledger, adds_builder) in [(CASH, true), (TICKETS, true), (CASH, false), (TICKETS, false)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let builder = Story::builder(1, sale.story.latest_expiry_s() + 1);
+        let add = |network: &mut Network| match adds_builder {
+            true => network.builders.push(builder.clone()),
+            false => network.ledgers.push(four_ledgers().ledger(TIPS).unwrap().clone()),
+        };
+        sale.story.revise(add);
+        add(&mut sale.network);
+        let added = sale.story.members(if adds_builder { OTHER_BUILDER } else { TIPS });
+        added.iter().for_each(|&id| sale.story.kill(id));
+        sale.story.wait_ms(3000);
+        let [survivor] = sale.leave_behind([ledger]);
+        sale.sell(2);
+        sale.kill_peers(survivor);
+        let builders = sale.story.members(BUILDER);
+        builders.iter().for_each(|&id| sale.story.kill(id));
+        sale.story.wait_ms(100);
+        builders.iter().for_each(|&id| sale.story.boot(id));
+        sale.override_on(survivor, 3000);
+        added.iter().for_each(|&id| sale.story.boot(id));
+        sale.story.wait_ms(10_000);
+        assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "{ledger}, {adds_builder}");
+        sale.assert_whole();
+        sale.sell(1);
+    }
+}
+
+/// The ledger restores one part in each block, and it or the builder group loses power every few blocks.
+#[test]
+fn lost_parts_come_back_in_small_blocks_through_restarts() {
+    let mut sale = sale_in_blocks_of(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    (0..16).for_each(|_| sale.sell(1));
+    sale.override_apart(survivor);
+    sale.story.heal();
+    for round in 0..8 {
+        sale.story.wait_ms(1300);
+        let nodes = if round % 2 == 0 { sale.story.members(BUILDER) } else { vec![survivor] };
+        nodes.iter().for_each(|&id| sale.story.kill(id));
+        sale.story.wait_ms(100);
+        nodes.iter().for_each(|&id| sale.story.boot(id));
+    }
+    sale.story.wait_ms(25_000);
+    sale.assert_whole();
+    assert_eq!(largest_own_section(&mut sale.story), 1);
+}
+
 fn four_ledgers() -> Network {
     Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat())
 }
