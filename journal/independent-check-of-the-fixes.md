@@ -192,7 +192,7 @@ T8 still has no check. It is about other machines.
 
 ### Errors of the check itself
 
-The first two made a check kinder, and the third could. No second reader has seen them yet.
+The first two made a check kinder, and the third could. A second reader has since found them sound.
 
 - `backups` broke `unknown_only_if_missed` with five replicas. Eight subscribers heard `unknown_home` in the second after an override of their builder group, and then `overridden`.
   The documents say so, and `overrides` has always allowed it. `backups` now does too, until a second after the survivor is ready.
@@ -204,3 +204,23 @@ The first two made a check kinder, and the third could. No second reader has see
 Three of its four checks have no planted lie, and it judges no wait.
 
 In `liars` alone, `honest_failure` excuses the reason of a failure that blames the liar, as security.md does.
+
+## The fifth check
+
+After the fixes for overrides, backups and faulty leaders, and the attempts to break them. Release builds, on a machine that also ran other tests. No run was repeated.
+
+| build | run | result |
+| --- | --- | --- |
+| `c2776b8`, one small fix before the next | `--seed 160252`, all 23 trials | 22 met every bound. `clocks` broke `expired_within_30_s` 14 times, which is known issue 20 |
+| `0ba0e46` | `--seed 161403 --replicas 5 --trials storm disks overrides backups mixes` | 4 met every bound. `disks` broke `recovers`, `isolation` and `a_block_every_slot` |
+
+- In `disks`, every other node restarted while the only builder group was down, and the ledgers waited for it for over a minute. That is known issue 10.
+- **`losses` passes though 26 parts of bundles were still missing at its end**, beside 499 that were restored. It allows what known issue 3 describes.
+
+On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator. Two failed. Each is an expected failure that hangs on its seed, so any change to the nodes can redraw it.
+
+- `superbuilder sim --seed 980900021 --wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody`: bundles took three slots, over 30 s after the correction.
+  The clocks had been 50 years ahead until 5.2 s. The other groups' times went back within 4 s, and that of `payments-0` only at 38.6 s. Meanwhile it had two failovers, and all its clocks stepped again.
+  Its cuts were out of step with the slots until then. Why it waited so long has not been found. The seed fails at `3a80c9f` too.
+- `superbuilder sim --seed 981500183 --stall-one-in 20 --hang-ups --changes replace-machine,override`: the audit says that `payments-1`, which lies, reached block 13 too soon.
+  Its first sixteen cuts came one in a slot. The audit may have believed a false height, but that has not been shown.
