@@ -83,3 +83,13 @@ The simulator no longer times a bundle while that median may be off, by the cloc
 A ledger's founders were frozen from the network's first moment, and a builder group was overridden before they had begun. The ledger then waited for `admin vouch`, and said so.
 That is [the price of not beginning on an overridden group's word](bug-10-founded-again.md). The simulator's operator never gave that word, so the run never came to rest.
 It now vouches for such a founder, but only until it has once seen every group serve. Seed 970600037 was the same, with a late builder group and an overridden ledger. These two have no story.
+
+## A second reading
+
+An independent check replayed the five seeds at `3a80c9f`, where all fail as told above. With only the changes to the simulator and the audit, and the same nodes, all five pass.
+So the known issue of wrong clocks during changes was rightly dropped: its late single was the simulator's error, and its refusals are those of witnesses that are ahead.
+
+The two excuses for refusals have the conditions of their expected failures, and are listed [among the kind checks](open.md#checks-that-are-still-kind).
+The excuse for a misled builder group was wider than its story: it added up groups that were off in opposite ways, which cannot move a median. It now counts each way by itself.
+The old count of a full block was wrong, since an acknowledged single holds room. The changes to the monitor and to the stolen leader's tests only add to what was checked.
+A further reading agrees: whatever the new count excuses, the old one did too. And the lying builder's current mark changes no check, and only gets more of its certificates heard.

@@ -42,7 +42,8 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
             // Too few of these seeds lose a link. The test of disasters requires it.
             lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken. Few of these seeds override a builder group with bundles pending.
-            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden], &tally.failures),
+            // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
+            lacking(Reason::ALL, &[Reason::RuleBroken, Reason::Overridden, Reason::TooBusy], &tally.failures),
             lacking(Change::value_variants(), &[], &tally.changes),
             lacking(Lie::value_variants(), &[], &tally.lies),
         ]
@@ -87,6 +88,23 @@ fn the_seeds_that_ever_failed_with_options_pass() {
 fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
     Focus::from_arg_matches(&matches).expect("they have been parsed")
+}
+
+// Known issue: a ledger's time stays ahead for 33 s after its clocks were corrected. Why has not been found.
+#[test]
+#[should_panic(expected = "is late: sent at 35160 ms to healthy groups")]
+fn bundles_land_in_time_30_s_after_a_correction_that_meets_pauses_and_more_steps() {
+    let options =
+        "--wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody";
+    pass([980_900_021].into_iter(), &focus_of(options.split(' ')));
+}
+
+// Known issue: a lying ledger seems to make blocks too fast. It may be an error of the audit, and has not been traced.
+#[test]
+#[should_panic(expected = "payments-1 reached block 13 faster than one block a slot")]
+fn a_lying_ledger_that_is_overridden_keeps_to_one_block_a_slot() {
+    let options = "--stall-one-in 20 --hang-ups --changes replace-machine,override";
+    pass([981_500_183].into_iter(), &focus_of(options.split(' ')));
 }
 
 #[test]

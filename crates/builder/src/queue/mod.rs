@@ -18,6 +18,7 @@ use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
     sabotage::Bug, wire,
 };
+use sb_replica::probe::Position;
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
@@ -46,7 +47,7 @@ pub struct QueueSetup {
     pub group: Name,
     /// The group's key.
     pub key: GroupKey,
-    /// The rules of every kind of ledger.
+    /// The rules by which it runs failing parts again.
     pub rulebook: Rulebook,
 }
 
@@ -74,14 +75,14 @@ pub enum QueueCommand {
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
     Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
-    /// Each of these ledgers lacks no certificate on a link below that number, but for links from before the override.
-    Settled(Vec<(Name, u64)>),
+    /// Each of these `ledgers` lacks no certificate on a link below that number, from the number `first` on.
+    Settled { ledgers: Vec<(Name, u64)>, first: u64 },
     /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
     Confirm,
     /// A ledger had staged these bundles before the override. A lost leader may have told them as failed, so they fail.
     SentAgain(Vec<BundleId>),
-    /// The group may have come back on old disks, and must ask these ledgers whether it has forgotten anything.
-    Resume(Vec<Name>),
+    /// The group may have come back on old disks, whose log has this `end`. It must ask these `ledgers` what it has forgotten.
+    Resume { ledgers: Vec<Name>, end: Position },
     /// This ledger has seen nothing that the group has forgotten.
     Clear(Name),
     /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
@@ -193,10 +194,16 @@ impl Core for Queue {
         self.take_to_fail(id, Failure::whole(Reason::Cancelled))
     }
 
-    fn doubts(&self, epoch: u64, id: &BundleId, is_final: impl Fn() -> bool) -> bool {
-        epoch > 0 && self.is_in_doubt(epoch, id, is_final())
-            || self.head.resumption.doubts_commit(id)
-            || self.head.resumption.doubts_id(id) && self.turn(id).is_none() && !is_final()
+    fn doubts(
+        &self,
+        epoch: u64,
+        id: &BundleId,
+        is_final: impl Fn() -> bool,
+        overridden: impl Iterator<Item = Name>,
+    ) -> bool {
+        epoch > 0 && self.is_in_doubt(epoch, id, is_final(), overridden)
+            || self.head.resumption.doubts_end(id)
+            || self.head.resumption.doubts_unknown_ids() && self.turn(id).is_none() && !is_final()
     }
 
     fn changes(&self) -> u64 {
@@ -241,12 +248,14 @@ impl Core for Queue {
             QueueCommand::Close { number } => return self.decide(change, number, Link::close),
             QueueCommand::Inquire { epoch, ledgers } => {
                 self.inquire(change, epoch, ledgers);
-                self.head.once_in_question.extend(self.in_question().map(|it| (it.start, it.end)));
+                // A group that has gone on from old disks has used the numbers of its forgotten links again.
+                let first = self.inquired().filter_map(|it| self.first_inquired(it)).fold(u64::MAX, u64::min);
+                self.head.once_in_question.extend(self.in_question().map(|it| (it.start.min(first), it.end)));
             }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
             QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
             QueueCommand::Confirm => {}
-            QueueCommand::Resume(ledgers) => self.resume(change, ledgers),
+            QueueCommand::Resume { ledgers, end } => self.resume(change, ledgers, end),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
             QueueCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
             QueueCommand::Certify { ledger, link } => {
@@ -261,7 +270,7 @@ impl Core for Queue {
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
-            QueueCommand::Settled(ledgers) => self.settled(&ledgers),
+            QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
             QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
         }
         QueueEvent::Other
@@ -301,8 +310,9 @@ impl Queue {
     /// out: rule 2 makes that harmless, and a ledger vetoes a chained part that then lacks a credit.
     fn link(&mut self, turns: &[u64]) -> Vec<Arc<CheckedBundle>> {
         let mut bundles = Vec::with_capacity(turns.len());
-        for turn in turns.iter().filter(|&&turn| turn >= self.head.inquiry.first_new_turn) {
-            if let Some(pending) = self.head.line.get_mut(turn).filter(|it| it.is_free(&self.head.inquiry)) {
+        for turn in turns {
+            let may_link = |it: &&mut Pending| it.is_free() && !self.head.inquiry.bars(*turn, &it.bundle);
+            if let Some(pending) = self.head.line.get_mut(turn).filter(may_link) {
                 self.linked_weight += pending.weight() - pending.linked_weight();
                 pending.linked = true;
                 bundles.push(pending.bundle.clone());
@@ -426,10 +436,9 @@ impl Queue {
         self.linked_weight
     }
 
-    /// The pending bundles that may be linked, in line from `turn` on, each with its turn.
+    /// The pending bundles that are in no link, in line from `turn` on, each with its turn.
     pub fn free_from(&self, turn: u64) -> impl Iterator<Item = (u64, &Arc<CheckedBundle>)> {
-        let turn = turn.max(self.head.inquiry.first_new_turn);
-        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free(&self.head.inquiry));
+        let free = self.head.line.range(turn..).filter(|(_, pending)| pending.is_free());
         free.map(|(&turn, pending)| (turn, &pending.bundle))
     }
 
@@ -509,8 +518,8 @@ impl Pending {
         steps.all(|step| unreleased.get(&step.ledger).is_some_and(|it| it.may_lack(number)))
     }
 
-    fn is_free(&self, inquiry: &Inquiry) -> bool {
-        (!self.linked || Bug::LinkOpenBundle.is_planted()) && !inquiry.doubts(&self.bundle)
+    fn is_free(&self) -> bool {
+        !self.linked || Bug::LinkOpenBundle.is_planted()
     }
 }
 
