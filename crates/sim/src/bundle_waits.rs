@@ -18,6 +18,7 @@ use crate::{
     monitor::Monitor,
     waits::Wait,
     world::{Conditions, World},
+    wrong_clocks::WrongClocks,
 };
 
 /// The wait for a slot, one that is lost, and most of a third. Checked for slots of one second.
@@ -41,7 +42,14 @@ pub(crate) struct BundleWaits {
 }
 
 impl BundleWaits {
-    pub(crate) fn look(&mut self, world: &mut World, clients: &mut Clients, monitor: &Monitor) {
+    pub(crate) fn look(
+        &mut self,
+        world: &mut World,
+        clients: &mut Clients,
+        monitor: &Monitor,
+        episode: &WrongClocks,
+    ) {
+        self.clock_errors.look(world, episode);
         self.note_faults(world);
         for id in std::mem::take(&mut clients.timed_probes) {
             let probe = &clients.transactions[&id];
@@ -72,7 +80,6 @@ impl BundleWaits {
     }
 
     fn note_faults(&mut self, world: &World) {
-        self.clock_errors.look(world);
         let ledgers = world.network.ledgers.iter().map(|ledger| ledger.name);
         for ledger in ledgers.filter(|&ledger| is_excused(world, &self.clock_errors, ledger)) {
             self.excused_ms.insert(ledger, world.now_ms);
@@ -128,5 +135,6 @@ fn is_misled(world: &World, clock_errors: &ClockErrors, builder: Name) -> bool {
 }
 
 fn is_off(world: &World, clock_errors: &ClockErrors, group: Name, way: Way) -> bool {
-    clock_errors.of(group, way) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
+    clock_errors.may_be_far_off(group)
+        || clock_errors.of(group, way) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
 }

@@ -3,11 +3,11 @@
 //! It is worked out from the clocks that the simulator has set. No node is asked, so a group whose
 //! time is off for any other reason has no excuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_protocol::{Name, NodeId};
 
-use crate::{monitor::LOOK_EVERY_MS, world::World};
+use crate::{monitor::LOOK_EVERY_MS, world::World, wrong_clocks::WrongClocks};
 
 /// Between two looks, a replica's clock and a group's time gain or lose this much at most: 5%.
 const SLEW_MS: u64 = LOOK_EVERY_MS / 20;
@@ -36,6 +36,8 @@ pub(crate) struct ClockErrors {
     /// Each replica's life, and how far ahead its clock may be.
     replicas: BTreeMap<NodeId, (u64, i64)>,
     groups_ms: BTreeMap<(Name, Way), u64>,
+    /// The groups that may still have the error of an episode of wrong clocks.
+    far_off: BTreeSet<Name>,
 }
 
 impl ClockErrors {
@@ -44,7 +46,12 @@ impl ClockErrors {
         self.groups_ms.get(&(group, way)).copied().unwrap_or(0)
     }
 
-    pub(crate) fn look(&mut self, world: &World) {
+    pub(crate) fn may_be_far_off(&self, group: Name) -> bool {
+        self.far_off.contains(&group)
+    }
+
+    pub(crate) fn look(&mut self, world: &World, episode: &WrongClocks) {
+        self.far_off = world.network.groups().filter(|&it| episode.is_prolonged_for(world, it)).collect();
         for group in world.network.groups() {
             let error_of = |id| (world.node(id).undisturbed_since_ms.is_none(), self.follow(world, id));
             let clocks: Vec<_> = world.members(group).into_iter().map(error_of).collect();

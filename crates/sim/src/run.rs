@@ -82,7 +82,7 @@ impl Run {
         operator.tick(world);
         monitor.tick(world, clients, clocks);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
-            bundle_waits.look(world, clients, monitor);
+            bundle_waits.look(world, clients, monitor, clocks);
         }
         // What will be pruned must be fetched as it comes, and so must a chain too long to fetch at the end.
         let is_long = world.plan.episode.is_some_and(|episode| episode.lasts_ms() > PATIENCE_MS);

@@ -13,6 +13,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
+    wrong_times::clocks_needed,
 };
 
 /// How soon after the clocks are right again service must be normal.
@@ -114,6 +115,18 @@ impl WrongClocks {
     pub(crate) fn is_normal(&self, world: &World) -> bool {
         self.misled.is_empty()
             || self.ended_ms.is_some_and(|ended_ms| world.now_ms >= ended_ms + NORMAL_WITHIN_MS)
+    }
+
+    /// Whether the episode's time is up, but not that of `group`: enough of the clocks that misled it have jumped since.
+    /// The promise counts from when they are right again.
+    pub(crate) fn is_prolonged_for(&self, world: &World, group: Name) -> bool {
+        let has_moved_lately = |id: &&NodeId| {
+            let last = world.clock_moves.get(id).and_then(|moves| moves.last());
+            id.group == group && last.is_some_and(|&(at_ms, _)| world.now_ms < at_ms + NORMAL_WITHIN_MS)
+        };
+        self.is_normal(world)
+            && self.misled.contains(&group)
+            && self.nodes.iter().filter(has_moved_lately).count() >= clocks_needed(world, group)
     }
 
     /// Whether it leaves most clocks of the home of `id` alone.
@@ -297,6 +310,22 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn an_episode_is_prolonged_only_by_jumps_of_most_clocks_of_a_group_that_it_misled() {
+        let (ledger, builder) = (Name::new("payments-0"), Name::new("builder-0"));
+        for (group, jumping, is_prolonged) in [(ledger, 2, true), (ledger, 1, false), (builder, 3, false)] {
+            let mut story = Story::found(0, Story::network(&[(PAYMENTS, 0)]), Story::genesis(1, 1));
+            let (world, mut clocks) = (&mut story.world, WrongClocks::default());
+            clocks.strike(world, world.members(ledger));
+            (clocks.ended_ms, world.now_ms) = (Some(0), 10_000);
+            (0..jumping).for_each(|number| world.move_clock(NodeId { group, number }, 2000));
+            for (now_ms, expected) in [(29_000, false), (30_000, is_prolonged), (40_000, false)] {
+                world.now_ms = now_ms;
+                assert_eq!(clocks.is_prolonged_for(world, group), expected, "{group} at {now_ms} ms");
+            }
+        }
+    }
 
     #[test]
     fn a_ledger_is_timed_unless_most_of_its_clocks_are_wrong() {

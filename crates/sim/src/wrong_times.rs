@@ -43,7 +43,7 @@ fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
 }
 
 /// How many wrong clocks it takes to move the group's time: a majority, unless it has been short of voters.
-fn clocks_needed(world: &World, group: Name) -> usize {
+pub(crate) fn clocks_needed(world: &World, group: Name) -> usize {
     let members = world.network.members(group).expect("it is a group");
     let founders = world.plan.network.members(group).unwrap_or(members);
     let has_shrunk = founders.iter().any(|founder| !members.contains(founder))

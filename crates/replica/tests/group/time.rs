@@ -71,6 +71,16 @@ fn clocks_that_keep_jumping_are_never_stepped_to() {
 }
 
 #[test]
+fn clocks_that_keep_jumping_by_seconds_are_not_stepped_to_however_far_off_they_are() {
+    let mut world = World::running(1, 3);
+    for jumps in 0..20 {
+        world.nodes.iter_mut().for_each(|node| node.skew_ms = HOUR_MS + jumps * 3000);
+        world.run(3000);
+    }
+    assert!(error_ms(&mut world, 0) <= 3_000);
+}
+
+#[test]
 fn a_pause_does_not_bend_the_time() {
     let mut world = World::running(1, 3);
     for paused in [1, 2, 1, 2, 0] {

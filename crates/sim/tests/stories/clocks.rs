@@ -98,6 +98,26 @@ fn has_expired(status: Status) -> bool {
 }
 
 #[test]
+fn service_is_normal_30_s_after_a_correction_though_small_ones_keep_following() {
+    for by_ms in [HOUR_MS, -HOUR_MS] {
+        let mut story = three_ledgers();
+        let replicas = story.members(CASH);
+        reboot(&mut story, &replicas, 0, by_ms);
+        story.wait_ms(5000);
+        replicas.iter().for_each(|&id| story.move_clock(id, -by_ms));
+        for trim_ms in [150, -150, 150, -150] {
+            story.wait_ms(7000);
+            replicas.iter().for_each(|&id| story.move_clock(id, trim_ms));
+        }
+        story.wait_ms(2000);
+        let sent = [&[CASH, FEES][..], &[CASH]].map(|ledgers| pay_on(&mut story, ledgers, 10));
+        let ids = story.send_all(&sent);
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&ids), [("applied", 2)].into());
+    }
+}
+
+#[test]
 fn a_bundle_that_a_builder_saves_while_it_is_ahead_fails_at_its_true_expiry_or_lands_once_that_is_mended() {
     let mut story = three_ledgers();
     let builders = story.members(BUILDER);
