@@ -65,6 +65,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
+- new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
@@ -101,6 +102,7 @@ Each is true of the code at the time that it was written.
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
 - [An independent check of the promises](independent-check.md)
 - [Instruments for the next bottleneck](instruments.md)
+- [Kind checks that were made strict](kind-checks-made-strict.md)
 - [Linking: what ties the ledgers' blocks together](linking.md)
 - [The live page, when a ledger's slots go back](live-page-and-slots-that-go-back.md)
 - [The live page, and the SDK's transport](live-page.md)

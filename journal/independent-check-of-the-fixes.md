@@ -217,10 +217,10 @@ After the fixes for overrides, backups and faulty leaders, and the attempts to b
 - In `disks`, every other node restarted while the only builder group was down, and the ledgers waited for it for over a minute. That is known issue 10.
 - **`losses` passes though 26 parts of bundles were still missing at its end**, beside 499 that were restored. It allows what known issue 3 describes.
 
-On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator. Two failed. Each is an expected failure that hangs on its seed, so any change to the nodes can redraw it.
+On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator. Two failed. Both were traced later.
 
 - `superbuilder sim --seed 980900021 --wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody`: bundles took three slots, over 30 s after the correction.
   The clocks had been 50 years ahead until 5.2 s. The other groups' times went back within 4 s, and that of `payments-0` only at 38.6 s. Meanwhile it had two failovers, and all its clocks stepped again.
-  Its cuts were out of step with the slots until then. Why it waited so long has not been found. The seed fails at `3a80c9f` too.
+  Its cuts were out of step with the slots until then. [Those steps were the cause](bug-new-small-corrections-kept-a-large-error.md). The seed fails at `3a80c9f` too.
 - `superbuilder sim --seed 981500183 --stall-one-in 20 --hang-ups --changes replace-machine,override`: the audit says that `payments-1`, which lies, reached block 13 too soon.
-  Its first sixteen cuts came one in a slot. The audit may have believed a false height, but that has not been shown.
+  Its first sixteen cuts came one in a slot. [The audit was wrong](kind-checks-made-strict.md).

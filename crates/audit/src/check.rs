@@ -61,8 +61,11 @@ pub fn check(
     };
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
-    let progress = progress::of_ledgers(&audit, &watches, &traces)?;
-    Judge { audit: &audit, traces: &traces, progress: &progress, crowds: Crowds::of(&audit)? }.judge_all()?;
+    let made = progress::of_ledgers(&audit, &watches, &traces)?;
+    let owed = |place| progress::owed(&audit, place, &traces[place], &made[place]);
+    let progress: Vec<_> = (0..traces.len()).map(owed).collect();
+    Judge { audit: &audit, traces: &traces, made: &made, progress: &progress, crowds: Crowds::of(&audit)? }
+        .judge_all()?;
     Ok(audit.findings.verdict())
 }
 

@@ -90,23 +90,6 @@ fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     Focus::from_arg_matches(&matches).expect("they have been parsed")
 }
 
-// Known issue: a ledger's time stays ahead for 33 s after its clocks were corrected. Why has not been found.
-#[test]
-#[should_panic(expected = "is late: sent at 35160 ms to healthy groups")]
-fn bundles_land_in_time_30_s_after_a_correction_that_meets_pauses_and_more_steps() {
-    let options =
-        "--wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody";
-    pass([980_900_021].into_iter(), &focus_of(options.split(' ')));
-}
-
-// Known issue: a lying ledger seems to make blocks too fast. It may be an error of the audit, and has not been traced.
-#[test]
-#[should_panic(expected = "payments-1 reached block 13 faster than one block a slot")]
-fn a_lying_ledger_that_is_overridden_keeps_to_one_block_a_slot() {
-    let options = "--stall-one-in 20 --hang-ups --changes replace-machine,override";
-    pass([981_500_183].into_iter(), &focus_of(options.split(' ')));
-}
-
 #[test]
 fn no_group_is_stopped_by_restarts_while_its_machines_are_replaced() {
     let faults = Some(vec![FaultKind::Kill, FaultKind::PowerLoss, FaultKind::CrashAtPoint]);

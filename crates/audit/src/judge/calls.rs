@@ -102,7 +102,7 @@ impl Judge<'_> {
     fn part(&self, call: &Call, id: BundleId, known: &Transaction, ledger: Name, part: PartStatus) {
         let Some(place) = self.place(ledger) else { return };
         let trace = &self.traces[place];
-        let landing = trace.landing(known, place);
+        let landing = trace.landing(&id, known, place);
         match part {
             PartStatus::Included { height } if trace.is_pruned_at(height) => {
                 self.audit.findings.skipped(Gap::Pruned, "parts seen in blocks that are pruned");

@@ -109,7 +109,9 @@ impl<'a> Replay<'a> {
         let whole_block_ms = self.watch.whole_blocks_ms.get(&header.height).copied().unwrap_or(NEVER);
         let at = group.and_then(|group| header.link_of(group)).map_or(header.height, |(link, _)| link.number);
         // Its link, and so its expiry, are judged by its other parts.
-        let is_restored = group.is_none() && self.may_be_restored(part, header);
+        let override_ms = group.is_none().then(|| self.override_before(part, header)).flatten();
+        self.trace.restored.extend(override_ms.map(|at_ms| (part.id, at_ms)));
+        let is_restored = override_ms.is_some();
         let is_as_sent = self.note_landing(part, (!is_restored).then_some((header.slot, at)), whole_block_ms);
         if !is_restored {
             self.check_place(part, header, group);
@@ -124,19 +126,19 @@ impl<'a> Replay<'a> {
         self.sales.count(self.audit, part, self.ledger.name, succeeded);
     }
 
-    /// A ledger that has been overridden runs its lost parts of bundles again, in its own sections.
-    fn may_be_restored(&self, part: &CheckedBundle, header: &Header) -> bool {
-        let (name, sealed_ms) = (self.ledger.name, self.audit.surely_after(header.sealed_at_ms));
+    /// A ledger that has been overridden runs its lost parts of bundles again, in its own sections. If this may be one,
+    /// the time of the last override before it.
+    fn override_before(&self, part: &CheckedBundle, header: &Header) -> Option<u64> {
+        let sealed_ms = self.audit.surely_after(header.sealed_at_ms);
         let latest_ms = sealed_ms.saturating_add(self.audit.setting.allowances.group_clocks_ms);
-        part.id.single_on().is_none()
-            && part.bundle.part(name).next().is_some()
-            && self
-                .audit
-                .setting
-                .allowances
-                .overrides
-                .iter()
-                .any(|&(it, at_ms)| it == name && at_ms <= latest_ms)
+        let is_a_part =
+            || part.id.single_on().is_none() && part.bundle.part(self.ledger.name).next().is_some();
+        self.overrides_ms().filter(|&at_ms| at_ms <= latest_ms && is_a_part()).max()
+    }
+
+    fn overrides_ms(&self) -> impl Iterator<Item = u64> {
+        let overrides = self.audit.setting.allowances.overrides.iter();
+        overrides.filter(|&&(group, _)| group == self.ledger.name).map(|&(_, at_ms)| at_ms)
     }
 
     /// An honest group's links come in the order of their numbers. What pruning excuses rests on that.
@@ -153,6 +155,9 @@ impl<'a> Replay<'a> {
         }
         for &SealedLink { group, number, .. } in &header.links {
             self.trace.links.entry(group).or_insert((number, 0)).1 = number;
+            if self.overrides_ms().next().is_some() {
+                self.trace.sealed_links.insert((group, number));
+            }
         }
     }
 
