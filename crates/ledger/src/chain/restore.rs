@@ -176,7 +176,7 @@ impl Chain {
         self.head.recovery.take_if(|it| it.is_drained() && is_quiet);
     }
 
-    /// Its expiry and the policy have had their say in the lost block.
+    /// It has landed elsewhere, so its expiry has had its say. The policy has had its own at the delivery.
     fn run_lost_part(
         &mut self,
         change: &mut Change,

@@ -222,6 +222,11 @@ impl Leader for LedgerLeader {
     }
 
     fn trouble(&self, chain: &Chain) -> Option<String> {
+        if let Some(id) = self.restoring.denied.values().next() {
+            return Some(format!(
+                "it was overridden, and waits until its policy allows its lost part of {id}"
+            ));
+        }
         let awaited: Vec<_> = chain.awaited_groups().map(|group| group.to_string()).collect();
         if !awaited.is_empty() {
             return Some(format!(

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status};
+use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status, Veto};
 use sb_replica::Ticket;
 use sb_service::{Call, Request, Response, Trouble};
 use sb_store::StoreError;
@@ -24,6 +24,8 @@ pub(super) fn is_recovering(cx: &Context) -> bool {
 pub(super) struct Restoring {
     /// Each builder group's call whose command is on its way through the log, with the answer if that is taken.
     logging: BTreeMap<Name, (Ticket, Call, Response)>,
+    /// The bundle that the policy has kept out of each builder group's last call.
+    pub(super) denied: BTreeMap<Name, BundleId>,
 }
 
 impl Restoring {
@@ -33,6 +35,7 @@ impl Restoring {
         if cx.core().epoch() < cx.epoch() || self.logging.contains_key(&group) {
             return cx.answer(call, UNAVAILABLE);
         }
+        let last_denied = self.denied.remove(&group);
         if !cx.core().awaits(group, epoch) {
             return cx.answer(call, Response::Done);
         }
@@ -46,14 +49,22 @@ impl Restoring {
                 let checked = check(cx, &certificate, &ids, bundles);
                 let response = Response::Staged(checked.iter().map(Option::is_some).collect());
                 let (height, link) = (cx.core().as_of().height, certificate.link);
-                match not_landed(cx, checked.into_iter().flatten()) {
+                let parts = match not_landed(cx, checked.into_iter().flatten()) {
                     Ok(parts) if parts.is_empty() => return cx.answer(call, response),
-                    Ok(parts) => (ChainCommand::Restore(LostParts { epoch, height, link, parts }), response),
+                    Ok(parts) => parts,
                     Err(error) => {
                         cx.report(error);
                         return cx.answer(call, UNAVAILABLE);
                     }
+                };
+                if let Some(id) = first_denied(cx, link, &parts) {
+                    if last_denied != Some(id) {
+                        tracing::error!(%id, ledger = %cx.group, "its policy denies a lost part, so it waits");
+                    }
+                    self.denied.insert(group, id);
+                    return cx.answer(call, UNAVAILABLE);
                 }
+                (ChainCommand::Restore(LostParts { epoch, height, link, parts }), response)
             }
             _ => (ChainCommand::Delivered { group, epoch }, Response::Done),
         };
@@ -68,8 +79,8 @@ impl Restoring {
 }
 
 /// Each of `bundles` with its place in the candidate, if it is that of its id, its signers have signed it, its steps here
-/// are valid, its home has committed it, and all its other ledgers have voted for it. This ledger's own vote may be
-/// lost everywhere.
+/// are valid, its home has committed it, all its other ledgers have voted for it, and it has landed on one of them. A vote
+/// alone may be for a link that was void. This ledger's own vote may be lost everywhere.
 fn check(
     cx: &Context,
     certificate: &Certificate,
@@ -89,13 +100,22 @@ fn check(
             && cx.network.home(id) == Some(certificate.link.group)
             && ledgers.contains(&cx.group)
             && cx.settings.rulebook.check_part(cx.network, &checked.bundle, cx.group).is_ok()
-            && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place));
+            && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place))
+            && ledgers.iter().any(|&it| it != cx.group && certificate.has_landed_on(it, place));
         is_sound.then(|| (place, Arc::new(checked)))
     };
     ids.iter()
         .zip(SignedBundle::check_all(bundles, cx.network, cx.host.signature_code()))
         .map(check)
         .collect()
+}
+
+/// The ledger cannot tell whether it once accepted such a part, or has only vouched for it since, on a lying builder group's
+/// word. To run it would go against the policy, and to drop it would leave its bundle half applied. So the operator decides.
+fn first_denied(cx: &mut Context, link: LinkAt, parts: &[(u32, Arc<CheckedBundle>)]) -> Option<BundleId> {
+    let ledger = cx.group;
+    let policy = &mut cx.core_and_settings().1.policy;
+    parts.iter().find(|(_, it)| policy.review(ledger, link, it) == Some(Veto::Never)).map(|(_, it)| it.id)
 }
 
 /// Those of `parts` that surely have not landed. This may read the disk, which holds up nothing: the ledger takes no work.
@@ -130,6 +150,21 @@ fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
         }
         Ok(Response::Lacking { lacks, is_older })
     });
+}
+
+/// Reads whether each of `ids` has landed here, or is to be restored since it has landed on a third ledger.
+pub(super) fn have_landed(
+    cx: &Context,
+    ids: &[BundleId],
+) -> impl FnOnce() -> Result<bool, StoreError> + use<> {
+    let unknown = ids.iter().filter(|id| cx.core().lost_part(id).is_none());
+    let unknown: Vec<_> = unknown.map(|id| (*id, cx.statuses().in_memory(id))).collect();
+    let statuses = cx.statuses().reader(cx.store());
+    move || {
+        unknown.into_iter().try_fold(true, |have_all, (id, in_memory)| {
+            Ok(have_all && matches!(statuses.get(&id, in_memory)?, Status::Applied { .. }))
+        })
+    }
 }
 
 /// Shows the bundles that have landed here or are to be restored, for another ledger that has lost its parts of them.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use sb_client::api::Request;
 use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_host::{MemoryDisk, Point};
-use sb_ledger::Order;
+use sb_ledger::{Order, StandardPolicy};
 use sb_protocol::{Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
 use sb_service::Configuration;
@@ -110,6 +110,15 @@ impl World {
             ledger.settings_mut().policy = Box::new(policy);
         }
         self.release_deferred(place);
+    }
+
+    /// It lasts until the node's next start or fault.
+    pub(crate) fn set_policy(&mut self, id: NodeId, policy: StandardPolicy) {
+        let running = self.nodes.iter_mut().find(|node| node.id == id).and_then(|node| node.running.as_mut());
+        let Some(Role::Ledger(ledger)) = running.map(|it| &mut it.role) else {
+            panic!("{id} runs no ledger")
+        };
+        ledger.settings_mut().policy = Box::new(policy);
     }
 
     fn replace_failed_disk(&mut self, id: NodeId) {

@@ -409,7 +409,7 @@ fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_ot
     let genuine = overhear_restores(&mut sale, true).swap_remove(0);
     let buyer = Story::user(1);
     let other = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 99, 1));
-    for lie in 0..6 {
+    for lie in 0..7 {
         let mut call = genuine.clone();
         let Request::Restore { certificate, ids, bundles, .. } = &mut call else { unreachable!() };
         match lie {
@@ -418,6 +418,7 @@ fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_ot
             2 => certificate.parts[0].1 = Decision::Void,
             3 => bundles[0].signatures.clone_from(&other.signatures),
             4 => bundles[0] = other.clone(),
+            5 => certificate.votes.retain(|vote| vote.height != LinkAt::LANDED),
             _ => (ids[0], bundles[0]) = (other.bundle.id(&sale.network).unwrap(), other.clone()),
         }
         assert_eq!(send_as_builder(&mut sale, survivor, call), [false], "lie {lie}");
@@ -954,10 +955,80 @@ fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_fo
     }
 }
 
-/// A call to restore `purchase` on `TICKETS`, by a builder group that has got the vote of `CASH` for it.
+/// `CASH` voted for the purchase in a link that was void, and the purchase has expired since.
+#[test]
+fn a_builder_group_cannot_have_a_part_restored_that_has_landed_nowhere() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    let buyer = Story::user(1);
+    let purchase = sale.story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 100, 1));
+    let id = purchase.bundle.id(&sale.network).unwrap();
+    sale.override_apart(survivor);
+    overhear_restores(&mut sale, true);
+    let call = forged_restore_with_vote_at(1, &sale.network, 1, purchase);
+    assert_eq!(send_as_builder(&mut sale, survivor, call), [false]);
+    sale.heal();
+    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Absent));
+    sale.assert_whole();
+}
+
+#[test]
+fn a_ledger_says_that_a_part_has_landed_only_if_it_has() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.story.lose(|_, _, _, message| is_certificate(message));
+    let buyer = Story::user(1);
+    let [open, unsent] =
+        [100, 101].map(|seat| sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, seat, 1)));
+    let [landed, open, unsent] =
+        [sale.ids[0], sale.story.send(&open).unwrap(), unsent.bundle.id(&sale.network).unwrap()];
+    sale.story.wait_ms(2000);
+    assert_eq!(sale.story.ask(0, GetPart { ledger: CASH, id: open }), Err(ApiError::InDoubt));
+    for (ids, has_landed) in [(vec![landed], true), (vec![landed, open], false), (vec![unsent], false)] {
+        let answers = Arc::new(Mutex::new(Vec::new()));
+        let (heard, serial) = (answers.clone(), sale.story.now_ms());
+        sale.story.lose(move |_, _, _, message| match message {
+            Some(Message::Answer { serial: it, response, .. }) if *it == serial => {
+                heard.lock().unwrap().push(matches!(response, Response::Vote(_)));
+                true
+            }
+            message => is_certificate(message),
+        });
+        let link = LinkAt { height: LinkAt::LANDED, slot: 1, group: BUILDER, number: 1 };
+        let request = Request::Vouch { link, peer: TICKETS, ids }.into();
+        let (from, to) = (sale.story.leader(BUILDER), sale.story.leader(CASH));
+        sale.story.forge(from, to, &Message::Call { serial, request, mark: None });
+        sale.story.wait_ms(1000);
+        assert_eq!(*answers.lock().unwrap(), [has_landed]);
+    }
+}
+
+/// The ledger sees the same if its policy has changed since, and if it has vouched for the part on a liar's word.
+#[test]
+fn a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    let deny = [Story::user(1).address()].into();
+    sale.story.change_policy(survivor, StandardPolicy { deny, ..StandardPolicy::default() });
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id: sale.ids[2] }), Err(ApiError::InDoubt));
+    assert_eq!(sale.named(), [sale.ids[2].to_string()].into());
+    sale.log.0.lock().unwrap().clear();
+    sale.story.change_policy(survivor, StandardPolicy::default());
+    sale.heal();
+    sale.assert_whole();
+}
+
+/// A call to restore `purchase` on `TICKETS`, by a builder group that has the word of `CASH` that it has landed.
 fn forged_restore(network: &Network, epoch: u64, purchase: SignedBundle) -> Request {
+    forged_restore_with_vote_at(LinkAt::LANDED, network, epoch, purchase)
+}
+
+fn forged_restore_with_vote_at(
+    height: u64,
+    network: &Network,
+    epoch: u64,
+    purchase: SignedBundle,
+) -> Request {
     let (id, key) = (purchase.bundle.id(network).unwrap(), Story::key(BUILDER));
-    let link = LinkAt { height: 1, slot: 1, group: BUILDER, number: 1 };
+    let link = LinkAt { height, slot: 1, group: BUILDER, number: 1 };
     let share = Share { peer: TICKETS, accepted: root([id]) };
     let vote = Vote::sign(&Story::key(CASH), (network.name, CASH, link), Vec::new(), vec![share]);
     let votes = vec![vote.for_peer(&vote.tree(), (CASH, link.height), TICKETS, vec![0]).unwrap()];

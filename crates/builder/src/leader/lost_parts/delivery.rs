@@ -1,9 +1,13 @@
 //! Brings a ledger its lost parts of one link.
 //!
 //! A link has only ids, so each bundle is fetched from another ledger on which it has landed. It goes with a certificate
-//! that has the other ledgers' votes. If this group has lost the link too, they vouch for it anew.
+//! that has the other ledgers' votes, and that one's word that it has landed. If this group has lost the link too, they
+//! vouch for it anew.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use sb_protocol::{BundleId, Certificate, Decision, LinkAt, Name, SignedBundle};
 use sb_service::{Request, Response, Trouble};
@@ -31,7 +35,7 @@ struct Batch {
     bundles: Vec<SignedBundle>,
     certificate: Certificate,
     /// The ledgers whose votes that lacks. Each has the height of its block, or 0 if it has lost that too, and the
-    /// places of its parts.
+    /// places of its parts. The one that has shown them has [`LinkAt::LANDED`].
     voters: Vec<(Name, u64, Vec<u32>)>,
 }
 
@@ -131,13 +135,9 @@ impl Delivery {
                 self.is_older &= is_older;
             }
             (Request::Bodies(ids), Response::Bodies(bodies)) => self.shown(cx, from, ids, bodies),
-            (Request::Bodies(_), _) => {
-                // Another of the bundles' ledgers may do.
-                self.lost.iter_mut().for_each(|part| part.1.sort_by_key(|&it| it == from));
-                return false;
-            }
+            (Request::Bodies(_), _) => return self.try_others_before(from),
             (_, Response::Trouble(Trouble::Unavailable)) => return false,
-            (Request::Vouch { .. }, response) => self.vouched(cx, response),
+            (Request::Vouch { .. }, response) => return self.vouched(cx, response),
             (Request::Restore { .. }, Response::Staged(taken)) => {
                 let Batch { from, ids, .. } = self.batch.take().expect("it was sent");
                 for (id, is_taken) in ids.into_iter().zip(taken) {
@@ -147,6 +147,13 @@ impl Delivery {
             _ => return false,
         }
         true
+    }
+
+    /// Another of the bundles' ledgers may do, or this one may show fewer of them.
+    fn try_others_before(&mut self, ledger: Name) -> bool {
+        self.batch = None;
+        self.lost.iter_mut().for_each(|part| part.1.sort_by_key(|&it| it == ledger));
+        false
     }
 
     fn shown(&mut self, cx: &Context, from: Name, asked: &[BundleId], bodies: Vec<Option<SignedBundle>>) {
@@ -175,7 +182,10 @@ impl Delivery {
             Source::Settled(settled, heights) => (settled, heights),
             Source::Own(link) => {
                 let certificate = link.sign(*network, key, ledger).expect("a ledger of the link");
-                return Batch { from, ids, bundles, certificate, voters: Vec::new() };
+                let fetched: BTreeSet<_> = ids.iter().collect();
+                let places = (0..).zip(&certificate.parts).filter(|(_, (id, _))| fetched.contains(id));
+                let voters = vec![(from, LinkAt::LANDED, places.map(|(place, _)| place).collect())];
+                return Batch { from, ids, bundles, certificate, voters };
             }
         };
         // The other ledger's candidate stands in for the lost one. It has its parts in the same order.
@@ -193,13 +203,13 @@ impl Delivery {
         }
         certificate.votes.clear();
         certificate.signature = key.sign(&certificate.digest(*network));
-        let voters =
-            shares.into_iter().map(|(it, places)| (it, heights.get(&it).copied().unwrap_or(0), places));
+        let height = |it| if it == from { LinkAt::LANDED } else { heights.get(&it).copied().unwrap_or(0) };
+        let voters = shares.into_iter().map(|(it, places)| (it, height(it), places));
         Batch { from, ids, bundles, certificate, voters: voters.collect() }
     }
 
-    /// Without a good vote, the ledger refuses that voter's bundles, and they are named.
-    fn vouched(&mut self, cx: &Context, response: Response) {
+    /// Without a good vote, the ledger refuses that voter's bundles, and they are named. Says whether the answer was of use.
+    fn vouched(&mut self, cx: &Context, response: Response) -> bool {
         let Batch { certificate, voters, .. } = self.batch.as_mut().expect("it was asked for");
         let (voter, height, places) = voters.pop().expect("it was asked");
         let vote = match response {
@@ -208,8 +218,11 @@ impl Delivery {
         };
         match vote.filter(|vote| certificate.is_genuine(vote, cx.network)) {
             Some(vote) => certificate.votes.push(vote),
+            // It may have pruned or lost one of the bundles since it showed them.
+            None if height == LinkAt::LANDED => return self.try_others_before(voter),
             None => voters.extend((height > 0).then_some((voter, 0, places))),
         }
+        true
     }
 
     fn place_of(&self, id: BundleId) -> usize {
