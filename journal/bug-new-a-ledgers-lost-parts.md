@@ -39,28 +39,61 @@ In the simulator, seed 507049 of `--changes override,override,add-builder,overri
 - **An overridden ledger serves only once every builder group has answered**, even if it has lost nothing. That takes about a slot when all are up. A builder group that is down or lies keeps it waiting, with no way past.
   So does another ledger that has a lost bundle, and any ledger if a builder group was overridden too, or has restarted and not heard from it since. The simulator's check of promise 5 excuses that wait only while such a group is not healthy.
 - A block restores no more parts than it may have singles, so a ledger with small blocks waits longer.
-- A restored part lands after its expiry, and without the policy. [A lying builder group can misuse that](../docs/security.md) while the ledger waits.
+- A restored part may land after its expiry.
 - A checker of receipts from before this refuses those with a restored part. The audit takes such a part only from a ledger that its setting says was overridden.
 - Three requests, three log commands, and a number for each ledger in a link: both formats are at version 6. A builder group delivers at most 256 units of weight in each call. Large losses were not timed.
 
+## Later fixes
+
+Each has a story in `lost_parts.rs` that fails without it.
+
+| what went wrong | the fix | the story |
+| --- | --- | --- |
+| A lying builder group showed another ledger's vote from a link that had been void. The ledger ran that part, long after its expiry, and nobody had paid. | A vote is not enough. One other ledger of the bundle must sign that it has **landed** there. That ledger has checked the expiry, and every vote. | `a_builder_group_cannot_have_a_part_restored_that_has_landed_nowhere` |
+| The ledger ran a part that its policy denies. A liar can get such a bundle landed elsewhere, since an overridden ledger vouches for any lost vote. | The policy is asked. To drop the part would split an honest bundle whenever the policy has changed since, so the ledger waits, and names the bundle. | `a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped` |
+| A part had been restored. Then its other ledger and its builder group lost the link. Nothing led to the bundle any more: it was **half applied, and not logged**. | A ledger keeps the certificates by which it restores parts. An overridden builder group asks for them, both for statuses and for lost parts. They also serve for receipts. | `a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored` |
+| In that case a third ledger that had its part open was told to **void** it. | The same certificates count as proof of the commit. | `an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored` |
+| An owed part landed even in a full block, since a rival could take its seat before the next. | It waits, and that block takes no bundles. | `an_owed_part_lands_in_a_block_of_the_ledgers_own_size` |
+| The last lost part brought what an owed one needed, and a single that the survivor had saved spent it. An independent check saw that order on real processes. | The owed parts are tried once more before those singles. | `an_owed_part_gets_what_the_last_lost_part_brings_...` |
+
+**The cost.** Both formats are at version 7. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
+A single can wait a slot while owed parts fill a block. A receipt for a bundle whose link and all of whose parts were lost reads through all the kept certificates.
+
 ## What is left
 
-Each has an expected failure. In the first three, the bundle still reads as applied.
+Each has an expected failure.
 
-- **A part that needs a lost single.** Nothing but the ledger ever holds a single. Its part could land only by making money or a seat up, which promise 3 forbids.
-  To prevent it, each single would have to be saved outside its ledger before it is final, and promise 5 forbids that wait. A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
+**A part that needs a lost single.** No survivor holds enough to bring the single back, or to do without it.
+
+| who | what it has of a single |
+| --- | --- |
+| a gateway | The body, in memory, until it is acknowledged. Blocks only pass through it. |
+| a builder group | Nothing. It has no copy of a ledger, and is sent no blocks. It reads a few keys in each slot, unsigned, and logs them only for a bundle that fails. A link has ids and votes. |
+| the other ledgers | Nothing. They have the bundle's steps, and never had this ledger's effects. |
+| a witness | A mark, which is a place in the log. |
+| the client | The signed single, which it can send again until it expires. That mends the bundle. |
+
+So take two runs in which the lost single gave the buyer money, from Ann in one and from Bob in the other. Or it made the event with 10 seats in one, and 1,000 in the other. Every disk that is left is the same in both but for hashes.
+Whatever the ledger then does is wrong in one run: it takes from someone who never paid, or makes money or seats up. Either breaks promise 3.
+
+Only more copies would prevent it. Singles could stay final at once, if a ledger sent each block's singles to another group, and voted for no bundle until they were saved there. That has not been tried.
+It would put every single through a second log, and would not help in the usual case, in which the same hosts have taken that group's majority too. Five replicas keep the same copies more simply.
+
+A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
+
+**The status stays *applied*.** It was true, and was told, before the loss. Promise 4 forbids any other final status, and *failed* would be false too: the other parts stand, and an owed one may land yet.
+It names the decision, and is never given by the ledger. All that the ledger itself says is true of what it holds: *in doubt* while it waits, and then *absent* from `sb_getPart`, the real balances and seats, and no receipt.
+
+**Records that are gone.**
+
 - **A bundle that all its ledgers have lost.** It is on none, so it is not half applied. A link keeps only ids, so no body is left. Builder groups could keep every body for the retention; that was not tried.
 - **What the other groups have pruned.** They cannot know how far behind a replica is that may one day be chosen, so only keeping everything would cover it. That is the default.
-- **A part whose link is lost, and whose other ledgers have had theirs restored.** That takes three overrides. A ledger keeps no certificate for what it restores, and without one its word would let a lying ledger land any signed bundle on another.
-  Keeping those would change the disk's format, and was not tried. The group says that there may be more.
-- **An owed part lands even in a full block.** If it waited for the next, a bundle in this one could take its seat for good.
+- **The order within a lost link.** Each other ledger knows it only for its own bundles. A part may take what a chain needs, if that chain would have given it back. The chain is then owed, and named.
+- **How a saved single ended.** The survivor cannot tell one that failed from one that landed, or that no cut reached. It runs them after the lost parts, so that none takes what a part needs. So one that was told as failed may land. Most have expired by then.
+- **Whether a deposed leader's last entries were committed.** Its disk is the same either way. If they were, dropping them loses singles that were told as applied. If not, keeping them lets a single take what a lost part needs, which is then owed, and named.
 
-By reading, with no test:
-
-- If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
-- In a lost link, parts with different other ledgers have lost their order. One may take what a chain needs, if that chain would have given it back.
-- The singles that the survivor had saved run after the lost parts, and not before them as they once did. So one that was told as failed may succeed. Most have expired by then, and are lost.
-- If the survivor is a deposed leader, the singles that it ran last come before the lost parts.
+**Two histories.** If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
+It takes old disks that no witness has noticed, so the parts were lost before the override.
 
 ## An attempt to break it
 

@@ -87,7 +87,7 @@ pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiE
 }
 
 /// The bundle's home has lost its link. Any of its ledgers can say which they are, and the first that has not lost it too
-/// has the certificate.
+/// has the certificate. If all have, the first has the one by which its part was restored.
 fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Plan {
     let (names, network): (Vec<_>, _) = (network.ledgers.iter().map(|it| it.name).collect(), network.clone());
     let questions = names.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect();
@@ -106,10 +106,13 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
         let ledgers = bundle.ledgers();
         let parts: Vec<_> =
             ledgers.iter().map(|it| Ok(proof_of(it)?.1.clone())).collect::<Result<_, ApiError>>()?;
-        let place = parts.iter().position(|part| !part.is_in_own_section(&id)).unwrap_or(0);
-        let request =
-            Request::SettledCertificate { height: parts[place].block.header.height, group, disowned: false };
-        Ok(Plan::ask(ledgers[place], request, move |heard| {
+        let place = parts.iter().position(|part| !part.is_in_own_section(&id));
+        let request = place.map_or(Request::RestoredBy(id), |place| Request::SettledCertificate {
+            height: parts[place].block.header.height,
+            group,
+            disowned: false,
+        });
+        Ok(Plan::ask(ledgers[place.unwrap_or(0)], request, move |heard| {
             let Response::Certificate(certificate) = heard? else { return Err(MISFIT) };
             Ok(Plan::Compute(Box::new(move || {
                 let commit = Some(CommitProof::of(&certificate, id).ok_or(MISFIT)?);

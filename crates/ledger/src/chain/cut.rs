@@ -23,6 +23,13 @@ pub(super) struct OwnSection {
     overwritten: BTreeMap<Key, Bytes>,
 }
 
+impl OwnSection {
+    /// Whether a lost part may not join it, in a block of this `size`. Even a ledger that takes no singles must get on.
+    pub(super) fn is_full(&self, size: usize) -> bool {
+        self.weight >= MAX_OWN_WEIGHT || self.bundles.len() >= size.max(1)
+    }
+}
+
 impl Chain {
     /// Returns how many singles failed as `held`.
     pub(super) fn cut(
@@ -55,12 +62,12 @@ impl Chain {
         } else {
             IndexMap::default()
         };
-        let (most, mut held) = (own.bundles.len() + max_singles as usize, 0);
+        let mut held = 0;
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let has_room = own.bundles.len() < most && own.weight < MAX_OWN_WEIGHT;
+            let has_room = own.bundles.len() < max_singles as usize && own.weight < MAX_OWN_WEIGHT;
             let is_expired = change.is_too_late(&id, start_ms);
             own.weight += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
@@ -89,7 +96,7 @@ impl Chain {
         }
 
         if !singles.is_empty() {
-            self.retry_owed(change, &mut own);
+            self.retry_owed(change, &mut own, max_singles as usize);
         }
         self.end_recovery_if_done(&own);
         if !own.overwritten.is_empty() {

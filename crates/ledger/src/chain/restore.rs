@@ -2,7 +2,8 @@
 //!
 //! Each builder group delivers them in the order of its links. A cut runs those of the slots that every group has
 //! passed, so they come in their old order, and puts them in its own section. One that fails needed something else that
-//! was lost. It stays *owed*, and every later cut tries it again, before its singles and after them.
+//! was lost. It stays *owed*, and every later cut tries it again, before its singles and after them. If it then succeeds and
+//! the block is full, the block takes no bundles, so that it is the first thing to run in the next.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,11 +12,11 @@ use std::{
 };
 
 use sb_execution::Verdict;
-use sb_protocol::{BundleId, CheckedBundle, Failure, LinkAt, Name};
+use sb_protocol::{BundleId, Certificate, CheckedBundle, Failure, LinkAt, Name};
 use sb_service::{Change, Core};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, IndexMap, MAX_OWN_WEIGHT, cut::OwnSection};
+use super::{Chain, IndexMap, cut::OwnSection};
 
 /// While so many parts wait for their turn, only the group that holds them up may deliver more.
 const MAX_WAITING: usize = 1 << 16;
@@ -33,6 +34,8 @@ pub struct LostParts {
     pub link: LinkAt,
     /// Each with its place in the candidate.
     pub parts: Vec<(u32, Arc<CheckedBundle>)>,
+    /// The certificate that commits them, unless the ledger has kept it already. It may become the only record of the link.
+    pub certificate: Option<Certificate>,
 }
 
 /// A lost part's slot, builder group, link number and place in the candidate. Within a block, the order of the groups
@@ -70,9 +73,16 @@ impl Chain {
     }
 
     /// Says whether it took them.
-    pub(super) fn take_lost_parts(&mut self, LostParts { epoch, height, link, parts }: LostParts) -> bool {
+    pub(super) fn take_lost_parts(&mut self, change: &mut Change, lost: LostParts) -> bool {
+        let LostParts { epoch, height, link, parts, certificate } = lost;
         if !self.awaits(link.group, epoch) || height != self.as_of().height {
             return false;
+        }
+        if let Some(certificate @ Certificate { signature, .. }) = certificate {
+            let last = self.head.restored.values().map(|&(key, _)| key).max().unwrap_or(0);
+            let record = (certificate, self.last_restored(link.group));
+            let key = self.history.put_restored(change.store, (height, last), record);
+            self.head.restored.insert(link.group, (key, signature));
         }
         let Recovery { awaited, waiting, .. } = self.head.recovery.as_mut().expect("it awaits the group");
         // Slots go back with the clocks, and a group's order must not.
@@ -93,7 +103,7 @@ impl Chain {
 
     /// Runs the lost parts that are due, up to a block's `size`. Says whether singles may follow them in this cut.
     pub(super) fn restore(&mut self, change: &mut Change, own: &mut OwnSection, size: usize) -> bool {
-        let is_undecided = self.retry_owed(change, own);
+        let is_undecided = self.retry_owed(change, own, size);
         let Some(mut recovery) = self.head.recovery.take() else { return true };
         let (reached_slot, mut done) = (recovery.reached_slot(), BTreeSet::new());
         let mut owed_weight: usize = self.head.owed.values().map(|part| part.bundle.weight()).sum();
@@ -118,8 +128,9 @@ impl Chain {
         own.is_restoring = is_undecided || !done.is_empty();
         let is_drained = recovery.is_drained();
         self.head.recovery = Some(recovery);
-        let is_crowded = !own.bundles.is_empty() && own.bundles.len() + self.head.singles.len() > size;
-        is_drained && !is_undecided && !is_crowded
+        // The last lost parts may have brought what an owed one needs, and the singles must not get to it first.
+        let is_undecided = if done.is_empty() { is_undecided } else { self.retry_owed(change, own, size) };
+        is_drained && !is_undecided
     }
 
     /// Lands what it can of one link's `parts`, and returns the rest, unless some must wait for the next cut.
@@ -136,8 +147,7 @@ impl Chain {
         loop {
             let mut failed = Vec::new();
             for &part in &parts {
-                // Even a ledger that takes no singles must get on.
-                if own.weight >= MAX_OWN_WEIGHT || own.bundles.len() >= size.max(1) {
+                if own.is_full(size) {
                     return None;
                 }
                 match self.run_lost_part(change, own, part) {
@@ -155,16 +165,22 @@ impl Chain {
     }
 
     /// Says whether one of them depends on an open part.
-    pub(super) fn retry_owed(&mut self, change: &mut Change, own: &mut OwnSection) -> bool {
+    pub(super) fn retry_owed(&mut self, change: &mut Change, own: &mut OwnSection, size: usize) -> bool {
+        self.head.is_owed_due = false;
         // The parts that are still to come have their turn before any second try.
         if self.head.recovery.as_ref().is_some_and(|it| !it.is_drained()) {
             return false;
         }
         let (mut owed, mut is_undecided) = (mem::take(&mut self.head.owed), false);
         owed.retain(|_, part| {
-            let verdict = (own.weight < MAX_OWN_WEIGHT).then(|| self.run_lost_part(change, own, part));
-            is_undecided |= matches!(verdict, Some(Verdict::Depends(_)));
-            !matches!(verdict, Some(Verdict::Yes(_)))
+            if own.is_full(size) {
+                self.head.is_owed_due =
+                    self.head.is_owed_due || matches!(self.run_single(part, own), Some(Verdict::Yes(_)));
+                return true;
+            }
+            let verdict = self.run_lost_part(change, own, part);
+            is_undecided |= matches!(verdict, Verdict::Depends(_));
+            !matches!(verdict, Verdict::Yes(_))
         });
         self.head.owed = owed;
         is_undecided
@@ -226,6 +242,16 @@ impl Chain {
     pub(crate) fn lost_part(&self, id: &BundleId) -> Option<&Arc<CheckedBundle>> {
         let waiting = || Some(&self.head.recovery.as_ref()?.waiting.get(id)?.1);
         self.head.owed.get(id).or_else(waiting)
+    }
+
+    /// The key of the last certificate by which `group` has had parts restored, or 0.
+    pub(crate) fn last_restored(&self, group: Name) -> u64 {
+        self.head.restored.get(&group).map_or(0, |&(key, _)| key)
+    }
+
+    /// Whether that is this `certificate`, as it is for each further call about one link.
+    pub(crate) fn has_kept(&self, certificate: &Certificate) -> bool {
+        self.head.restored.get(&certificate.link.group).is_some_and(|it| it.1 == certificate.signature)
     }
 
     /// The bundles whose lost parts have failed so far, oldest first.

@@ -134,7 +134,9 @@ impl Leader for LedgerLeader {
             }
             Request::Settle(certificate) => self.settle(cx, call, certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
-            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
+            Request::SectionBefore { ref retired, .. } | Request::RestoredFrom { ref retired, .. }
+                if !self.shut_out(cx, call, retired) =>
+            {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
             Request::Lacks { epoch, .. } | Request::Restore { epoch, .. } | Request::Delivered { epoch } => {

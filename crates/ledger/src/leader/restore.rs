@@ -1,6 +1,6 @@
 //! Answers the builder groups while they bring an overridden ledger its lost parts.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status, Veto};
 use sb_replica::Ticket;
@@ -14,6 +14,8 @@ use crate::{
 };
 
 const UNAVAILABLE: Response = Response::Trouble(Trouble::Unavailable);
+/// One call passes over no more certificates than have so many parts.
+const MAX_PASSED_PARTS: usize = 4096;
 
 /// Whether the ledger's state may still lack parts that have landed elsewhere.
 pub(super) fn is_recovering(cx: &Context) -> bool {
@@ -64,7 +66,8 @@ impl Restoring {
                     self.denied.insert(group, id);
                     return cx.answer(call, UNAVAILABLE);
                 }
-                (ChainCommand::Restore(LostParts { epoch, height, link, parts }), response)
+                let certificate = (!cx.core().has_kept(&certificate)).then(|| to_keep(certificate));
+                (ChainCommand::Restore(LostParts { epoch, height, link, parts, certificate }), response)
             }
             _ => (ChainCommand::Delivered { group, epoch }, Response::Done),
         };
@@ -108,6 +111,13 @@ fn check(
         .zip(SignedBundle::check_all(bundles, cx.network, cx.host.signature_code()))
         .map(check)
         .collect()
+}
+
+/// Its signature covers neither the votes nor the open parts.
+fn to_keep(mut certificate: Certificate) -> Certificate {
+    certificate.votes.clear();
+    certificate.parts.retain(|&(_, decision)| decision != Decision::Open);
+    certificate
 }
 
 /// The ledger cannot tell whether it once accepted such a part, or has only vouched for it since, on a lying builder group's
@@ -195,6 +205,40 @@ pub(super) fn bodies(cx: &mut Context, call: Call, ids: Vec<BundleId>) {
             bodies.push(body.map(|it| it.to_signed()));
         }
         Ok(Response::Bodies(bodies))
+    });
+}
+
+/// Shows a builder group what it had committed in links that it has lost, and that are in no block here either.
+pub(super) fn restored_from(cx: &mut Context, call: Call, key: u64, numbers: Range<u64>) {
+    let group = call.from.group;
+    let mut next = key.min(cx.core().last_restored(group));
+    from_history(cx, call, move |history| {
+        let mut passed = 0;
+        while next > 0 && passed < MAX_PASSED_PARTS {
+            let Some((certificate, before)) = history.restored(next)? else {
+                return Ok(Response::Restored { certificate: None, next: 0 });
+            };
+            (next, passed) = (before, passed + certificate.parts.len());
+            if numbers.contains(&certificate.link.number) && certificate.link.group == group {
+                return Ok(Response::Restored { certificate: Some(certificate.into()), next });
+            }
+        }
+        Ok(Response::Restored { certificate: None, next })
+    });
+}
+
+/// For the receipt of a bundle whose link is lost, and all of whose parts were restored. That takes three overrides, so
+/// there is no index.
+pub(super) fn restored_by(cx: &mut Context, call: Call, id: BundleId) {
+    let mut next = cx.network.home(&id).map_or(0, |group| cx.core().last_restored(group));
+    from_history(cx, call, move |history| {
+        while let Some((certificate, before)) = history.restored(next)? {
+            if certificate.ids(Decision::Committed).any(|&it| it == id) {
+                return Ok(Response::Certificate(certificate.into()));
+            }
+            next = before;
+        }
+        Err(Miss::Trouble(Trouble::Pruned))
     });
 }
 

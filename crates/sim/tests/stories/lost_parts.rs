@@ -740,14 +740,25 @@ fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
     }
 }
 
-// Known issue: an owed part lands as soon as it can, even in a full block, since a rival could take its seat in the next.
+/// A rival wants the same seat, in the slot whose only place the single takes.
 #[test]
-#[should_panic(expected = "a block is over its size")]
 fn an_owed_part_lands_in_a_block_of_the_ledgers_own_size() {
     let (mut sale, _) = lose_an_event_and_its_ticket(sale_in_blocks_of(1), [TICKETS]);
+    let rival = Story::user(0);
+    let steps = vec![
+        Step::transfer(CASH, rival.address(), rival.address(), 1),
+        Step { seat: 1, ..Step::buy_ticket(TICKETS, rival.address(), SHOW, 1, 1) },
+    ];
+    let purchase = sale.story.sign(&rival, 60, steps);
+    sale.story.wait_until_slot_age(300);
+    let id = sale.story.send(&purchase).unwrap();
     create_the_show(&mut sale.story);
     sale.story.wait_ms(2000);
     assert_eq!(largest_own_section(&mut sale.story), 1, "a block is over its size");
+    assert_eq!(sale.story.tally(&[id]), [("seat_taken", 1)].into());
+    sale.log.0.lock().unwrap().clear();
+    sale.assert_whole();
+    sale.sell(1);
 }
 
 // Known issue: an overridden ledger cannot know what it has lost until every builder group has said.
@@ -934,6 +945,121 @@ fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_cr
     }
 }
 
+/// Users 5 and 6 have money on `FEES` and `TIPS`. On `CASH`, user 5 has one unit, and user 6 has none.
+fn sale_with_one_unit() -> Sale {
+    let mut sale = Sale::start(four_ledgers());
+    for (ledger, user) in [FEES, TIPS].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+        sale.pay(ledger, [1, user], 100).unwrap();
+    }
+    sale.pay(CASH, [1, 5], 1).unwrap();
+    sale.story.wait_ms(2000);
+    sale
+}
+
+/// In one link the unit goes to user 6, comes back, and is spent. Only the first two bundles share another ledger.
+// Known issue: if a link is lost too, its parts with different other ledgers have lost their order.
+#[test]
+#[should_panic(expected = "a part has taken what a chain needs")]
+fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
+    for [chain, last] in [[FEES, TIPS], [TIPS, FEES]] {
+        let mut sale = sale_with_one_unit();
+        let survivors = sale.leave_behind([BUILDER, CASH]);
+        sale.story.wait_until_slot_age(300);
+        let moves = [([5, 6], chain), ([6, 5], chain), ([5, 7], last)];
+        sale.ids = moves.map(|(users, other)| give(&mut sale.story, users, [CASH, other])).into();
+        sale.story.wait_ms(2000);
+        assert_eq!(sale.story.status(sale.ids[0]), sale.story.status(sale.ids[2]), "the story needs a chain");
+        sale.kill_peers(survivors[1]);
+        survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+        assert_eq!(sale.missing_on(CASH), [].into(), "a part has taken what a chain needs");
+    }
+}
+
+/// User 6 sends a single that it cannot pay for. The survivor has saved it, and has missed its failure.
+fn miss_a_failure(sale: &mut Sale) -> (NodeId, BundleId) {
+    sale.story.wait_until_slot_age(300);
+    let single = sale.pay(CASH, [6, 7], 1).unwrap();
+    sale.story.wait_ms(200);
+    let [survivor] = sale.leave_behind([CASH]);
+    sale.story.wait_ms(2000);
+    assert_eq!(sale.story.tally(&[single]), [("insufficient_funds", 1)].into());
+    (survivor, single)
+}
+
+// Known issue: an override forgets how a saved single ended, and runs it again after the lost parts.
+#[test]
+#[should_panic(expected = "it was told as failed")]
+fn a_saved_single_that_has_failed_does_not_land_after_an_override() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, single) = miss_a_failure(&mut sale);
+    give(&mut sale.story, [5, 6], [CASH, FEES]);
+    sale.story.wait_ms(2000);
+    sale.override_on(survivor, 3000);
+    assert!(matches!(sale.story.status(single), Status::Failed(_)), "it was told as failed");
+}
+
+/// The first bundle spends what a lost single gave, and the second brings as much again.
+#[test]
+fn an_owed_part_gets_what_the_last_lost_part_brings_before_a_saved_single_can_spend_it() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, _) = miss_a_failure(&mut sale);
+    sale.pay(CASH, [1, 6], 1).unwrap();
+    sale.story.wait_ms(2000);
+    sale.ids.clear();
+    for users in [[6, 7], [5, 6]] {
+        sale.ids.push(give(&mut sale.story, users, [CASH, FEES]));
+        sale.story.wait_ms(2000);
+    }
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(CASH), [].into());
+}
+
+/// The leader logs a single and a cut that nobody else hears of. Under the next leader, a bundle spends the same unit.
+// Known issue: an override keeps the survivor's whole log, so a deposed leader's last singles come before the lost parts.
+#[test]
+#[should_panic(expected = "a single that never ran has taken what a part needs")]
+fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, payer) = (sale.story.leader(CASH), Story::user(5));
+    let single = sale.story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    sale.story.wait_until_slot_age(950);
+    sale.story.lose(move |_, from, to, message| match request(message) {
+        Some(Request::Save { .. }) if to.group == CASH => to != survivor,
+        _ => [from, to].contains(&survivor) || matches!(message, Some(Message::Relayed { .. })),
+    });
+    sale.story.begin(0, sb_client::api::SendBundle { bundle: single.into() });
+    sale.story.wait_ms(2000);
+    sale.ids = vec![give(&mut sale.story, [5, 6], [CASH, FEES])];
+    sale.story.wait_ms(2000);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(CASH), [].into(), "a single that never ran has taken what a part needs");
+}
+
+/// `TICKETS` goes on from backups, unseen by its witnesses, and sells another seat before it hears of that.
+// Known issue: the search for lost parts ends at the first link that the ledger has, though it may lack earlier ones.
+#[test]
+#[should_panic(expected = "a ticket of the other history is missing")]
+fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let members = sale.story.members(TICKETS);
+    let backups: Vec<_> = members.iter().map(|&id| sale.story.back_up(id)).collect();
+    sale.sell(2);
+    members.iter().for_each(|&id| sale.story.kill(id));
+    sale.story.wait_ms(100);
+    sale.story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+    members.iter().zip(&backups).for_each(|(&id, disk)| drop(sale.story.swap_disk(id, disk)));
+    members.iter().for_each(|&id| sale.story.boot(id));
+    sale.story.wait_ms(1000);
+    members.iter().for_each(|&id| assert!(sale.story.operate(id, Operation::Vouch)));
+    sale.story.wait_ms(3000);
+    sale.sell(1);
+    let survivor = sale.story.leader(TICKETS);
+    sale.story.heal();
+    sale.story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
+}
+
 /// The ledger has never been overridden, or has its parts back.
 #[test]
 fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_for_it() {
@@ -1110,24 +1236,64 @@ fn a_lost_part_comes_back_though_its_other_ledger_is_slow_to_settle_it() {
     }
 }
 
-/// `TICKETS` has had the purchase restored, and is all that has it when `CASH` loses it, with the link.
-// Known issue: no group keeps a record of a restored part's link, so the bundle is not found if the rest is lost too.
-#[test]
-#[should_panic(expected = "a ticket is not paid for")]
-fn a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let behind @ [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
-    sale.sell(2);
+/// `TICKETS` gets its lost parts back while the other two survivors are still cut off. Then those are overridden.
+fn override_the_rest_after_tickets(
+    sale: &mut Sale,
+    [tickets, cash, builder]: [NodeId; 3],
+    deaf: Option<Name>,
+) {
     sale.kill_peers(tickets);
-    sale.story.lose(move |_, from, to, _| behind[1..].contains(&from) || behind[1..].contains(&to));
+    sale.story.lose(move |_, from, to, message| {
+        [from, to].iter().any(|it| [cash, builder].contains(it))
+            || Some(to.group) == deaf && is_certificate(message)
+    });
     sale.story.wait_ms(3000);
     assert!(sale.story.operate(tickets, Operation::Override));
     sale.story.wait_ms(8000);
     sale.kill_peers(cash);
     sale.override_on(builder, 3000);
     sale.override_on(cash, 3000);
-    let has_part = |ledger| sale.story.ask(0, GetPart { ledger, id: sale.ids[2] }) != Ok(PartStatus::Absent);
-    assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "a ticket is not paid for");
+}
+
+/// `TICKETS` has had the purchases restored, and is all that has them when `CASH` loses them, with their links.
+#[test]
+fn a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored() {
+    for seats in [2, 300] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        sale.sell(seats);
+        sale.sell(1);
+        override_the_rest_after_tickets(&mut sale, behind, None);
+        let has_part =
+            |ledger| sale.story.ask(0, GetPart { ledger, id: sale.ids[2] }) != Ok(PartStatus::Absent);
+        assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "a ticket is not paid for");
+        sale.assert_whole();
+    }
+}
+
+/// `FEES` has its part open throughout. The survivor of `CASH` has its own open too, or has never heard of it.
+#[test]
+fn an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored() {
+    for is_open_on_cash in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind @ [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        let mut is_cash_cut = !is_open_on_cash;
+        sale.story.lose(move |_, from, to, message| {
+            is_cash_cut |= is_certificate(message);
+            [from, to].iter().any(|&it| [tickets, builder].contains(&it) || is_cash_cut && it == cash)
+                || to.group == FEES && is_certificate(message)
+        });
+        let buyer = Story::user(1);
+        let mut steps = buy_seats(buyer.address(), CASH, 100, 1);
+        steps.push(Step::transfer(FEES, buyer.address(), SHOP, 1));
+        let purchase = sale.story.sign(&buyer, 60, steps);
+        sale.ids = vec![sale.story.send(&purchase).unwrap()];
+        sale.story.wait_ms(3000);
+        override_the_rest_after_tickets(&mut sale, behind, Some(FEES));
+        assert_eq!(sale.missing_on(FEES), [].into(), "a fee is not paid");
+        sale.log.0.lock().unwrap().retain(|line| line["level"] == "ERROR");
+        sale.assert_whole();
+    }
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.

@@ -3,7 +3,7 @@
 //! The ledger asks for that in its answer to each slot's read or pass. The leader goes back through the links, and asks
 //! which of their committed parts it lacks. A ledger loses only the end of its chain, so the search ends at a link that
 //! it has had since before the override. If this group has been overridden since that link, it lacks links itself. The
-//! other ledgers then show the certificates that they have settled on those. At last the leader goes forward through
+//! other ledgers then show the certificates of those, which they have settled or had parts restored by. At last the leader goes forward through
 //! all that it has found, and makes one [`Delivery`] after another.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
@@ -12,7 +12,7 @@ mod delivery;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{Certificate, Name};
+use sb_protocol::{Certificate, Hash, Name};
 use sb_replica::Ticket;
 use sb_service::{Request, Response, Trouble};
 use sb_store::Found;
@@ -33,9 +33,18 @@ enum Stage {
     Confirming(Ticket),
     /// It goes back through its own links. This one is the next, or 0 if there is none.
     Searching(u64),
-    /// Each of these ledgers is to show its sections of the links with these numbers, from below that height.
-    Asking(Vec<(Name, Range<u64>, u64)>),
+    /// Each of these ledgers is to show what it has of the links with these numbers.
+    Asking(Vec<(Name, Range<u64>, Next)>),
     Delivering,
+}
+
+/// Where the search of another ledger goes on.
+#[derive(Clone, Copy)]
+enum Next {
+    /// With its sections below this height.
+    Section(u64),
+    /// With the certificates by which it has had parts restored, from this key.
+    Restored(u64),
 }
 
 /// Where the lost parts of a link are listed.
@@ -44,6 +53,8 @@ enum Record {
     Own,
     /// In the certificate that this ledger has settled.
     Settled(Name),
+    /// In one by which this ledger has had parts restored, with its digest.
+    Restored(Name, Hash),
 }
 
 struct Search {
@@ -140,6 +151,15 @@ impl LostParts {
     }
 }
 
+/// The certificate in an answer of `ledger` to [`Request::RestoredFrom`], if this group has signed it, and the next key.
+pub(super) fn restored(cx: &Context, ledger: Name, response: Response) -> (Option<Certificate>, u64) {
+    let Response::Restored { certificate, next } = response else { return (None, 0) };
+    let is_genuine = |it: &Certificate| {
+        (it.link.group, it.ledger) == (cx.group, ledger) && it.verify(cx.network).is_some()
+    };
+    (certificate.map(|it| *it).filter(is_genuine), next)
+}
+
 impl Search {
     /// The next call, if one can be made now.
     fn step(&mut self, cx: &mut Context, ledgers: &Ledgers) -> Option<(Name, Request)> {
@@ -173,9 +193,13 @@ impl Search {
                 None => self.stage = Stage::Delivering,
                 // The inquiry may yet commit what the other ledgers have open.
                 Some(_) if cx.core().in_question().is_some() => {}
-                Some((other, numbers, height)) => {
+                Some((other, numbers, next)) => {
                     let retired = cx.retired_replicas();
-                    return Some((other, Request::SectionBefore { height, numbers, retired }));
+                    let request = match next {
+                        Next::Section(height) => Request::SectionBefore { height, numbers, retired },
+                        Next::Restored(key) => Request::RestoredFrom { key, numbers, retired },
+                    };
+                    return Some((other, request));
                 }
             },
             Stage::Delivering => {
@@ -184,7 +208,8 @@ impl Search {
                 };
                 match settled {
                     Some(settled) => {
-                        let (to, heights) = ((self.ledger, self.epoch), self.heights[&number].clone());
+                        let to = (self.ledger, self.epoch);
+                        let heights = self.heights.get(&number).cloned().unwrap_or_default();
                         self.delivery = Some(Delivery::of_lost_link(to, settled.clone(), heights));
                     }
                     None => drop(self.read(cx, number)?),
@@ -210,9 +235,10 @@ impl Search {
     fn end_search(&mut self, cx: &Context, number: u64) {
         let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
         let lost = cx.core().once_in_question().filter(|numbers| number < numbers.end);
-        let left: Vec<_> =
-            lost.flat_map(|it| others().map(move |other| (other, it.clone(), u64::MAX))).collect();
-        // A part that another ledger has had restored is in none of its sections.
+        let left: Vec<_> = lost
+            .flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))))
+            .collect();
+        // A bundle that all its ledgers have lost too is on no record.
         self.has_gaps |= !left.is_empty();
         self.stage = Stage::Asking(left);
     }
@@ -220,8 +246,17 @@ impl Search {
     /// Takes one step back in another ledger's chain. Only this group's own signature shows what it has committed.
     fn shown(&mut self, cx: &Context, response: Response) -> bool {
         let Stage::Asking(left) = &mut self.stage else { return false };
-        let (other, numbers, height) = left.last_mut().expect("it was asked");
-        *height = match response {
+        let (other, numbers, next) = left.last_mut().expect("it was asked");
+        if let Next::Restored(key) = next {
+            let (certificate, next) = restored(cx, *other, response);
+            let found = certificate
+                .map(|it| ((it.link.number, Record::Restored(*other, it.digest(cx.network.name))), Some(it)));
+            self.found.extend(found);
+            *key = next;
+            left.pop_if(|_| next == 0);
+            return true;
+        }
+        let height = match response {
             Response::NoSectionFrom(from) => from,
             Response::Section(section) if section.link.number >= numbers.start => {
                 let link = section.link;
@@ -238,7 +273,7 @@ impl Search {
             _ => 0,
         };
         // Nothing lies before the first block.
-        left.pop_if(|(.., height)| *height <= 1);
+        *next = if height <= 1 { Next::Restored(u64::MAX) } else { Next::Section(height) };
         true
     }
 
