@@ -64,6 +64,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
+- new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
 - new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)

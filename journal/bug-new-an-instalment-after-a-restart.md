@@ -1,0 +1,11 @@
+# After a restart of a builder group, an instalment took back an earlier one
+
+**How it showed.** In [the sixth independent check](independent-check-of-the-fixes.md), `panics` broke `certificates` with seed 206978 on `81a320e`. The faults were ordinary ones: a builder group was frozen with a link open, and restarted.
+A ledger had applied 14 parts of that link, and served a certificate that called them open. It also logged each as *may be half applied*. In that run all 14 were whole.
+
+**Cause.** The ledger had settled an instalment that committed those parts, while three others waited for a vote. After the restart the group voids the three. It withholds its decisions on the 14, since another of their ledgers
+is not yet cleared, so its next instalment calls them open. That decides all that is open on this ledger, which therefore takes it as one that *disowns* the first, and from then on shows it as its last.
+
+**It can split a bundle.** The inquiry after an override goes by each ledger's last certificate. So if the other ledger is down until the group is overridden on a replica that lacks the link, its part is voided. The buyer has paid, and has no ticket.
+
+**Tests**, in `crates/sim/tests/stories/instalments.rs`: `a_ledger_shows_the_certificate_that_committed_its_part` and `what_an_instalment_committed_before_a_restart_stays_whole_through_an_override`. Both are expected to fail. Without the restart both pass.
