@@ -14,6 +14,7 @@ from pathlib import Path
 
 import aiohttp
 
+import aftershocks
 import answers
 import backups
 import changes
@@ -32,6 +33,7 @@ import mixes
 import outages
 import overrides
 import panics
+import pileups
 import replacements
 import rush
 import storm
@@ -46,8 +48,9 @@ from splits import successor
 
 TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wallets, hosts, changes,
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
-                                              strangers, commands, divergence, rush, mixes, liars, panics, framing, losses)}
-PORTS = {name: range(10_000 + 950 * place, 10_900 + 950 * place) for place, name in enumerate(TRIALS)}
+                                              strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
+                                              pileups, aftershocks)}
+PORTS = {name: range(10_000 + 900 * place, 10_850 + 900 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):

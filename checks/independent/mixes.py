@@ -273,6 +273,10 @@ async def harm(nemesis, clients, options):
     await asyncio.sleep(max(fault["end"] for fault in nemesis.faults) - time.time() + clocks.WATCHED_S)
     if not network.troubles:
         await grow_the_network(nemesis, clients, dice)
+    await note_the_rest(network, clients)
+
+
+async def note_the_rest(network, clients):
     pulses = [entry.get("pulse") or {"open": []} for entry in (await clients.health()).values()]
     clients.record["rest"] = {"time": time.time(), "open": [link for pulse in pulses for link in pulse["open"]], "status": await network.status(),
                               "groups": {group: await replacements.members(network, group, network.replicas) for group in network.groups if group != "gateway"}}

@@ -79,6 +79,15 @@ def a_covered_single_is_held(history):
         seen.value.update(status=400, reason="held")
 
 
+def too_busy_for_a_transfer(history):
+    """Far from the cap, beside open parts that would make `held` true."""
+    def may_be_held(id): return promises.was_held(history, history.bundles[id]["bundle"], history.first_sent(id), history.finals(id)[0].end)
+
+    id = next(id for id, last in history.last.items() if last["status"] == 400 and history.home(id) == "payments-0" and may_be_held(id))
+    for seen in history.finals(id):
+        seen.value["reason"] = "too_busy"
+
+
 def forward_only(history):
     hear(history, the_end(history), "sb_getStatus", {}, {"id": a_report(history, status=200)["id"], "status": 100})
 

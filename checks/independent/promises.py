@@ -8,6 +8,7 @@ from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, is_
                   root_by_proof)
 
 STEP_GROWTH = 250  # No step that is sent to a ledger near its cap adds more bytes to the state.
+TRIED_PARTS, TRIAL_STEPS, LONG_CHAIN = 10, 262_144, 1000  # Rule 3.
 CANNOT_TELL_S = 2  # For so long a gateway tries to tell an id before it says to a subscriber that it cannot.
 
 
@@ -154,12 +155,16 @@ def one_home(history):
     yield from (f"{group} linked nothing" for group in idle)
 
 
-def open_steps(history, ledger, start, end):
-    """The steps of all parts that may have been open on a ledger between two times."""
+def open_parts(history, ledger, start, end):
+    """The steps of each part that may have been open on a ledger between two times."""
     first, last = start - history.behind_s(ledger, start), end + history.ahead_s(ledger, end)
-    return [step for block in history.chains[ledger] for section in block["linked"]
+    return [[step for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
+            for block in history.chains[ledger] for section in block["linked"]
             if history.began(block["seal"]["header"]) <= last and history.true_time(ledger, section["settledAtMs"] / 1000) >= first
-            for id in accepted_ids(section) for step in history.bundles[id]["bundle"]["steps"] if step["ledger"] == ledger]
+            for id in accepted_ids(section)]
+
+
+def open_steps(history, ledger, start, end): return [step for part in open_parts(history, ledger, start, end) for step in part]
 
 
 def is_covered(history, own, rivals, start, end):
@@ -195,6 +200,23 @@ def was_held(history, bundle, start, end):
                                       or changes_grant(rivals, own) or sets_cap(own) or any(history.replays[ledger].outcomes(may_lack_room, start, end)))
 
 
+def had_no_time(history, bundle, start, end):
+    """Whether ranges can have left a false doubt about this single, and its fates can have been too many to try.
+
+    A transfer reads no cell, so its ranges are exact but near the cap or beside a long chain. A fate is taken to cost four steps for each step and seat, times the parts."""
+    ledger = ledgers_of(bundle)[0]
+    parts = open_parts(history, ledger, start, end)
+    steps = bundle["steps"] + [step for part in parts for step in part]
+    near_cap = any(step["action"] == "set-cap" for step in steps) or any(
+        history.replays[ledger].outcomes(lambda read: read(SIZE) + STEP_GROWTH * len(steps) > read(CAP), start, end))
+    if not near_cap and len(parts) <= LONG_CHAIN and all(step["action"] == "transfer" for step in bundle["steps"]):
+        return False
+    at_once = sum(ledgers_of(signed["bundle"]) == [ledger] and history.first_sent(id) < end and all(seen.end > start for seen in history.finals(id))
+                  for id, signed in history.bundles.items())
+    weight = sum(step["amount"] if step["seat"] else 1 for step in steps)
+    return len(parts) > TRIED_PARTS or at_once * 2 ** len(parts) * len(parts) * 4 * weight >= TRIAL_STEPS
+
+
 def honest_failure(history):
     cancelled = defaultdict(list)
     for call in history.calls:
@@ -212,7 +234,7 @@ def honest_failure(history):
                                             and start < fault.get("overridden", fault["end"]) and fault["start"] < end for fault in history.faults)
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
-            case "too_busy": honest = len(ledgers_of(bundle)) == 1 and was_held(history, bundle, start, end)
+            case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
             case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
                 lambda read: run_part(bundle, report["ledger"], read, history.issuer)[1], start, end)
         if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):

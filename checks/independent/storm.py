@@ -10,7 +10,7 @@ LIES = [(check, getattr(mutations, check.__name__)) for check in promises.SAFETY
 LIES += [(promises.certificates, mutations.forged_certificate), (promises.never_half, mutations.status_names_another_link),
          (promises.never_half, mutations.status_names_another_height), (promises.receipts, mutations.receipt_of_another_link),
          (promises.honest_failure, mutations.a_covered_single_is_held), (promises.unknown_only_if_missed, mutations.a_new_home_stays_unknown),
-         (promises.unknown_only_if_missed, mutations.a_home_is_unknown_in_an_array)]
+         (promises.unknown_only_if_missed, mutations.a_home_is_unknown_in_an_array), (promises.honest_failure, mutations.too_busy_for_a_transfer)]
 
 
 def extra_traffic(clients, _network, outsider, faults):
