@@ -7,13 +7,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
 use super::{COUNTER_BITS, Head, Pending, Queue};
+use crate::Link;
 
 /// The end of the log, which is not yet known to be committed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub(super) struct Tail {
     pub(super) changes: u64,
     /// The count at the last change of a link.
     link: Option<u64>,
+    /// That link, once it is decided. Its record is on the shelf, which no command can read.
+    pub(super) decided: Option<Arc<Link>>,
     /// The bundles that have ended, each with the count at that moment, and its failure unless it was applied.
     ended: Vec<(u64, Pending, Option<Failure>)>,
 }
@@ -35,7 +39,7 @@ impl Tail {
 
     pub(super) fn note_link(&mut self) {
         self.changes += 1;
-        self.link = Some(self.changes);
+        (self.link, self.decided) = (Some(self.changes), None);
     }
 
     pub(super) fn note_end(&mut self, pending: Pending, failure: Option<Failure>) {
@@ -56,7 +60,9 @@ impl Tail {
 
     /// Forgets the first so many `changes`, which a leader has seen committed.
     pub(super) fn confirm(&mut self, changes: u64) {
-        self.link.take_if(|at| *at <= changes);
+        if self.link.take_if(|at| *at <= changes).is_some() {
+            self.decided = None;
+        }
         self.ended.retain(|(at, ..)| *at > changes);
     }
 }
@@ -139,6 +145,7 @@ impl Queue {
         }
         let (last, head) = (self.head.last.0, &mut self.head);
         let is_last_sure = head.tail.link.take().is_none() && head.open.is_empty();
+        head.tail.decided = None;
         let inquiry = &mut head.inquiry;
         if inquiry.ledgers.is_empty() {
             inquiry.first = (last + u64::from(is_last_sure)).max(inquiry.epoch << COUNTER_BITS);
@@ -149,13 +156,13 @@ impl Queue {
         inquiry.last_lost_expiry_s =
             inquiry.last_lost_expiry_s.max(change.time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
 
-        while let Some((number, link)) = head.open.pop_first() {
-            self.decided.put(change.store, number, wire::encode(&link).into());
-        }
         head.line.values_mut().for_each(|pending| pending.linked = false);
         // The ledgers will say which of these they have open.
         head.unsettled_voids.clear();
         self.linked_weight = 0;
+        while let Some((_, link)) = self.head.open.pop_first() {
+            self.shelve(change, &link);
+        }
     }
 
     /// A ledger has applied these bundles, which outweighs any status that they have here.

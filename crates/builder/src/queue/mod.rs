@@ -2,6 +2,7 @@
 
 mod failures;
 mod inquiry;
+mod kept;
 mod resumption;
 mod unreleased;
 
@@ -19,14 +20,15 @@ use sb_protocol::{
     sabotage::Bug, wire,
 };
 use sb_replica::probe::Position;
-use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
+use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM, OpenLinks};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
 use self::{
     inquiry::{Inquiry, Tail},
+    kept::{Aside, Kept},
     resumption::Resumption,
-    unreleased::{Aside, Unreleased},
+    unreleased::Unreleased,
 };
 use crate::{CheckedVote, Link, link::Fate};
 
@@ -64,10 +66,10 @@ pub enum QueueCommand {
     Close { number: u64 },
     /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
     Fail(Vec<Stopped>),
-    /// Each of these ledgers lacks no certificate on a link below that number.
+    /// Each of these ledgers lacks no certificate on a link below that number. This lets void bundles fail, and prunes nothing.
     Release(Vec<(Name, u64)>),
-    /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
-    SetAside { ledger: Name, links: Vec<Arc<Link>>, below: u64 },
+    /// Keeps these `links`, which `ledger` may lack, apart from the shelf.
+    SetAside { ledger: Name, links: Vec<Arc<Link>> },
     /// The group was overridden into this `epoch`, and must hear from these `ledgers` what it has lost.
     Inquire { epoch: u64, ledgers: Vec<Name> },
     /// A lost leader committed these `ids` in the link with this `number`.
@@ -85,8 +87,10 @@ pub enum QueueCommand {
     Resume { ledgers: Vec<Name>, end: Position },
     /// This ledger has seen nothing that the group has forgotten.
     Clear(Name),
-    /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
+    /// Signs an instalment for `ledger` if that `link` is open or a restart has interrupted it, or that it is lost if it has been pruned.
     Certify { ledger: Name, link: LinkAt },
+    /// Keeps no more links for `ledger` than it may lack, by what it has `shown`.
+    LetGo { ledger: Name, shown: OpenLinks },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -127,6 +131,7 @@ struct Head {
     /// The number and the slot of the last link.
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
+    kept: BTreeMap<Name, Kept>,
     aside: Aside,
     /// The pending bundles that were void without a veto, in the link with this number, which none of their ledgers is
     /// known to have settled. An override could still land one, so it must not fail yet.
@@ -149,7 +154,7 @@ pub struct Queue {
     weight: usize,
     linked_weight: usize,
     /// The last link on the shelf, whose certificates are the ones usually wanted.
-    last_decided: Option<Link>,
+    last_decided: Option<Arc<Link>>,
     decided: Shelf,
     read_lately: Cache<u64, Link>,
 }
@@ -235,7 +240,7 @@ impl Core for Queue {
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
         match command {
             QueueCommand::Open { epoch, slot, turns, chained, bases } => {
-                self.open_link(epoch, slot, [&turns, &chained], bases);
+                self.open_link(change, epoch, slot, [&turns, &chained], bases);
                 change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
@@ -271,7 +276,8 @@ impl Core for Queue {
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
             QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
-            QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
+            QueueCommand::SetAside { ledger, links } => self.set_aside(ledger, links),
+            QueueCommand::LetGo { ledger, shown } => self.let_go(change, ledger, &shown),
         }
         QueueEvent::Other
     }
@@ -321,7 +327,7 @@ impl Queue {
         bundles
     }
 
-    fn open_link(&mut self, epoch: u64, slot: u64, turns: [&[u64]; 2], bases: BTreeMap<Name, Base>) {
+    fn open_link(&mut self, change: &Change, epoch: u64, slot: u64, turns: [&[u64]; 2], bases: BTreeMap<Name, Base>) {
         if !self.may_open() {
             return;
         }
@@ -331,7 +337,8 @@ impl Queue {
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             link.follow(&mut self.head.last_links);
-            self.keep_for_its_ledgers(&link);
+            self.keep_for_its_ledgers(change, &link);
+            self.await_its_ledgers(&link);
             self.head.open.insert(number, link);
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
@@ -362,8 +369,9 @@ impl Queue {
         let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
         let slot = link.slot;
         if link.is_decided() {
-            self.decided.put(change.store, number, wire::encode(&link).into());
-            self.last_decided = Some(link);
+            self.shelve(change, &link);
+            self.last_decided = Some(Arc::new(link));
+            self.head.tail.decided.clone_from(&self.last_decided);
         } else {
             self.head.open.insert(number, link);
         }
@@ -374,6 +382,9 @@ impl Queue {
         let QueueSetup { network, ref key, .. } = self.setup;
         if let Some(link) = self.head.open.get(&at.number) {
             return link.sign(network, key, ledger);
+        }
+        if let Some(link) = self.head.resumption.link(at.number) {
+            return link.sign_without(&self.withheld(link), network, key, ledger);
         }
         let is_pruned =
             self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);
@@ -474,12 +485,17 @@ impl Queue {
 
     /// The link with this `number`, if it is in memory.
     pub fn recent(&self, number: u64) -> Option<&Link> {
-        self.head.open.get(&number).or(self.last_decided.as_ref().filter(|link| link.number == number))
+        self.head.open.get(&number).or(self.last_decided.as_deref().filter(|link| link.number == number))
     }
 
     /// The slot of the last link.
     pub fn last_slot(&self) -> u64 {
         self.head.last.1
+    }
+
+    /// The number of the last link, or 0.
+    pub(crate) fn last_number(&self) -> u64 {
+        self.head.last.0
     }
 
     /// The number of the last link of `ledger`, or 0.

@@ -4,7 +4,10 @@
 //! whatever it has forgotten that matters is in some ledger's blocks. So until a ledger is *cleared*, by showing that it
 //! has seen no more than this log has, the group does nothing that could contradict what that ledger has settled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name};
 use sb_replica::probe::Position;
@@ -31,6 +34,8 @@ pub(super) struct Resumption {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Interrupted {
+    /// Every replica signs its instalments from this.
+    link: Option<Arc<Link>>,
     /// The bundles that a forgotten leader may have decided otherwise.
     ids: BTreeSet<BundleId>,
     /// Those of them that the log has committed, for as long as one of their ledgers is not cleared.
@@ -66,6 +71,10 @@ impl Resumption {
         interrupted.into_iter().map(|(number, it)| (number, it.commits.into_values().collect())).collect()
     }
 
+    pub(super) fn link(&self, number: u64) -> Option<&Link> {
+        self.interrupted.get(&number)?.link.as_deref()
+    }
+
     /// Whether a forgotten leader may have ended `id` otherwise than this log has.
     pub(super) fn doubts_end(&self, id: &BundleId) -> bool {
         self.failures.contains_key(id) || self.interrupted.values().any(|it| it.commits.contains_key(id))
@@ -97,6 +106,7 @@ impl Queue {
         if let Some(commits) = self.head.tail.unconfirmed_commits() {
             let voids = self.head.unsettled_voids.iter().filter(|(_, number)| **number == last);
             let interrupted = self.head.resumption.interrupted.entry(last).or_default();
+            interrupted.link.clone_from(&self.head.tail.decided);
             interrupted.commits.extend(commits.map(|it| (it.bundle.id, it.clone())));
             interrupted.ids.extend(interrupted.commits.keys().chain(voids.map(|(id, _)| id)));
             let linked = self.head.last_links.iter().filter(|(_, number)| **number == last);

@@ -9,12 +9,12 @@ use sb_builder::{Link, Queue, QueueCommand, QueueEvent, QueueSetup};
 use sb_execution::{Range, Rulebook, View, kinds::Money};
 use sb_host::MemoryDisk;
 use sb_protocol::{
-    Address, Base, Bundle, BundleId, CheckedBundle, Decision, Failure, LinkAt, Name, Network, Reason, Salt,
+    Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network, Reason, Salt,
     Share, Status, Step, Veto, Vote, action::kind, root, wire,
 };
 use sb_replica::Machine;
-use sb_service::{Command, GroupMachine, SealCheck, Tidy};
-use sb_store::{Store, StoreConfig};
+use sb_service::{Command, GroupMachine, OpenLinks, SealCheck, Tidy};
+use sb_store::{Found, Store, StoreConfig};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::stage::{BUILDER, LEDGERS, NETWORK, key, network};
@@ -50,13 +50,20 @@ impl Replica {
         let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
         let (mut replica, bases) =
-            (Self { machine, store, id }, [A, B].map(|it| (it, Base::default())).into());
+            (Self { machine, store, id }, [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into());
         replica.log(QueueCommand::Open { epoch: 0, slot: 0, turns: vec![0], chained: Vec::new(), bases });
         replica
     }
 
     fn log(&mut self, command: QueueCommand) -> QueueEvent {
         self.machine.run(&mut self.store, 0, Command::Own(command)).event.unwrap()
+    }
+
+    fn certify(&mut self, link: LinkAt) -> Option<Certificate> {
+        match self.log(QueueCommand::Certify { ledger: A, link }) {
+            QueueEvent::Certified { certificate, .. } => certificate.map(|it| *it),
+            other => panic!("{other:?}"),
+        }
     }
 
     fn link(&self) -> &Link {
@@ -190,35 +197,55 @@ fn no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle() {
     }
 }
 
-// Known issue: no follower has heard which links a ledger has settled.
-#[test]
-#[should_panic(expected = "a committed link is called lost")]
-fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
-    let is_lost_if_released_below = |number| {
-        let mut replica = Replica::with_committed_link();
-        let link = replica.link().at(A).unwrap();
-        replica.log(QueueCommand::Release(vec![(A, number), (B, 2)]));
-        for second in 1..4 * u64::from(RETENTION_S) {
-            let tidy = Command::Tidy(Tidy { ran_ms: 1000, ..Tidy::default() });
-            replica.machine.run(&mut replica.store, second * 1000, tidy);
-        }
-        let signed = replica.log(QueueCommand::Certify { ledger: A, link });
-        matches!(signed, QueueEvent::Certified { certificate: Some(it), .. } if it.is_of_lost_link())
-    };
-    assert!(!is_lost_if_released_below(1), "the ledger has link 1 open");
-    assert!(!garbled(&1u64).any(is_lost_if_released_below), "a committed link is called lost");
+/// A sound replica takes this command when `A` has link 1 open, and then hears nothing for longer than the retention.
+/// Returns what it would then tell `A`.
+fn certificate_long_after(command: QueueCommand) -> Option<Certificate> {
+    let mut replica = Replica::with_committed_link();
+    let link = replica.link().at(A).unwrap();
+    replica.log(QueueCommand::LetGo { ledger: B, shown: OpenLinks::new(B, link.height, Vec::new()) });
+    replica.log(command);
+    for second in 1..4 * u64::from(RETENTION_S) {
+        let tidy = Command::Tidy(Tidy { ran_ms: 1000, ..Tidy::default() });
+        replica.machine.run(&mut replica.store, second * 1000, tidy);
+    }
+    match replica.machine.core.archive(&replica.store).get(link.number).unwrap() {
+        Found::Present(link) => link.certificate(A),
+        _ => replica.certify(link),
+    }
 }
 
-// Known issue: after an override or a restart, a leader signs from its own copy of a link.
 #[test]
-#[should_panic(expected = "it voids a committed bundle")]
-fn no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle() {
-    let (replica, network) = (Replica::with_committed_link(), network());
-    for link in garbled(replica.link()) {
-        let certificate =
-            panic::catch_unwind(AssertUnwindSafe(|| link.sign(NETWORK, &key(), A))).ok().flatten();
-        if let Some(certificate) = certificate.filter(|it| it.verify(&network).is_some()) {
-            assert_eq!(certificate.ids(Decision::Void).count(), 0, "it voids a committed bundle");
+fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
+    let replica = Replica::with_committed_link();
+    let at = replica.link().at(A).unwrap();
+    let shown = |height, open| QueueCommand::LetGo { ledger: A, shown: OpenLinks::new(A, height, open) };
+    assert!(certificate_long_after(shown(at.height, Vec::new())).unwrap().is_of_lost_link(), "it is pruned");
+    for sound in [shown(at.height, vec![at]), shown(at.height - 1, Vec::new()), QueueCommand::Release(vec![(A, 1)])] {
+        for command in garbled(&sound).chain([sound.clone()]) {
+            assert_eq!(certificate_long_after(command), replica.link().certificate(A));
         }
     }
+}
+
+#[test]
+fn no_wrong_byte_in_a_link_that_a_leader_sets_aside_replaces_its_record() {
+    let replica = Replica::with_committed_link();
+    let sound = QueueCommand::SetAside { ledger: A, links: vec![replica.link().clone().into()] };
+    for command in garbled(&sound).chain([sound.clone()]) {
+        assert_eq!(certificate_long_after(command), replica.link().certificate(A));
+    }
+}
+
+/// Its leader has only to pass on what every replica signs.
+#[test]
+fn a_replica_signs_the_instalments_of_a_link_that_a_restart_has_interrupted() {
+    let mut replica = Replica::with_committed_link();
+    let (at, whole) = (replica.link().at(A).unwrap(), replica.link().certificate(A));
+    replica.log(QueueCommand::Resume { ledgers: LEDGERS.into(), end: Default::default() });
+    replica.log(QueueCommand::Clear(A));
+    let instalment = replica.certify(at).unwrap();
+    assert!(instalment.verify(&network()).is_some());
+    assert_eq!(instalment.parts, [(replica.id, Decision::Open)]);
+    replica.log(QueueCommand::Clear(B));
+    assert_eq!((replica.certify(at), replica.link().certificate(A)), (None, whole));
 }

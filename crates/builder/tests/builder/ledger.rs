@@ -7,7 +7,7 @@ use sb_protocol::{
     AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
     action::ANYONE, root, wire,
 };
-use sb_service::{Message, Pulse, Request, Response, Stamp, Trouble};
+use sb_service::{OpenLinks, Message, Pulse, Request, Response, Stamp, Trouble};
 
 use crate::stage::{BUILDER, key};
 
@@ -82,6 +82,12 @@ impl Ledger {
         Stamp { session: self.id.number.into(), ..Stamp::default() }
     }
 
+    fn pulse(&self, time_ms: u64) -> Pulse {
+        let mut pulse = Pulse { slot: self.sealed_slot, height: self.height, time_ms, ..Pulse::default() };
+        (self.pulse_lie)(&mut pulse);
+        pulse
+    }
+
     /// Takes a call, or answers a ping.
     pub(crate) fn receive(&mut self, wall_ms: u64, message: Message) -> Option<Message> {
         let time_ms = wall_ms.saturating_add_signed(self.ahead_ms);
@@ -93,9 +99,7 @@ impl Ledger {
             Message::Ping { mut awaited } => {
                 awaited.retain(|serial| !self.calls.contains_key(serial));
                 awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
-                let (term, height) = (self.id.number.into(), self.height);
-                let mut pulse = Pulse { slot: self.sealed_slot, height, time_ms, ..Pulse::default() };
-                (self.pulse_lie)(&mut pulse);
+                let (term, pulse) = (self.id.number.into(), self.pulse(time_ms));
                 Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, can_serve: true, pulse })
             }
             _ => None,
@@ -175,6 +179,10 @@ impl Ledger {
             Request::Settle(ref certificate) => {
                 self.certificates.push(certificate.clone());
                 Response::Done
+            }
+            Request::Release { .. } => {
+                let Pulse { height, open, .. } = self.pulse(time_ms);
+                Response::OpenLinks(OpenLinks::new(self.id.group, height, open))
             }
             Request::Marks => Response::Marks { marks: Vec::new(), is_recovering: false },
             _ => Response::Done,

@@ -291,7 +291,7 @@ impl LedgerLeader {
                 .entry(group)
                 .or_insert_with(|| cx.propose(ChainCommand::Release { group, heights }));
         }
-        cx.answer(call, Response::Done);
+        cx.answer(call, Response::OpenLinks(cx.core().shown.clone()));
     }
 
     fn answer_settling(&mut self, cx: &mut Context, ticket: Option<Ticket>, response: Response) {
