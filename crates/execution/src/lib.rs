@@ -30,4 +30,4 @@ pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
 pub use rules::{BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_single};
-pub use scratch::{Footprint, PartKeys, Scratch};
+pub use scratch::{Footprint, PartKeys, Scratch, failure_on};

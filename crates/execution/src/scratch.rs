@@ -7,7 +7,7 @@
 use std::iter;
 
 use hashbrown::{HashMap, HashSet};
-use sb_protocol::{Bundle, Name, Payment, Step, sabotage::Bug};
+use sb_protocol::{Bundle, Failure, Name, Payment, Reason, Step, sabotage::Bug};
 
 use crate::{
     Access, CellView, Chained, Effect, Effects, Key, Keys, Range, Rules, State, Verdict, View,
@@ -86,6 +86,18 @@ impl Footprint {
         let place =
             first.find(|&&place| self.keys[place as usize] == *key).or_else(|| self.place_of.get(key));
         *place.expect("a part touches only the keys that it declared") as usize
+    }
+}
+
+/// How the part of `bundle` on `ledger` fails, if it does on these `views` of its own keys. One that depends on an open
+/// part fails as `held`.
+pub fn failure_on(rules: &dyn Rules, bundle: &Bundle, ledger: Name, views: Vec<View>) -> Option<Failure> {
+    let mut footprint = Footprint::default();
+    let keys = footprint.add(rules, bundle, ledger);
+    match footprint.fill(views)?.run(rules, bundle, ledger, keys) {
+        Verdict::Yes(_) => None,
+        Verdict::No(failure) => Some(failure),
+        Verdict::Depends(step) => Some(Failure::at(step, ledger, Reason::Held)),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Runs bundles on what their ledgers have reported, across all of them at once.
 
-use std::{collections::BTreeMap, iter, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_execution::{Chained, Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
 use sb_host::Point;
@@ -9,7 +9,7 @@ use sb_service::{Core, Request, Response};
 use smallvec::SmallVec;
 
 use super::{Context, draft::Drafted, held::Blocked, reprieve::Short, staging::Staging};
-use crate::{QueueCommand, Stopped};
+use crate::Stopped;
 
 /// One ledger's base, as far as the slot's bundles touch it.
 pub(super) struct LedgerCopy {
@@ -38,9 +38,6 @@ pub(super) struct Simulated<'a> {
 
 /// Trying bundles again may take this many times the runs of the first pass.
 const RETRY_FACTOR: usize = 2;
-
-/// An entry that fails bundles ends once it has the state of so many keys, which is 4 MB at most.
-const MAX_VIEWS_PER_ENTRY: usize = 8192;
 
 /// Runs `bundles` in order, on a copy for each sheet of their draft whose ledger answered. Each that
 /// is linked counts as open for those after it. One that `may_link` denies stays as it is.
@@ -208,10 +205,16 @@ impl Doubtful {
         Request::Look { keys: self.footprint.keys().to_vec(), patient: self.moment == Moment::Settled }
     }
 
-    /// Fails those that are to fail on what `ledger` has shown.
-    pub(super) fn judge(self, cx: &mut Context, staging: &mut Staging, ledger: Name, response: Response) {
-        let Response::Seen { views, .. } = response else { return };
-        let Some(state) = self.footprint.fill(views) else { return };
+    /// Those that are to fail on what `ledger` has shown.
+    pub(super) fn judge(
+        self,
+        cx: &mut Context,
+        staging: &mut Staging,
+        ledger: Name,
+        response: Response,
+    ) -> Vec<Stopped> {
+        let Response::Seen { views, .. } = response else { return Vec::new() };
+        let Some(state) = self.footprint.fill(views) else { return Vec::new() };
         let stopped = |(id, keys)| {
             let failure = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
                 Verdict::No(failure) => failure,
@@ -225,18 +228,8 @@ impl Doubtful {
         let mut parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
         staging.retain_those_that_may_fail(cx, &mut parts);
         if !parts.is_empty() {
-            fail(cx, parts);
             cx.host.reach(Point::JudgedAfterLink);
         }
-    }
-}
-
-/// Has the group run these `parts` again, and fail their bundles.
-pub(super) fn fail(cx: &mut Context, parts: Vec<Stopped>) {
-    let mut parts = parts.into_iter().peekable();
-    while parts.peek().is_some() {
-        let mut views = 0;
-        let next = || parts.next_if(|_| views < MAX_VIEWS_PER_ENTRY).inspect(|it| views += it.views.len());
-        cx.propose(QueueCommand::Fail(iter::from_fn(next).collect()));
+        parts
     }
 }

@@ -2,10 +2,10 @@
 //! that. A leader that comes to another outcome has diverged, and tells nobody.
 //!
 //! That is for the built-in kinds. If a team's own rules were replayed here, it could stop the group for all ledgers by
-//! changing one. So for those, the leader's word is taken.
+//! changing one. So for those, the leader has the team's own ledger run the part again, and its word is then taken.
 
-use sb_execution::{Footprint, Verdict, View};
-use sb_protocol::{BundleId, Failure, Name, Reason, Status, action::kind};
+use sb_execution::{View, failure_on};
+use sb_protocol::{BundleId, Failure, Name, Network, Reason, Status, action::kind};
 use sb_service::{Change, Core};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,11 @@ pub struct Stopped {
     pub(crate) failure: Failure,
 }
 
+/// Whether every replica runs the failing parts of `ledger` again.
+pub(crate) fn is_replayed(network: &Network, ledger: Name) -> bool {
+    network.ledger(ledger).is_none_or(|it| kind::ALL.contains(&it.kind))
+}
+
 impl Queue {
     pub(super) fn fail(&mut self, change: &mut Change, part: Stopped) {
         let id = part.id;
@@ -34,19 +39,12 @@ impl Queue {
 
     fn failure_of(&self, change: &Change, part: Stopped) -> Option<Failure> {
         let Stopped { id, ledger, views, failure } = part;
-        if !kind::ALL.contains(&change.network().ledger(ledger)?.kind) {
+        if !is_replayed(change.network(), ledger) {
             return Some(failure);
         }
         let (bundle, rules) =
             (&self.pending(&id)?.bundle, &**self.setup.rulebook.of(change.network(), ledger)?);
-        let mut footprint = Footprint::default();
-        let keys = footprint.add(rules, bundle, ledger);
-        match footprint.fill(views)?.run(rules, bundle, ledger, keys) {
-            Verdict::No(failure) => Some(failure),
-            Verdict::Depends(step) if failure.reason == Reason::Held => {
-                Some(Failure::at(step, ledger, Reason::Held))
-            }
-            _ => None,
-        }
+        failure_on(rules, bundle, ledger, views)
+            .filter(|it| it.reason != Reason::Held || failure.reason == Reason::Held)
     }
 }

@@ -67,7 +67,8 @@ impl Queue {
         let most = if change.has_retention() { MAX_RUNS } else { 1 };
         for (ledger, at) in link.ledgers() {
             let Kept(runs) = self.head.kept.entry(ledger).or_default();
-            let (is_full, new) = (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });
+            let (is_full, new) =
+                (runs.len() >= most, Run { last: at.number, height: at.height, checksum: None });
             match runs.values_mut().next_back().filter(|_| is_full) {
                 Some(run) => *run = Run { height: run.height.max(at.height), ..new },
                 None => drop(runs.insert(at.number, new)),

@@ -13,6 +13,7 @@ use std::{
 };
 
 pub use failures::Stopped;
+pub(crate) use failures::is_replayed;
 use hashbrown::HashMap;
 use sb_execution::Rulebook;
 use sb_protocol::{
@@ -327,7 +328,14 @@ impl Queue {
         bundles
     }
 
-    fn open_link(&mut self, change: &Change, epoch: u64, slot: u64, turns: [&[u64]; 2], bases: BTreeMap<Name, Base>) {
+    fn open_link(
+        &mut self,
+        change: &Change,
+        epoch: u64,
+        slot: u64,
+        turns: [&[u64]; 2],
+        bases: BTreeMap<Name, Base>,
+    ) {
         if !self.may_open() {
             return;
         }

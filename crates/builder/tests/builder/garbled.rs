@@ -9,8 +9,8 @@ use sb_builder::{Link, Queue, QueueCommand, QueueEvent, QueueSetup};
 use sb_execution::{Range, Rulebook, View, kinds::Money};
 use sb_host::MemoryDisk;
 use sb_protocol::{
-    Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network, Reason, Salt,
-    Share, Status, Step, Veto, Vote, action::kind, root, wire,
+    Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network,
+    Reason, Salt, Share, Status, Step, Veto, Vote, action::kind, root, wire,
 };
 use sb_replica::Machine;
 use sb_service::{Command, GroupMachine, OpenLinks, SealCheck, Tidy};
@@ -49,8 +49,10 @@ impl Replica {
         machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
         let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
-        let (mut replica, bases) =
-            (Self { machine, store, id }, [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into());
+        let (mut replica, bases) = (
+            Self { machine, store, id },
+            [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into(),
+        );
         replica.log(QueueCommand::Open { epoch: 0, slot: 0, turns: vec![0], chained: Vec::new(), bases });
         replica
     }
@@ -179,14 +181,6 @@ fn a_replica_does_not_take_a_leaders_word_for_a_built_in_rule() {
     assert_eq!(status(0), Status::Failed(Failure::at(1, A, Reason::InsufficientFunds)));
 }
 
-// Known issue: no follower runs a team's own rules.
-#[test]
-#[should_panic(expected = "a good bundle has failed")]
-fn a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle() {
-    let status = status_after_failing(OWN_KIND, Rulebook::standard().with(OWN_KIND, Money::Currency), 1);
-    assert_eq!(status, Status::Unknown, "a good bundle has failed");
-}
-
 // Known issue: no follower has seen what the ledger showed.
 #[test]
 #[should_panic(expected = "a good bundle has failed")]
@@ -220,7 +214,9 @@ fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
     let at = replica.link().at(A).unwrap();
     let shown = |height, open| QueueCommand::LetGo { ledger: A, shown: OpenLinks::new(A, height, open) };
     assert!(certificate_long_after(shown(at.height, Vec::new())).unwrap().is_of_lost_link(), "it is pruned");
-    for sound in [shown(at.height, vec![at]), shown(at.height - 1, Vec::new()), QueueCommand::Release(vec![(A, 1)])] {
+    for sound in
+        [shown(at.height, vec![at]), shown(at.height - 1, Vec::new()), QueueCommand::Release(vec![(A, 1)])]
+    {
         for command in garbled(&sound).chain([sound.clone()]) {
             assert_eq!(certificate_long_after(command), replica.link().certificate(A));
         }

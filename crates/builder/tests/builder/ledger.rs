@@ -7,7 +7,7 @@ use sb_protocol::{
     AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
     action::ANYONE, root, wire,
 };
-use sb_service::{OpenLinks, Message, Pulse, Request, Response, Stamp, Trouble};
+use sb_service::{Message, OpenLinks, Pulse, Request, Response, Stamp, Trouble};
 
 use crate::stage::{BUILDER, key};
 

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_execution::Rulebook;
+use sb_execution::{Rulebook, View, failure_on};
 use sb_host::Point;
 use sb_protocol::{
     Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
@@ -112,6 +112,7 @@ impl Leader for LedgerLeader {
         match request {
             _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
+            Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
                 let (group, epoch) = (call.from.group, cx.epoch());
@@ -248,6 +249,17 @@ impl Leader for LedgerLeader {
             format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
         })
     }
+}
+
+/// A builder group's followers do not run a team's own rules, so its leader asks here before it fails a bundle by them.
+fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Vec<View>)>) {
+    let (rulebook, network) = (&cx.settings.rulebook, cx.network);
+    let failure = |(bundle, views): (Bundle, _)| {
+        bundle.check_form(network).and_then(|()| rulebook.check_part(network, &bundle, cx.group)).ok()?;
+        failure_on(&**rulebook.of(network, cx.group)?, &bundle, cx.group, views)
+    };
+    let failures = parts.into_iter().map(failure).collect();
+    cx.answer(call, Response::Reran(failures));
 }
 
 /// Whether an override has given up the maker of `call`. Once the network has been revised, that says which replicas are

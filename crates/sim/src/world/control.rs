@@ -135,8 +135,7 @@ impl World {
         node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
         let (plan, identity, disk) = (self.plan.clone(), (node.id, node.file.clone()), node.disk.clone());
-        let rulebook =
-            self.other_rules.get(&node.id).cloned().unwrap_or_else(sb_execution::Rulebook::standard);
+        let rulebook = self.other_rules.get(&node.id).unwrap_or(&self.rulebook).clone();
         let started =
             self.host(place, booted_ms).take(|host| Role::start(host, (&plan, rulebook), identity, disk));
         let started = started.map(|role| {

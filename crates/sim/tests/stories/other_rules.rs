@@ -8,7 +8,7 @@ use sb_execution::{
     kinds::{Money, Ticketing},
 };
 use sb_host::Point;
-use sb_protocol::{Genesis, Name, Network, NodeId, Payment, Reason, Status, Step, action::kind};
+use sb_protocol::{Failure, Genesis, Name, Network, NodeId, Payment, Reason, Status, Step, action::kind};
 use sb_replica::Standing;
 use sb_service::{Message, Response};
 use sb_sim::Story;
@@ -140,6 +140,46 @@ fn a_builders_leader_with_another_rule_fails_no_good_bundle() {
     assert!(!matches!(status, Status::Failed(_)), "a good bundle has failed: {status:?}");
     assert_eq!(story.balance(CASH, SHOP), Ok(30));
     assert_eq!(story.replica(NodeId { group: BUILDER, number: 1 }).unwrap().standing, Standing::Diverged);
+}
+
+const VOUCHER: Name = Name::new("voucher");
+const VOUCHERS: Name = Name::new("voucher-0");
+
+/// A team has added a kind of money, of which everyone has 100.
+fn start_with_vouchers(delay_ms: u64) -> Story {
+    let network = Network { delay_ms, ..Story::network(&[(kind::PAYMENTS, 0), (VOUCHER, 0)]) };
+    Story::start_with_rules(0, network, genesis(2, 100), Rulebook::standard().with(VOUCHER, Money::Currency))
+}
+
+fn pay_with_vouchers(amount: u64) -> Vec<Step> {
+    let alice = Story::user(1).address();
+    vec![Step::transfer(CASH, alice, SHOP, 1), Step::transfer(VOUCHERS, alice, SHOP, amount)]
+}
+
+#[test]
+fn a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle() {
+    for delay_ms in [1, 30] {
+        let (mut story, odd) = (start_with_vouchers(delay_ms), NodeId { group: BUILDER, number: 1 });
+        story.change_rules(odd, Rulebook::standard().with(VOUCHER, Stingy));
+        story.wait_ms(2000);
+        story.make_leader(odd);
+        let payment = story.sign(&Story::user(1), 60, pay_with_vouchers(100));
+        let id = story.send(&payment).unwrap();
+        story.wait_ms(5000);
+        assert!(!matches!(story.status(id), Status::Failed(_)), "a good bundle has failed");
+        story.make_leader(NodeId { number: 2, ..odd });
+        story.wait_ms(3000);
+        assert!(matches!(story.status(id), Status::Applied { .. }), "the next leader lands it");
+    }
+}
+
+#[test]
+fn a_bundle_that_fails_by_a_teams_own_rule_does_so_within_two_slots() {
+    for delay_ms in [1, 30, 80] {
+        let (status, waited_ms) = outcome(&mut start_with_vouchers(delay_ms), pay_with_vouchers(101));
+        assert_eq!(status, Status::Failed(Failure::at(2, VOUCHERS, Reason::InsufficientFunds)));
+        assert!(waited_ms < 3000, "{delay_ms} ms each way: {waited_ms} ms, of which 990 are before its slot");
+    }
 }
 
 /// A single brings Alice what her purchase needs, but not on the odd leader, whose base is sent unconfirmed.
