@@ -98,6 +98,12 @@ pub fn main(extensions: Extensions) -> ExitCode {
 }
 
 fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<ExitCode> {
+    // Every replica of a builder group runs those, so a change to them could stop that group for all ledgers.
+    if let Some(kind) = extensions.rulebook.replaced() {
+        anyhow::bail!(
+            "this program replaces the rules of the built-in kind `{kind}`: give them a kind of their own"
+        );
+    }
     parent.map(sb_node::die_with).transpose()?;
     logging.start();
     match command {

@@ -97,12 +97,15 @@ impl Field {
 
 /// The rules of each kind of ledger in a network.
 #[derive(Clone)]
-pub struct Rulebook(BTreeMap<Name, Arc<dyn Rules>>);
+pub struct Rulebook {
+    kinds: BTreeMap<Name, Arc<dyn Rules>>,
+    replaced: Option<Name>,
+}
 
 impl Rulebook {
     /// The four built-in kinds.
     pub fn standard() -> Self {
-        Self(BTreeMap::new())
+        Self { kinds: BTreeMap::new(), replaced: None }
             .with_trusted(kind::PAYMENTS, kinds::Money::Currency)
             .with_trusted(kind::LOYALTY, kinds::Money::Points)
             .with_trusted(kind::TICKETING, kinds::Ticketing)
@@ -111,23 +114,31 @@ impl Rulebook {
 
     /// Adds or replaces a kind. It gets the actions `grant`, `revoke` and `set-cap` besides its own.
     /// A step at which its rules panic, or stray from their keys, fails.
-    pub fn with(self, kind: Name, rules: impl Rules + 'static) -> Self {
+    ///
+    /// Replacing a built-in kind is for tests: no node starts on such rules.
+    pub fn with(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
+        self.replaced = self.replaced.or(kind::ALL.contains(&kind).then_some(kind));
         self.with_trusted(kind, Contained(rules))
     }
 
     fn with_trusted(mut self, kind: Name, rules: impl Rules + 'static) -> Self {
-        self.0.insert(kind, Arc::new(Governed(rules)));
+        self.kinds.insert(kind, Arc::new(Governed(rules)));
         self
+    }
+
+    /// A built-in kind whose rules it has replaced.
+    pub fn replaced(&self) -> Option<Name> {
+        self.replaced
     }
 
     /// The kinds that it has rules for.
     pub fn kinds(&self) -> impl Iterator<Item = Name> {
-        self.0.keys().copied()
+        self.kinds.keys().copied()
     }
 
     /// The rules that `ledger` runs.
     pub fn of(&self, network: &Network, ledger: Name) -> Option<&Arc<dyn Rules>> {
-        self.0.get(&network.ledger(ledger)?.kind)
+        self.kinds.get(&network.ledger(ledger)?.kind)
     }
 
     /// Checks every step against its ledger's rules, without any state.

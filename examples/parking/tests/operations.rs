@@ -31,3 +31,15 @@ fn a_ledger_of_our_kind_is_added_and_one_of_a_misspelt_kind_is_not() {
     host.kill().unwrap();
     host.wait().unwrap();
 }
+
+/// A builder group's replicas run those rules, so two that were restarted on other ones would stop it or outvote the third.
+#[test]
+fn a_program_that_replaces_the_rules_of_a_built_in_kind_starts_no_node() {
+    let is_refused = |kind| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_careless-parking"));
+        let output =
+            command.args(["node", "--config", "none.toml"]).env("CARELESS_KIND", kind).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("replaces the rules of the built-in kind")
+    };
+    assert_eq!(["payments", "ticketing", "parking", "garage"].map(is_refused), [true, true, false, false]);
+}

@@ -1,4 +1,5 @@
 //! The parking program as a careless team might write it, for the tests. A garage's name picks the mistake.
+//! `CARELESS_KIND` gives its rules to another kind.
 
 use parking::{
     PARKING,
@@ -43,6 +44,7 @@ impl Rules for Careless {
 
 fn main() -> std::process::ExitCode {
     let mut extensions = parking::extensions();
-    extensions.rulebook = extensions.rulebook.with(PARKING, Careless);
+    let kind = std::env::var("CARELESS_KIND").map_or(PARKING, |kind| Name::new(&kind));
+    extensions.rulebook = extensions.rulebook.with(kind, Careless);
     superbuilder::main(extensions)
 }
