@@ -123,7 +123,7 @@ The network file says which is which, so all replicas agree, even one that lacks
 `a_replica_does_not_take_a_leaders_word_for_a_built_in_rule` keeps the rest.
 
 **Cost.** This takes back a part of the earlier fix. A builder's leader with other rules for a team's own kind can again fail that ledger's good bundles. Nothing is charged, and no other ledger is harmed.
-That was judged the lesser harm, since a group with two diverged replicas serves no ledger until an operator steps in. Having the ledger itself confirm each failure would avoid both. It takes a new call, and was not tried.
+That was judged the lesser harm, since a group with two diverged replicas serves no ledger until an operator steps in. Having the ledger itself confirm each failure avoids both: see [below](#a-teams-own-rules).
 
 **What held.** With slots of 0.1 to 10 s and delays from a fortieth to a tenth of a slot, a good bundle landed and a bad one failed within two slots, in each of 40 simulated networks.
 Reading found no way for revisions, pruning, checkpoints, a rule that always panics, or a liar's base or vote to make sound replicas differ or panic. A liar's pulse can cause about five `Certify` entries a second.
@@ -146,17 +146,60 @@ Having every offer wait, but not every base, was tried. The deadlines were given
 So offers now wait up to a twelfth of a slot, which is 83 ms with the usual slots. That costs each link one more round trip there. Beyond it, waiting would stop all bundles for good, which is worse than parts that a faulty leader leaves held.
 `a_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` now covers 30, 50 and 80 ms too. At 30 ms it was expected to fail.
 
+## A link that was pruned too soon
+
+A builder's leader alone heard the ledgers' pulses, and logged a number below which a ledger lacked nothing. One wrong byte there had a link pruned, and the group then called it lost to a ledger that still had it open.
+Setting links aside had the same fault twice: the leader said how far the shelf could be pruned, and its own copy of a link replaced the true record.
+
+**Fix.** No leader's word prunes a link any more.
+
+- Every replica of a ledger lists its open links after each seal and each settling, with a checksum, and they compare that list. Its leader only passes it on, as the answer to `Release`.
+- The builder's leader logs that answer as it is. Each replica checks the checksum, and works out which links that ledger may still lack. The shelf is pruned by those alone.
+- Each replica keeps the checksum of such a link's record, and sets aside only a copy that matches it.
+
+Pulses still say when a void bundle may fail, and the leader still says which certificates the ledgers may drop. An error in those matters only if the builder group is then overridden.
+
+**Tests**, in `cargo test -p sb-builder garbled`. `a_link_that_a_leader_releases_too_soon_is_not_called_lost` was expected to fail. It now garbles each byte of the old command and of the new one, and demands the true certificate.
+`no_wrong_byte_in_a_link_that_a_leader_sets_aside_replaces_its_record` is new.
+
+**Cost.** Nothing in a slot's path but a short hash for each seal and each settling, and a CRC of each decided link. With a retention, a builder group logs one short entry for each busy ledger every 5 s, where it logged one for all.
+Its checkpoints hold up to 2,048 short records for each ledger. A late ledger's links are set aside after 10 to 15 s, where it was 5 to 10 s. The formats are at version 7.
+
+## An instalment after a restart
+
+A restart of half of a builder group can interrupt a link. The instalment that leaves its doubted bundles open was signed by the leader alone, since that link was on the shelf, which no command can read.
+The replicated state now keeps the last decided link until its decisions are known to be committed, and for as long as it is interrupted. So `Certify` signs that instalment like any other.
+The test is `a_replica_signs_the_instalments_of_a_link_that_a_restart_has_interrupted`. It costs that instalment one more commit, and a checkpoint can hold one more link.
+
+## A garbled certificate after an override
+
+A ledger shows the certificates that it has settled. One that failed its check was dropped, as if that ledger had settled nothing. So one wrong byte, in either group's leader, voided the other parts of an applied bundle.
+Such an answer now counts as none, and the ledger is asked again. A liar gains nothing that silence did not give it. The test is `no_wrong_byte_in_a_certificate_that_a_ledger_shows_splits_its_bundle`, in `cargo test -p sb-sim lost_links`.
+
+## A team's own rules
+
+Before a builder's leader fails a bundle by a team's own rules, it now sends that part to the team's ledger, with the state on which it failed. The ledger's leader runs it on that state. The failure is logged only if both come to the same.
+Two machines must then have the same fault. The builder's followers still run no team's rules, so no team can stop that group.
+
+`a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle` was expected to fail. It is now a story in `other_rules`, since the check is made before the log.
+`a_bundle_that_fails_by_a_teams_own_rule_does_so_within_two_slots` shows that true failures still come.
+
+**Cost.** Such a failure takes one more round trip, which carries the bundle and its part's keys, and one more run on the ledger. Bundles that land, and the built-in kinds, cost nothing more.
+While the two leaders differ on a bundle it neither lands nor fails, until another leads or it expires. The builder's leader logs an error.
+
+## A program that replaces a built-in kind
+
+`Rulebook::with` could replace the rules of a built-in kind, which every builder replica runs. A team that did so, and then changed a rule, could still make builder replicas diverge.
+`a_builders_leader_with_another_rule_fails_no_good_bundle` shows one that does. Such a program now refuses to start, and says that the rules need a kind of their own. The simulator still replaces them, to stand for another release.
+The test is `a_program_that_replaces_the_rules_of_a_built_in_kind_starts_no_node`, in `cargo test -p parking`.
+
 ## What is left
 
-- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. A majority would have to serve each read. That was not tried.
+- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. A majority would have to serve each read.
   Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
-- **A team's own rules** are run by a builder's leader alone: `a_leader_with_another_rule_for_a_teams_own_kind_fails_no_good_bundle`.
-- **Pulses.** A builder's leader alone hears which links a ledger has settled. A link that it releases too soon is pruned after the retention, and is then void on a ledger that still has it open.
-  That also takes a ledger that gets no certificate for a whole retention. Signed pulses would let followers check it. That was not tried.
-  Expected failure: `a_link_that_a_leader_releases_too_soon_is_not_called_lost`.
-- **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone vouches for them.
-  After a restart of half of a builder group, its leader alone signs an instalment that leaves doubted bundles open.
+- **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone shows its open parts, and vouches for them.
   Expected failure: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle`.
 - **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
+  [Waiting there](#offers-where-nodes-are-far-apart) kept all bundles from landing.
 - A leader can refuse a good transaction. Nothing is saved then.
 - Two replicas with the same fault still outvote a sound one.
