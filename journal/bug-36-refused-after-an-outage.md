@@ -21,7 +21,23 @@ longest single of 1,034 ms. That says less than it seems to: there the old code 
 **Tried, and failed.** Feeding the one queue a single batch of staged bundles at a time still put 4,096 of weight ahead of singles, and the story still failed. By reading, it also made
 each batch wait out the singles' whole queue in an overload, which may be why bundles then took up to 18 s.
 
-**Left.** A builder that needs 200 ms or more to answer still has part of such a burst refused: 3,129 of 16,000 in the expected failure `a_burst_of_bundles_is_not_refused_at_a_round_trip_of_200_ms`. The 225 singles that were once refused at 60,000 tx/s, when a third of all replicas came back, were not traced.
+**Left.** The 225 singles that were once refused at 60,000 tx/s, when a third of all replicas came back, were not traced.
 
 **An independent attempt to break it** read whether a follower's verdict could reach the wrong one of the two queues, and whether *unavailable* could be said of something that was sent. Neither can happen.
 But `crowded_checks` still passed with singles on the bundles' threads, since it counted only refusals. It now also bounds their wait, and fails that way.
+
+## A new leader's first second
+
+**How it showed.** The scenario went on refusing bundles now and then: 71 to 8,639 in four runs on busy hosts. A builder that needs 200 ms to answer had 3,129 of a burst of 16,000 refused.
+
+**Cause.** Builds that logged the place of each refusal were run in turn. `3a80c9f` refused 95, 0 and 0 bundles, and `81a320e` 0, 0 and 245, so the fixes between them were not the cause. Every refusal was a gateway's forecast.
+The new leader had only just begun to answer, so its pace seemed to be 500 to 4,000 bundles a second, and the oldest bundle had waited for more than a pause. That looks like overload.
+
+**Fix.** A pace is measured over a second. So waits for a builder group's new leader count only after its first second. Until then the bounds on weight hold, and so does the leader's own admission.
+Ledgers get no such time, since singles have none to spare.
+
+**Tests.** `a_burst_of_bundles_is_not_refused_while_a_new_leader_takes_office` and `a_burst_of_bundles_is_not_refused_at_a_round_trip_of_200_ms` fail without it.
+
+**Rerun**, in turn, on a 32-core EPYC: without the fix 210, 120 and 0 bundles were refused, and with it none in three runs.
+
+**Cost.** If a new leader really is overloaded, a bundle can wait a second longer for its refusal. `overload.toml`, in the same runs, applied 163,000 to 172,000 bundles with the fix, and 112,000 to 193,000 without.

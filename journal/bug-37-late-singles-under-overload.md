@@ -37,3 +37,7 @@ In the run of 9.9 s the driver was itself 5 s late, and printed a line for each 
 
 **Left.** The scenario counts from when a single was due, and no node sees the driver's own lateness (105 to 129 ms in these runs), the wait in sockets, or an earlier attempt at another gateway.
 The last has an expected failure: `a_single_that_is_sent_to_a_second_gateway_is_refused_or_final_within_2_s`. Closing it needs a client that says how long it has been trying.
+
+**Which singles are late.** Six more runs, of `81a320e` and of the same with [one fix for bundles](bug-36-refused-after-an-outage.md#a-new-leaders-first-second), logged the attempts of each single that took over 2 s. The longest took 2.5 to 3.9 s.
+In four runs nearly all of them had been sent again, to another gateway, after half a second without an answer: the case of the expected failure. In a fifth, one ledger's block was also 0.6 s late. In the sixth the driver itself was up to 0.7 s late,
+and only 1,137,223 singles were applied. The other five were above the bound of 1,310,000.

@@ -115,7 +115,7 @@ That host was busy: the vCPUs waited for it for 113 s in the first three, 67 s i
 - `overload` (seed 574671006) had a single of 2,679 ms, and applied 1,239,506 singles where its bound is 1,310,000.
 
 After the mends, two scenarios ran three more times, on a host that was as busy (257, 436 and 246 s of waiting). **All six runs missed one bound each.** None had a violation, or refused a single.
-`builder-outage` refused 8,639, 138 and 71 bundles. No older build ran beside it, so the fixes may be a cause. `federation` refused nothing, but its healthy bundles' median was 781, 883 and 805 ms, against a bound of 750.
+`builder-outage` refused 8,639, 138 and 71 bundles. That was [traced and fixed](bug-36-refused-after-an-outage.md#a-new-leaders-first-second) later. `federation` refused nothing, but its healthy bundles' median was 781, 883 and 805 ms, against a bound of 750.
 
 Some runs take about 50 s longer than others. One that was watched spent them waiting for its last outcomes. By reading, the driver asks after a send that had no answer until that has expired.
 

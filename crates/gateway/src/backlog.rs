@@ -21,6 +21,9 @@ const PERIODS: usize = 10;
 const LEAST_PERIODS: u64 = 3;
 /// A busy leader may answer nothing for this long, while it cuts and seals.
 const LONGEST_PAUSE_MS: u64 = 350;
+/// A builder group's new leader meets all that piled up without it, while it takes office and has shown no pace.
+/// That is no overload, so waits for it count only once it has been timed for a whole second. Singles have no such time to spare.
+pub(crate) const TAKING_OFFICE_MS: u64 = PERIODS as u64 * PERIOD_MS;
 /// A queue that takes up a burst would stay full in an overload, and keep the machines too busy for
 /// a slot's own work. So as the share that is refused rises from the one to the other of these...
 const OVERLOAD_PERCENT: Range<u64> = 10..35;
@@ -37,7 +40,7 @@ pub(crate) struct Backlog {
     period: Period,
     /// The second before it, newest first.
     periods: VecDeque<Period>,
-    /// The group's leader, if it is heard, and since when.
+    /// The group's leader, if it is heard, and since when waits for it count.
     leader: Option<(NodeId, u64)>,
     /// The most that the leader has lately answered, for a second.
     pace_per_s: u64,
@@ -82,9 +85,9 @@ impl Backlog {
         self.period.refused += 1;
     }
 
-    pub(crate) fn advance(&mut self, leader: Option<NodeId>, now_ms: u64) {
+    pub(crate) fn advance(&mut self, leader: Option<NodeId>, grace_ms: u64, now_ms: u64) {
         if self.leader.map(|(known, _)| known) != leader {
-            self.leader = leader.map(|leader| (leader, now_ms));
+            self.leader = leader.map(|leader| (leader, now_ms + grace_ms));
         }
         if now_ms >= self.period.start_ms + PERIOD_MS {
             self.periods
