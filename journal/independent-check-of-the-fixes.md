@@ -224,3 +224,52 @@ On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator.
   Its cuts were out of step with the slots until then. [Those steps were the cause](bug-new-small-corrections-kept-a-large-error.md). The seed fails at `3a80c9f` too.
 - `superbuilder sim --seed 981500183 --stall-one-in 20 --hang-ups --changes replace-machine,override`: the audit says that `payments-1`, which lies, reached block 13 too soon.
   Its first sixteen cuts came one in a slot. [The audit was wrong](kind-checks-made-strict.md).
+
+## The sixth check
+
+It ran on 8 to 12 cores of 32, while other work kept the rest busy. The load average was 16 to 305. **It found two new bugs, and one of them can split a bundle.**
+
+### What was missed
+
+| promise | run | cause |
+| --- | --- | --- |
+| A8, and through it **B1, B2, F13** | `panics`, seed 206978 | **New:** [after a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md). The run had only the wrong certificate. A story then showed the split. |
+| A13 | `fsyncs`, seed 318743, five replicas | **New:** after a power cut of the builder group, two subscribers heard `unknown_home` of bundles that were in doubt, and their outcomes 3 s later. A leader's answer for several ids has one word for a doubt and for another group's id. |
+| **B1, B2**, A7 | every run of `losses` and `aftershocks` | The known issue of parts that need a lost single. 15 to 86 parts were still missing in the end, beside 406 to 1,963 that were restored. The trials allow that, now only where the record shows the lost single. |
+| B5, T1, F2 | `disks`, seed 318743, five replicas | The known issue of ledgers that restart with every gateway while the only builder group is down. They waited for over a minute. |
+| T3, T6 | `clocks`, seed 206978 | The known issue of what has expired and stays pending: two bundles, 134 s after their expiry. |
+| B5, T2 | `hosts`, `overrides`, `homes`, `outages`, `strangers`, `liars`, `panics` and `framing` with seed 206978; `fsyncs` with 318743 | Singles took up to 2.48 s and swaps up to 3.08 s. In each of those seconds the checker itself woke 0.3 to 1.4 s late, at a load of 57 to 305. So the record shows starvation, and decides nothing. |
+| S9 | `framing`, seed 206978 | Nobody was framed, but only 3 calls told the accounts apart, which is too few to judge. The load was 256 to 305. |
+
+T7 and T8 are still undecided. They need an idle machine, and the machines that the README names. `full_size.py` was not run.
+
+### What ran
+
+| build | seed | trials |
+| --- | --- | --- |
+| `81a320e` | 206978 | the first twenty-three, with the checks as they were before. `panics` was a debug build |
+| `81a320e` | 318743, five replicas | `disks`, `overrides`, `losses`, `backups`, `mixes`, `replacements`, `hosts`, `changes`, `fsyncs`, `aftershocks`, `pileups` |
+| `81a320e` | 302 and 305; 301 and 304 | `aftershocks`; `pileups`, while they were written |
+
+### Checks that were added
+
+Each new check catches a planted lie. None was tried on a build with a deliberate bug.
+
+- `pileups` overrides a builder group with one ledger, and with all groups, while a link is open. It overrides in killed changes, restores backups across a step of the clocks, and cancels old bundles after a step back. It found nothing.
+  Its story of a restart after an instalment, and then an override on a backup, **does not reproduce the split above**: twelve tries on `81a320e` ended whole. The likely reason is that under this load most links have a chain, and then the group sends no instalment.
+- `aftershocks` strikes again while an overridden ledger gets its parts back. It found nothing that the documents forbid.
+- `losses` no longer takes a node's word that a part fails. A lost part must be back before the ledger takes anything new, unless the clients' record has a lost single that gave enough of what it lacks, or another such part would.
+  A missing part must have failed at the end of every own section since. The statuses of bundles are now judged there too.
+- `too_busy` is believed only with a cause for a false doubt, and with over ten open parts or enough singles to use up a cut's steps. No run had a `too_busy`, so that it accepts a true one is untested.
+
+### A second reading of `losses`
+
+- `receipts_are_answered` was sound, but kind in two ways. A call with no answer passed, and so did any error but 2002 and 2003. And a bundle that lacks a part was asked about only if it was among the one in forty. Now all of them are, and only a receipt or 2005 passes.
+- The planted lies were honest. But the one for `whole_if_it_can_be` dropped a part that no node had named, so it never tested the other half of that check. One that is named is now dropped too.
+- `parts_were_restored` counted by ledger, so one of two overrides of a ledger could restore nothing. It now counts by override. `no_reverts`, `once` and `receipts` had no lie in this trial, and now have.
+
+### Errors of the new checks
+
+- `late_only_for_what_was_lost` twice called honest parts late. It took singles that the survivor had waiting for new work. And it judged a part after a lost single had been sent again, in the very block that then took the part. Both are mended, and the saved records pass.
+  The first showed a small thing: in the cut in which the last lost parts have their first turn, one that has failed is not tried again before the waiting singles.
+- `pileups` repeated an override that had succeeded, and counted the refusal. In another run a frozen ledger woke early, because the shell that had started the run ended, so bundles landed before they were cancelled.

@@ -137,14 +137,18 @@ def late_only_for_what_was_lost(history):
     for fault in overrides_of_ledgers(history):
         ledger, (position, height) = fault["group"], first_new_work(history, fault)
         replay, chain = history.replays[ledger], history.chains[ledger]
-        back = {part["id"] for part in [part for block in chain[:height] for part in parts_of(block)][:position]}
+        turn, back = position, {part["id"]: part for part in [part for block in chain[:height] for part in parts_of(block)][:position]}
+        for part in reversed(back.values()):  # Lost singles that were sent again come between a part's two tries in one block.
+            if len(ledgers_of(part["bundle"])) > 1 or turn == replay.positions[height - 1, True]:
+                break
+            turn -= 1
         late = {id: loss for id, other in absent if other == ledger and id not in back and (loss := loss_of(history, id, ledger)) and loss["gone"] <= fault["gone"]}
         givers, lost = lost_singles(history, fault) + [id for id, loss in late.items() if loss is not fault], Counter()
         unexplained = {id for id, loss in late.items() if loss is fault}
         while givers:
             for id in givers:
                 lost += gifts(history, id, ledger)
-            unexplained -= set(givers := [id for id in unexplained if is_made_good(history, id, replay, position, lost)])
+            unexplained -= set(givers := [id for id in unexplained if is_made_good(history, id, replay, turn, lost)])
         for id in sorted(unexplained):
             yield f"{id} was not back when {ledger} took new work in block {height}, and needs nothing that was lost: {replay.run(history.bundles[id]['bundle'], position)[1]}"
 

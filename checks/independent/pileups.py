@@ -1,4 +1,4 @@
-"""The trial of overrides, backups, changes and steps of the clocks that come on top of each other. No story loses the last copy of anything."""
+"""The trial of overrides, backups, changes and steps of the clocks that come on top of each other."""
 import asyncio
 import random
 import shutil
@@ -10,6 +10,7 @@ import fsyncs
 import mixes
 import overrides
 import wallets
+from cables import both_ways, one_way
 from clients import ISSUER, MONEY, POINTS, TICKETS, WALLETS, step
 from crashes import crash
 from overrides import kill, leader_first, override_when_allowed, strand_a_link
@@ -85,6 +86,50 @@ async def overrides_in_killed_changes(nemesis, _clients, dice):
         await kill(mixes.running(node for node in without(network.nodes + network.revoked, survivors) if node.group in groups))
         faults = await override_all(network, survivors, dice)
     return faults
+
+
+async def settle_an_instalment(network, clients, nodes, dice):
+    """A late vote of one payment ledger leaves a link open on the other, which gets an instalment that the ticketing ledger does not.
+
+    Returns the ways that are cut, and whether that worked."""
+    connection = clients.connect([])  # An instalment is not the chain's last word, so it is kept out of the record.
+    for attempt in range(overrides.ATTEMPTS):
+        await asyncio.sleep(1 - time.time() % 1 + dice.uniform(0.004, dice.choice([0.02, 0.06])))
+        await network.cables.cut(ways := both_ways(nodes, network.groups[MONEY[1]]))
+        await asyncio.sleep(0.15)
+        await network.cables.cut(more := one_way(nodes, network.groups[TICKETS]))
+        await asyncio.sleep(max(0, dice.uniform(0.52, 0.59) - time.time() % 1))
+        await network.cables.cut(last := one_way(nodes, network.groups[MONEY[0]]))
+        open_links = ((await clients.health()).get(MONEY[0], {}).get("pulse") or {"open": []})["open"]
+        asks = [{"group": link["group"], "height": link["height"], "ledger": MONEY[0]} for link in open_links if link["group"] == nodes[0].group]
+        answers = [await connection.call("sb_getSettledCertificate", **ask) for ask in asks]
+        if (settled := any("committed" in dict(answer["result"]["parts"]).values() for answer in answers if "result" in answer)) or attempt == overrides.ATTEMPTS - 1:
+            return ways + more + last, settled
+        await network.cables.mend(ways + more + last, reset=False)
+        await asyncio.sleep(1)
+
+
+async def a_restart_and_then_a_backup(nemesis, clients, dice):
+    """The builder group restarts after an instalment, while the ticketing ledger is down. It is then overridden on a backup, so what it alone knew is lost."""
+    network = nemesis.network
+    nodes, down = list(network.groups[dice.choice(nemesis.builders())]), network.groups[TICKETS]
+    survivor, backed_up = dice.choice(nodes), time.time()
+    await disks.copy_disks([survivor])
+    ways, settled = await settle_an_instalment(network, clients, nodes, dice)
+    await kill(nodes + down)
+    await network.cables.mend(ways, reset=True)
+    for node in nodes:
+        node.start()
+    await network.recovered(nodes)
+    await asyncio.sleep(3)
+    await kill(nodes)
+    lost = [backed_up - overrides.ON_ITS_WAY_S, time.time() + overrides.ON_ITS_WAY_S]
+    shutil.rmtree(survivor.data)
+    disks.old_disk(survivor).rename(survivor.data)
+    for node in [survivor, *down]:
+        node.start()
+    faults = await override_all(network, [survivor], dice)
+    return {survivor.group: faults[survivor.group] | {"lost": lost, "instalment": settled}, TICKETS: {}, MONEY[1]: {}}
 
 
 def note_wrong_clocks(nemesis, groups, offset_s, start):
@@ -167,7 +212,7 @@ async def the_builders_clocks_step_back(nemesis, clients, dice): return await ca
 
 
 STORIES = [a_builder_and_a_ledger_are_overridden, a_builder_and_a_ledger_are_overridden, every_group_is_overridden, overrides_in_killed_changes,
-           backups_across_a_step, all_clocks_step_back, the_builders_clocks_step_back]
+           a_restart_and_then_a_backup, backups_across_a_step, all_clocks_step_back, the_builders_clocks_step_back]
 
 
 async def harm(nemesis, clients, options):
@@ -206,8 +251,11 @@ def a_cancellation_is_ignored(history):
         seen.value["status"], seen.value["reason"] = 100, None
 
 
-def notes(history): return [f"{sum(bool(fault.get('stranded')) for fault in history.faults)} overrides had a link open"]
+def notes(history):
+    return [f"{sum(bool(fault.get('stranded')) for fault in history.faults)} overrides had a link open, and "
+            f"{sum(bool(fault.get('instalment')) for fault in history.faults)} restarts came after an instalment; {history.forgotten} answers had no copy left, and are not judged"]
 
 
+forget_what_has_no_copy = overrides.forget_what_has_no_copy
 SAFETY, TIMING = [disks.stops_after_a_loss, disks.goes_on_with_a_true_disk, mixes.all_comes_to_rest, overrides.a_link_was_stranded, what_waits_can_be_cancelled], []
 LIES = mixes.LIES + [(overrides.a_link_was_stranded, overrides.no_link_was_open), (what_waits_can_be_cancelled, a_cancellation_is_ignored)]

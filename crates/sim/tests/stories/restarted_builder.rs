@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{GetCertificate, GetPart, GetReceipt, GetStatus},
+    api::{GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses},
 };
 use sb_host::MemoryDisk;
 use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status, Step};
@@ -638,4 +638,24 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_c
         let [paid, seated] = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
         assert_eq!(paid, seated, "she has paid and has no seat, at {age_ms} ms");
     }
+}
+
+// Known issue: a leader's answer for several ids does not tell a doubt from an id that has another home.
+#[test]
+#[should_panic(expected = "the gateway has missed nothing")]
+fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
+    let mut story = start();
+    let landed = order(&mut story, 1, CASH);
+    story.wait_ms(5000);
+    let buyer = Story::user(2);
+    let id = story
+        .sign(&buyer, 20, buy_seats(buyer.address(), CASH, 2, 1))
+        .bundle
+        .id(&Story::network(&THREE_LEDGERS))
+        .unwrap();
+    let disks = back_up(&story);
+    restart_on(&mut story, &disks, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    let items = story.ask(0, GetStatuses { ids: vec![id, landed] }).unwrap();
+    assert_eq!(items[0].0, Err(ApiError::InDoubt), "the gateway has missed nothing");
 }
