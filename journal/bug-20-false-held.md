@@ -80,10 +80,25 @@ In 1,300 more the trials' bounds were cut to two or three parts and a few hundre
 
 A later reading found that the audit and the independent check believe `too_busy` beside even one open part, where the ledger has time. The ledger's `every_fate.rs` is what keeps it from being given too freely.
 
+## A single that would fail anyway was told `held`
+
+**How it showed.** Alice gives away two seats. An open part holds the first, and she does not own the second. She was told `held`, and not `not_owned`. So was a single that fits under the cap in no fate,
+and one that asks for more than any fate of a long chain leaves.
+
+**Cause.** A run stopped at the first key that depends. One fate in which the single fails was taken as a witness, with no second fate in which it ends otherwise.
+
+**Fix.** Just before a single fails as `held`, `Fates::try_failure` asks whether it fails alike in every fate. If so, it gets that failure. If there is no time to tell, it is `too_busy`.
+This comes last and has its own steps, so it changes only the reason: the same singles land, in the same blocks.
+
+**Tests**, in `false_held.rs`: `a_single_that_wants_a_held_seat_and_a_lost_one_…`, `a_single_that_fits_in_no_fate_…` and `a_single_that_no_fate_of_a_long_chain_pays_for_…`.
+`every_fate.rs` now refuses a `held` for a single that fails alike in every fate. It failed in history 35 without the fix, and passes 6,200 histories with it.
+
+**Cost.** A cut in which a single is held lists the open parts once more, and may take as many steps again. Near the cap, or beside a long chain, some that were `held` are now `too_busy`.
+No format changes, but a replica that replays a log from before the fix can give such a failed single the new reason. So replicas from before and after it cannot be mixed.
+
 ## What is left
 
 - **Some singles fail as `too_busy`, though they would succeed.** No trial that fits in a slot always decides. Near the cap, the question is the most counters that any fate leaves above zero, and that is MAX-SAT: let each part be a variable and each counter a clause,
   which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`.
 - A single that succeeds in every fate but with other effects, such as an `earn` whose programme an open part changes, is `held`. What it does depends on that part, as rule 7 asks.
-- Once a cut's search for exact ranges has used up its steps, a single that fails in every fate can be `held` instead of having its own reason. It would not have succeeded. This was seen only with the steps cut to three, and has no test.
-- A single of several steps is `held` at the first that depends, even if a later one fails in every fate. It would not have succeeded.
+- A single that fails in every fate, but not at the same step or for the same reason, is `held` too. No other reason is sure to be true, since the link may be committed already: `a_single_is_held_if_an_open_part_decides_which_of_its_steps_fails`.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sb_protocol::{Bundle, Name};
+use sb_protocol::{Bundle, Failure, Name, Reason};
 
 use super::{Fates, MAX_STEPS};
 use crate::{
@@ -22,11 +22,11 @@ const MAX_PARTS: usize = 10;
 /// What trying the fates has shown.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Trial<T> {
-    /// The single does this in every one.
-    Succeeds(T),
-    /// In some fate it fails, or does something else.
+    /// The single comes to this in every one.
+    Always(T),
+    /// In some fate it does not.
     Depends,
-    /// It has succeeded in all that there was time for.
+    /// It has come to that in all that there was time for.
     Undecided,
 }
 
@@ -57,6 +57,33 @@ impl State for Fate<'_> {
     }
 }
 
+/// A state in which one counter is at the top of its range.
+struct AtMost<'a>(&'a dyn State, Key);
+
+impl State for AtMost<'_> {
+    fn counter(&self, key: &Key) -> Range {
+        let range = self.0.counter(key);
+        if *key == self.1 { Range { low: range.high, ..range } } else { range }
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        self.0.cell(key)
+    }
+}
+
+/// What a single comes to in a `fate`, but for the cap. What it only reads makes no difference.
+fn run_in(rules: &dyn Rules, single: &Bundle, ledger: Name, fate: &dyn State) -> Verdict {
+    let mut verdict = run_single(rules, single, ledger, fate);
+    if let Verdict::Yes(effects) = &mut verdict {
+        effects.retain(|(_, effect)| *effect != Effect::Read);
+    }
+    verdict
+}
+
+fn keys_of(rules: &dyn Rules, single: &Bundle, ledger: Name) -> Vec<Key> {
+    single.part(ledger).flat_map(|(_, step)| rules.keys(step, single.payment_of(step))).collect()
+}
+
 impl Fates {
     /// For a `single` whose steps depend on the open parts, even on [narrowed](Self::narrow) ranges.
     pub fn try_steps(
@@ -66,19 +93,59 @@ impl Fates {
         ledger: Name,
         state: &impl SizedState,
     ) -> Trial<Effects> {
-        let steps = single.part(ledger);
-        let keys: Vec<_> = steps.flat_map(|(_, step)| rules.keys(step, single.payment_of(step))).collect();
+        let keys = keys_of(rules, single, ledger);
         // Each end of an exact range is some fate's value.
         if self.steps.get() < MAX_STEPS
             && keys.iter().all(|key| !key.is_cell() || state.view(key).is_certain())
         {
             return Trial::Depends;
         }
-        self.try_each(state, &keys, |fate| {
-            let Verdict::Yes(mut effects) = run_single(rules, single, ledger, fate) else { return None };
-            effects.retain(|(_, effect)| *effect != Effect::Read);
-            Some(effects)
+        self.try_each(state, &keys, |fate| match run_in(rules, single, ledger, fate) {
+            Verdict::Yes(effects) => Some(effects),
+            _ => None,
         })
+    }
+
+    /// For a `single` that cannot land while these parts are open: whether it fails in the same way whichever way they go.
+    pub fn try_failure(
+        &self,
+        rules: &dyn Rules,
+        single: &Bundle,
+        ledger: Name,
+        state: &impl SizedState,
+    ) -> Trial<Failure> {
+        let run = |state: &dyn State| run_in(rules, single, ledger, state);
+        let (keys, first) = (keys_of(rules, single, ledger), run(state.settled()));
+        let is_alike = || self.try_each(state, &keys, |fate| (run(fate) == first).then_some(()));
+        let (trial, failure) = match first {
+            Verdict::No(failure) => {
+                // Most such singles spend an open credit. One run shows that, however many parts share their keys.
+                let narrowed = self.narrow(state.settled(), state);
+                let gets_further = |key: &Key| match run(&AtMost(&narrowed, *key)) {
+                    Verdict::Yes(_) => true,
+                    Verdict::No(other) => other != failure,
+                    Verdict::Depends(step) => Some(step) > failure.step,
+                };
+                let uncertain = keys.iter().find(|key| !key.is_cell() && !state.view(key).is_certain());
+                if uncertain.is_some_and(gets_further) && self.steps.get() < MAX_STEPS {
+                    return Trial::Depends;
+                }
+                (is_alike(), failure)
+            }
+            Verdict::Yes(ref effects) if !size::fits(state.settled(), state.settled_bytes(), effects) => {
+                let trial = match is_alike() {
+                    Trial::Always(()) => self.try_size(effects, state, false),
+                    trial => trial,
+                };
+                (trial, Failure::at(1, ledger, Reason::StateFull))
+            }
+            _ => return Trial::Depends,
+        };
+        match trial {
+            Trial::Always(()) => Trial::Always(failure),
+            Trial::Depends => Trial::Depends,
+            Trial::Undecided => Trial::Undecided,
+        }
     }
 
     /// For a single with these `effects`, which the bounds on the state's size may have no room for.
@@ -86,6 +153,11 @@ impl Fates {
         if !size::fits(state.settled(), state.settled_bytes(), effects) {
             return Trial::Depends;
         }
+        self.try_size(effects, state, true)
+    }
+
+    /// Whether there is room for `effects` in every fate or, unless it `is_to_fit`, in none.
+    fn try_size(&self, effects: &Effects, state: &impl SizedState, is_to_fit: bool) -> Trial<()> {
         if self.is_out_of_steps() {
             return Trial::Undecided;
         }
@@ -93,29 +165,29 @@ impl Fates {
         let uncertain = size::uncertain_keys(state);
         let own = effects.iter().map(|&(key, _)| key).chain([Authority::cap()]).collect();
         let Some(groups) = self.independent_groups(own, &uncertain) else { return Trial::Undecided };
-        // The single is likeliest to fail beside the largest fate of each group that it does not touch.
-        let (mut others_add, mut is_largest) = (0, true);
+        // The single is likeliest to fail beside the largest fate of each group that it does not touch, and to fit beside the smallest.
+        let worse = if is_to_fit { u64::max } else { u64::min };
+        let (mut others_add, mut is_worst) = (0, true);
         for group in &groups[1..] {
             let (fates, is_whole) = self.fates_to_try(&Vec::from_iter(group.iter().copied()));
-            let mut most = state.settled_bytes();
+            let mut worst = state.settled_bytes();
             for landed in &fates {
                 if self.is_out_of_steps() {
                     return Trial::Undecided;
                 }
                 self.spend(group.len());
                 let fate = Fate { fates: self, settled: state.settled(), held: state, landed };
-                most = most.max(size::bytes_in(state, &fate, group));
+                worst = worse(worst, size::bytes_in(state, &fate, group));
             }
-            is_largest &= is_whole || most == size::bytes_in(state, state, group);
-            others_add += most - state.settled_bytes();
+            is_worst &= is_whole || is_to_fit && worst == size::bytes_in(state, state, group);
+            others_add += worst as i64 - state.settled_bytes() as i64;
         }
         let measured = &groups[0] & &uncertain;
-        let fits =
-            |fate: &dyn State| size::fits(fate, size::bytes_in(state, fate, &measured) + others_add, effects);
-        match self
-            .try_each(state, &Vec::from_iter(groups[0].iter().copied()), |fate| fits(fate).then_some(()))
-        {
-            Trial::Succeeds(()) if !is_largest => Trial::Undecided,
+        let bytes =
+            |fate: &dyn State| size::bytes_in(state, fate, &measured).saturating_add_signed(others_add);
+        let agrees = |fate: &dyn State| (size::fits(fate, bytes(fate), effects) == is_to_fit).then_some(());
+        match self.try_each(state, &Vec::from_iter(groups[0].iter().copied()), agrees) {
+            Trial::Always(()) if !is_worst => Trial::Undecided,
             trial => trial,
         }
     }
@@ -177,7 +249,7 @@ impl Fates {
                 return Trial::Depends;
             }
         }
-        if is_whole { Trial::Succeeds(first) } else { Trial::Undecided }
+        if is_whole { Trial::Always(first) } else { Trial::Undecided }
     }
 
     /// The parts that move one of `keys` in the direction of `sign`, with all that they come after. A write adds.

@@ -63,6 +63,8 @@ impl Chain {
             IndexMap::default()
         };
         let mut held = 0;
+        // These have steps of their own, so that the search for a failure's reason keeps no single from landing.
+        let fates_for_reasons = OnceCell::new();
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
@@ -88,8 +90,15 @@ impl Chain {
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
                 Some(Verdict::Depends(step)) if !may_wait => {
-                    held += 1;
-                    change.finish(id, Status::Failed(Failure::at(step, self.ledger, Reason::Held)));
+                    let (fates, bundle) =
+                        (fates_for_reasons.get_or_init(|| self.fates()), &single.bundle.bundle);
+                    let failure = match fates.try_failure(&*self.rules, bundle, self.ledger, &self.state) {
+                        Trial::Always(failure) => failure,
+                        Trial::Depends => Failure::at(step, self.ledger, Reason::Held),
+                        Trial::Undecided => Failure::at(1, self.ledger, Reason::TooBusy),
+                    };
+                    held += usize::from(failure.reason == Reason::Held);
+                    change.finish(id, Status::Failed(failure));
                 }
                 Some(Verdict::Depends(_)) | None => drop(self.head.singles.insert(id, single.clone())),
             }
@@ -148,7 +157,7 @@ impl Chain {
             Verdict::No(_) => return Some(verdict),
             Verdict::Depends(_) => {
                 match fates().try_steps(&*self.rules, &single.bundle, self.ledger, &self.state) {
-                    Trial::Succeeds(effects) => effects,
+                    Trial::Always(effects) => effects,
                     Trial::Depends => return Some(verdict),
                     Trial::Undecided => return None,
                 }
@@ -158,7 +167,7 @@ impl Chain {
             Ok(()) => {}
             Err(Halt::No(reason)) => return Some(Verdict::No(Failure::at(1, self.ledger, reason))),
             Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
-                Trial::Succeeds(()) => room.take_anyway(&self.state, &effects),
+                Trial::Always(()) => room.take_anyway(&self.state, &effects),
                 Trial::Depends => return Some(Verdict::Depends(1)),
                 Trial::Undecided => return None,
             },

@@ -181,7 +181,7 @@ impl Net {
     pub(crate) fn save(&mut self, single: &CheckedBundle) -> Result<Status, Refusal> {
         match self.ask(
             gateway(),
-            CASH,
+            single.bundle.only_ledger().unwrap_or(CASH),
             Request::Save { bundles: vec![single.to_signed()], watch: false, within_ms: Vec::new() },
         ) {
             Response::Saved(mut verdicts) => verdicts.remove(0).map(|(_, status)| status),
@@ -190,7 +190,8 @@ impl Net {
     }
 
     pub(crate) fn status(&mut self, single: &CheckedBundle) -> Status {
-        match self.ask(gateway(), CASH, Request::Status { ids: vec![single.id], watch: false }) {
+        let ledger = single.bundle.only_ledger().unwrap_or(CASH);
+        match self.ask(gateway(), ledger, Request::Status { ids: vec![single.id], watch: false }) {
             Response::Statuses(statuses) => statuses[0].expect("it is at home here"),
             other => panic!("{other:?}"),
         }
