@@ -53,6 +53,22 @@ fn a_ledger_cannot_make_a_gateway_report_on_another_ledgers_single() {
     assert_eq!(stage.answer(&wait), None);
 }
 
+/// The second revision has added a builder group. The ledgers say that there is one, and the first group denies it.
+// Known issue: builder groups are not isolated from each other.
+#[test]
+#[should_panic(expected = "it has passed on the lie")]
+fn a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_its_bundles() {
+    let (mut stage, revised) = (Stage::new(), network(2));
+    let id = (0..).map(|salt| id_of(&purchase(salt))).find(|id| revised.home(id) != Some(BUILDER)).unwrap();
+    [MONEY, TICKETS].into_iter().for_each(|ledger| stage.revise(ledger, 2));
+    stage.pass(200);
+    let status = stage.call(GetStatus { id });
+    for asked in stage.all_asked(BUILDER) {
+        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+    }
+    assert!(matches!(stage.answer(&status), Some(Err(_))), "it has passed on the lie");
+}
+
 #[test]
 fn a_bundle_is_never_acknowledged_under_the_id_of_another() {
     for (home, bundle) in [(MONEY, payment as fn(u64) -> SignedBundle), (BUILDER, purchase)] {

@@ -105,6 +105,8 @@ struct Leader {
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
+    /// The revision of the network that its pulses name.
+    revision: u64,
     inbox: Vec<Asked>,
 }
 
@@ -157,6 +159,7 @@ impl Stage {
             is_up: true,
             cut_off: &[],
             height: 0,
+            revision: network.revision,
             inbox: Vec::new(),
         };
         let leaders = network.groups().map(|name| (name, leader())).collect();
@@ -281,6 +284,11 @@ impl Stage {
         self.leader(ledger).height = height;
     }
 
+    /// Has `group` say from now on that it has committed this `revision` of the network.
+    pub(crate) fn revise(&mut self, group: Name, revision: u64) {
+        self.leaders.get_mut(&group).unwrap().revision = revision;
+    }
+
     pub(crate) fn kill_leader(&mut self, group: Name) {
         self.leader(group).is_up = false;
     }
@@ -299,6 +307,7 @@ impl Stage {
         let old = self.leader(group);
         let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
         *old = Leader {
+            revision: old.revision,
             number: (old.number + 1) % 3,
             stamp,
             is_up: true,
@@ -380,7 +389,10 @@ impl Stage {
                 });
             }
             Message::Ping { .. } => {
-                let (stamp, pulse) = (leader.stamp, Pulse { height: leader.height, ..Pulse::default() });
+                let (stamp, pulse) = (
+                    leader.stamp,
+                    Pulse { height: leader.height, revision: leader.revision, ..Pulse::default() },
+                );
                 self.deliver(
                     group,
                     &Message::Pong {

@@ -1,7 +1,7 @@
 //! A ledger has the last word on what is in its blocks, and in which order.
 
 use sb_ledger::{BlockSize, Order, StandardPolicy};
-use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Veto::*};
+use sb_protocol::{BundleId, CheckedBundle, Decision::*, Name, Refusal, Status, Step, Veto::*, Wallet};
 use sb_service::Request;
 
 use crate::{cast::*, link::Link, net::Net};
@@ -122,4 +122,31 @@ fn the_ledgers_order_decides_who_gets_what_is_scarce() {
     assert_eq!(link.vetoes(CASH), [(0, NotNow)]);
     net.decide(&link, &[Void, Committed]);
     assert_eq!(net.owns(&ALICE), (10, 3));
+}
+
+/// In each slot the other group offers a whole block of its own parts, and never decides them.
+#[test]
+fn a_builder_group_cannot_crowd_another_out_of_a_limited_block() {
+    for order in [Order::Offered, Order::Reversed] {
+        let mut net = Net::start();
+        let block_size = BlockSize { parts: 4, ..BlockSize::default() };
+        net.set_policy(CASH, StandardPolicy { block_size, order, ..StandardPolicy::default() });
+        let tip =
+            |from: &Wallet| [CASH, POINTS].map(|ledger| Step::transfer(ledger, from.address(), SHOP, 1));
+        for _ in 0..4 {
+            let crowd = [(); 4].map(|()| net.sign_for(RIVAL.group, 60, &BOB, tip(&BOB).into()));
+            let bundles = crowd.iter().map(CheckedBundle::to_signed).collect();
+            net.ask(RIVAL, CASH, Request::Stage { bundles, forget: Vec::new() });
+            let own = net.sign(&ALICE, tip(&ALICE).into());
+            net.stage_everywhere(&own);
+            net.next_slot();
+            let base = net.base(CASH);
+            let offer =
+                Request::Offer { number: base.slot, base, parts: crowd.map(|it| it.id).into(), chained: 0 };
+            net.send(RIVAL, CASH, offer);
+            let held_before = net.chain(CASH).open_links().count();
+            assert_eq!(net.offer(CASH, base, &[own.id]).unwrap().vetoes, [], "it has been crowded out");
+            assert_eq!(net.chain(CASH).open_links().count(), held_before + 2, "both have parts in the block");
+        }
+    }
 }
