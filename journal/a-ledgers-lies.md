@@ -62,3 +62,8 @@ By reading only:
 | `sb_getSettledCertificate` on a lost or unknown link | *Not found.* Places are checked before the evidence is kept. |
 | posing as another gateway, to spend its allowance | No gateway is believed as a relay. |
 | an early, empty offer, to cut the grace short | The overtime of the least patient group is never less than an ordinary link's. |
+
+## A height that JSON cannot hold
+
+A ledger's height was bounded in its headers, but not in its base. So a lie of 2^53 or more got into the other ledgers' certificates, where a JSON reader would round it and find the vote forged.
+A builder now takes such a base for a missed read, which costs only that ledger's own bundles. `no_certificate_has_a_height_that_json_cannot_hold` failed before.

@@ -84,6 +84,24 @@ fn a_base_may_have_any_height() {
     }
 }
 
+/// A certificate has the heights of its own ledger and of the voters, and is shown as JSON.
+#[test]
+fn no_certificate_has_a_height_that_json_cannot_hold() {
+    let mut stage = Stage::start();
+    stage.ledger(LEDGERS[0]).lie = Box::new(|request, response| {
+        if let (Request::Read { .. }, Response::Base { base, .. }) = (request, response) {
+            base.height = 1 << 53;
+        }
+    });
+    others_land(&mut stage, 50);
+    for ledger in LEDGERS {
+        for certificate in &stage.ledger(ledger).certificates {
+            let mut heights = certificate.votes.iter().map(|it| it.height).chain([certificate.link.height]);
+            assert!(heights.all(|height| height < 1 << 53), "{certificate:?}");
+        }
+    }
+}
+
 #[test]
 fn a_vote_too_long_for_the_log_is_not_logged() {
     let mut stage = Stage::start();
