@@ -27,5 +27,16 @@ An independent reading of that refusal found nothing new: it comes before the sa
 By reading, none is needed for bundles all of whose ledgers are down. Nor for those whose lender is still being saved as a slot's screening begins, which the refusal overlooks. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each
 address would refuse a shop's own servers.
 
-A new leader of the builder group does not know at once that a ledger is down, and runs its backlog on the other ledgers. Only 8,192 of weight then gets [a reprieve](bug-38-a-slow-ledger.md),
-and other bundles that wait for their funds fail (`many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader`, an expected failure). That is the slot's own simulation, and not the screening.
+No design cures it. A backlog must have a bound, and nobody pays for a bundle that waits. A stranger who spreads 50,000 units of money over as many keys sends exactly what 50,000 honest buyers would.
+So a builder that takes the buyers takes the stranger too, and is then full. Running the backlog as a whole, and not each bundle alone, would only raise the price to that, and the stranger keeps the money.
+
+## A new leader failed those that waited for their funds
+
+**How it showed.** A new leader of the builder group does not know at once that a ledger is down, and runs its backlog on the other ledgers. Only 8,192 of weight then got [a reprieve](bug-38-a-slow-ledger.md),
+and the other bundles that waited for their funds failed.
+
+**Fix.** A bundle that has a part on the silent ledger does not count against that bound. It would wait even with the funds, and the backlog's own bound covers it. It still gets five reprieves at most.
+
+**Test.** `many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader` was an expected failure. Its lender had no money either, and rightly failed once it was run, so the test now gives it some.
+
+**Cost.** More bundles without funds can wait up to five slots for their failure, if their own ledger misses its reads.

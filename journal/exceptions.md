@@ -22,7 +22,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X13 | What expired during an outage stays pending | **open** | After one group's outage: [41](bug-41-expired-stays-pending.md), `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back` | Issue 20: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s` |
 | X14 | A leader cut from its callers, a silent ledger or a far one delays bundles | **open** | The far ledger: [29](bug-29-bundles-that-only-expired.md). A slow one: [38](bug-38-a-slow-ledger.md). | Issue 15: `bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way`, `bundles_land_through_two_relays_at_80_ms_each_way`. Issue 27: `a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it` |
 | X15 | Bundles are refused after a builder outage | **fixed** | [36](bug-36-refused-after-an-outage.md): `a_burst_of_bundles_is_not_refused_while_a_new_leader_takes_office`. `builder-outage.toml` allows no refusal, and met that in three runs of three. | |
-| X16 | A chained bundle fails for funds through others' faults; groups do not chain on each other | **open** | A ledger that is silent for up to five slots: [38](bug-38-a-slow-ledger.md), `a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_three` | Issue 23: `many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader`, `a_chain_outlasts_a_ledger_that_is_late_for_four_slots`. Issue 24: `a_bundle_spends_in_one_slot_what_another_groups_bundle_brings` |
+| X16 | A chained bundle fails for funds through others' faults; groups do not chain on each other | **open** | A ledger that is silent for up to five slots: [38](bug-38-a-slow-ledger.md), `a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_three` | Issue 23: `a_chain_outlasts_a_ledger_that_is_late_for_four_slots`. Issue 24: `a_bundle_spends_in_one_slot_what_another_groups_bundle_brings` |
 | X17 | A replica that missed `replace-host` stays out, and the command succeeds all the same | **fixed** | [25](bug-25-missed-replacement.md), [22](bug-22-revoked-before-removed.md) and [18](bug-18-done-with-work-undone.md): `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`, `replace_host_fails_if_it_leaves…` | Only a revoked machine that *lies* about addresses can still keep one out until `finish`. |
 | X18 | A subscriber is not told when its gateway has lost some groups | **fixed** | [42](bug-42-silent-and-stale-gateways.md): `a_subscriber_is_told_…` | |
 | X19 | One stranger can exhaust a gateway, and keep out honest bundles | **open** | Memory: [31](bug-31-a-gateways-memory.md). Connections and waits: [34](bug-34-connections-and-waits.md). An empty key: [35](bug-35-backlogs-of-down-ledgers.md). A stranger with as many addresses as there are seats looks exactly like that many clients. | Issues 29 and 30: `a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, `strangers_at_70_addresses_…`, `a_stranger_behind_the_same_proxy_…` |

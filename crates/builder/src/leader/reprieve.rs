@@ -11,6 +11,7 @@ use sb_protocol::{Address, Bundle, BundleId, Name};
 /// So a chain outlasts a silence of three slots, wherever in a slot that begins, and the slot of catching up.
 const MAX_REPRIEVES: u8 = 5;
 /// The most weight that waits in this way. Anyone can make a bundle look as if it were about to be paid for.
+/// Those with a silent ledger of their own do not count, since that ledger's backlog has its own bound.
 const MAX_REPRIEVED_WEIGHT: usize = 8192;
 
 /// An account on a ledger.
@@ -23,6 +24,8 @@ pub(super) struct Short<'a> {
     pub(super) account: Account,
     /// Whether the link would have made up for that, had all its ledgers answered.
     pub(super) is_untried: bool,
+    /// Whether one of its own ledgers is silent, so that it would wait even if it had the funds.
+    pub(super) is_stranded: bool,
 }
 
 /// The accounts to which `bundle` may bring something: whom it pays, and who buys or earns.
@@ -51,10 +54,14 @@ impl Reprieves {
         let mut by_account = HashMap::<Account, Vec<&Short>>::new();
         short.iter().for_each(|it| by_account.entry(it.account).or_default().push(it));
         let mut weight = 0;
-        while let Some(Short { id, bundle, .. }) = next.pop().filter(|_| weight < MAX_REPRIEVED_WEIGHT) {
+        while let Some(&Short { ref id, bundle, is_stranded, .. }) = next.pop() {
+            if !is_stranded && weight >= MAX_REPRIEVED_WEIGHT {
+                continue;
+            }
             let count = self.counts.entry(*id).or_default();
             if *count < MAX_REPRIEVES && self.now.insert(*id) {
-                (*count, weight) = (*count + 1, weight + bundle.weight());
+                *count += 1;
+                weight += if is_stranded { 0 } else { bundle.weight() };
                 next.extend(credited(bundle).filter_map(|account| by_account.remove(&account)).flatten());
             }
         }

@@ -64,8 +64,12 @@ pub(super) fn simulate<'a>(
     }
     let Simulation { copies, is_used, result } = simulation;
     let mut result: Simulated<'a> = result;
-    for Waiting { drafted: Drafted { id, bundle, .. }, stopped_at: (place, _), first_try, is_untried } in
-        waiting
+    for Waiting {
+        drafted: Drafted { id, bundle, parts, .. },
+        stopped_at: (place, _),
+        first_try,
+        is_untried,
+    } in waiting
     {
         let lacks =
             |failure: &Failure| matches!(failure.reason, Reason::InsufficientFunds | Reason::NotOwned);
@@ -75,7 +79,14 @@ pub(super) fn simulate<'a>(
         };
         if let Some(step) = step {
             let (bundle, step) = (&bundle.bundle, &bundle.bundle.steps[usize::from(step) - 1]);
-            result.short.push(Short { id: *id, bundle, account: (step.ledger, step.from), is_untried });
+            let is_stranded = parts.iter().any(|&(place, _)| copies[usize::from(place)].is_none());
+            result.short.push(Short {
+                id: *id,
+                bundle,
+                account: (step.ledger, step.from),
+                is_untried,
+                is_stranded,
+            });
         }
         match first_try {
             Err(part) => result.failed.push(part),
