@@ -29,7 +29,20 @@ One log command, and two fields in the builder's checkpoint. Nothing is set asid
 It found no way in which an honest group prunes a link that a ledger lacks. But one link that stayed open, as after an override, had all the later links of that ledger set aside, until the room was full.
 Of a ledger that has shown their blocks, only the links that it lists as open are now set aside (`a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open`).
 
+## A ledger that lied filled the room
+
+About a million bundles or a thousand links can be set aside. A ledger that took links and never reported them settled filled that room, and pruning then stopped as it did before.
+
+Only the links of its last 10 s are kept for an honest ledger. So one with over 64 now counts as down, but for turns of three slots. The pause between them is the square of the excess, in slots,
+so it would take years to fill the room. Nothing is pruned sooner than before.
+
+`a_ledger_that_takes_links_and_never_shows_their_blocks_…` was an expected failure, and passes. Two more tests have a liar that is mended, and an honest ledger that is often down.
+The cost is that such a liar's own bundles wait or expire. If it has claimed heights in its bases that it will not reach, those links are never let go, and it stays slowed even once it is mended.
+
 ## What is left
 
-About a million bundles or a thousand links can be set aside. A ledger that lies, by taking links and never reporting them settled, can fill that room, and pruning then stops as it did before.
-No link is lost by that. `a_ledger_that_takes_links_and_never_shows_their_blocks_...` is an expected failure, and passes with 900 links. The cure would be to give such a ledger no more links. That was not tried.
+- After a restart of the builder group, a ledger that is not cleared can show no link settled, so it is not slowed. A liar can keep that up by never showing its marks.
+  Slowing it would also stop an honest ledger whose marks the group cannot check. Expected failure: `a_ledger_that_never_shows_its_marks_after_a_restart_…`.
+- By reading, 64 links of about 15,000 bundles fill the room too, and so do about ten liars.
+
+No link is lost in either case.

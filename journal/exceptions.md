@@ -26,5 +26,5 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X17 | A replica that missed `replace-host` stays out, and the command succeeds all the same | **fixed** | [25](bug-25-missed-replacement.md), [22](bug-22-revoked-before-removed.md) and [18](bug-18-done-with-work-undone.md): `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`, `replace_host_fails_if_it_leaves…` | Only a revoked machine that *lies* about addresses can still keep one out until `finish`. |
 | X18 | A subscriber is not told when its gateway has lost some groups | **fixed** | [42](bug-42-silent-and-stale-gateways.md): `a_subscriber_is_told_…` | |
 | X19 | One stranger can exhaust a gateway, and keep out honest bundles | **open** | Memory: [31](bug-31-a-gateways-memory.md). Connections and waits: [34](bug-34-connections-and-waits.md). An empty key: [35](bug-35-backlogs-of-down-ledgers.md). A stranger with as many addresses as there are seats looks exactly like that many clients. | Issues 29 and 30: `a_key_with_a_little_money_does_not_fill_the_backlog_of_a_down_ledger`, `strangers_at_70_addresses_…`, `a_stranger_behind_the_same_proxy_…` |
-| X20 | A ledger can stop the pruning of links; builder groups are not isolated | **open** | A ledger that is cut off: [43](bug-43-pruning-of-links.md). A costly builder: [28](bug-28-a-costly-builder.md). | Issue 31: `a_ledger_that_takes_links_and_never_shows_their_blocks_…`. Issue 32: `a_builder_group_that_withholds_its_decision_holds_up_no_bundle_of_another` |
+| X20 | A ledger can stop the pruning of links; builder groups are not isolated | **open** | A ledger that is cut off: [43](bug-43-pruning-of-links.md). A costly builder: [28](bug-28-a-costly-builder.md). | Issue 31: `a_ledger_that_never_shows_its_marks_after_a_restart_…`. Issue 32: `a_builder_group_that_withholds_its_decision_holds_up_no_bundle_of_another` |
 | X21 | `--found` on emptied hosts begins anew in silence | **open** | One founder beside an empty disk: [10](bug-10-founded-again.md). One group that has its disks, or a note in the host's folder, stops a second founding. With none of them, nothing is left that could tell. | Issue 5: `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` |

@@ -139,6 +139,11 @@ impl Queue {
         Ok((!links.is_empty()).then_some(QueueCommand::SetAside { ledger, links }))
     }
 
+    /// How many links are kept for `ledger`, as far as they can be told apart.
+    pub(crate) fn kept_for(&self, ledger: Name) -> usize {
+        self.head.kept.get(&ledger).map_or(0, |it| it.0.len())
+    }
+
     /// The ledgers that have had a link.
     pub(crate) fn linked_ledgers(&self) -> impl Iterator<Item = Name> {
         self.head.kept.keys().copied()

@@ -89,21 +89,76 @@ fn a_ledger_that_is_down_keeps_only_its_own_links_from_being_pruned() {
     assert!(!is_kept(&mut stage, own));
 }
 
-// Known issue: a ledger that lies can stop the pruning of links.
-#[test]
-#[should_panic(expected = "the others' link is still kept")]
-fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
-    let [a, b, c] = LEDGERS;
-    let mut stage = Stage::start_with(|network| (network.retention_s, network.slot_ms) = (Some(2), 200));
-    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
-    for _ in 0..1100 {
+fn with_short_slots() -> Stage {
+    Stage::start_with(|network| (network.retention_s, network.slot_ms) = (Some(2), 200))
+}
+
+/// Sends the last ledger a bundle every 200 ms, so many `times`.
+fn keep_the_last_ledger_busy(stage: &mut Stage, times: usize) {
+    let [_, b, c] = LEDGERS;
+    for _ in 0..times {
         stage.save([c, b]).unwrap();
         stage.wait_ms(200);
     }
+}
+
+fn assert_the_liar_keeps_only_its_own_links(mut stage: Stage) {
+    let [a, b, _] = LEDGERS;
+    keep_the_last_ledger_busy(&mut stage, 1100);
     stage.wait_ms(1000);
     stage.save([a, b]).unwrap();
     stage.wait_ms(1000);
-    let other = stage.ledger(b).certificates.iter().map(|it| it.link).max().unwrap();
+    let other = stage.ledger(a).certificates[0].link;
     stage.wait_ms(8 * LONG_MS);
     assert!(!is_kept(&mut stage, other), "the others' link is still kept");
+}
+
+#[test]
+fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    let mut stage = with_short_slots();
+    stage.wait_ms(1000);
+    stage.ledger(LEDGERS[2]).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    assert_the_liar_keeps_only_its_own_links(stage);
+}
+
+// Known issue: a ledger that lies can stop the pruning of links.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_never_shows_its_marks_after_a_restart_keeps_only_its_own_links_from_being_pruned() {
+    let mut stage = with_short_slots();
+    stage.ledger(LEDGERS[2]).lie = Box::new(|request, response| {
+        if matches!(request, Request::Marks) {
+            *response = Response::Trouble(Trouble::Unavailable);
+        }
+    });
+    stage.replace_builder();
+    assert_the_liar_keeps_only_its_own_links(stage);
+}
+
+#[test]
+fn a_ledger_that_has_hidden_its_blocks_takes_bundles_again_once_it_is_mended() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    keep_the_last_ledger_busy(&mut stage, 550);
+
+    stage.ledger(c).pulse_lie = Box::new(|_| {});
+    stage.wait_ms(LONG_MS);
+    assert_eq!(stage.pending(), 0);
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
+#[test]
+fn a_busy_ledger_that_is_often_down_takes_bundles_as_soon_as_it_is_back() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    for outage in 0..8 {
+        keep_the_last_ledger_busy(&mut stage, 60 + 3 * outage);
+        stage.ledger(c).is_up = false;
+        stage.wait_ms(LONG_MS);
+        stage.ledger(c).is_up = true;
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
 }
