@@ -27,10 +27,14 @@ for 150 ms has its gateways fail their calls; and a gateway that is 50 ms furthe
 
 **An independent reading** of the caller and of the gateway's detector found no way to a wrong answer: they choose only where and when a call is sent again, or given up.
 
+**A gateway that got its pongs and no answers.** On a machine that is heard for 30 ms in every 150, a client's wait for an outcome lasted 30 s. Pongs say which calls were lost, so a gateway now
+fails what waits for a group once it has lost calls for 500 ms and had no answer at all (`CallEvent::CallsLost`). Later calls are tried as ever, so that something still gets through when every gateway's link is bad.
+`a_client_leaves_a_gateway_whose_machine_is_heard_for_30_ms_in_every_150` was an expected failure, and passes as it was written. Of 55 rhythms and phases, 13 took a single past 2 s before, and 5 do now.
+The cost is that a send over such a link ends as *outcome unknown* sooner. With 50 to 90% of all gateways' messages lost, the waits were as long as before, within the spread of eight seeds.
+
 **What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
 
-- A gateway whose own machine is heard for 30 ms in every 150 gets its pongs and no answers, and its client waits for up to 30 s. Loss of 70% or more costs up to 2.3 s.
-  Failing calls whenever every way is lossy was set aside: in bad weather every gateway would, and nothing would get through.
+- A leader whose machine is heard for 25 ms in every 50 kept the lead at one phase of five, and committed nothing for the whole 30 s. Its clients get errors. Two other rhythms, and a loss of 70%, cost up to 2.06 s.
 - With `--faults cut-leader --changes --delay-ms 50`, 4 seeds of 144 fail. In three, two cuts struck within one single's wait. In the fourth a bundle was late while several leaders were cut. With a new cut every 250 ms, bundles took up to 12 slots.
   A cut of a ledger's leader from the builders for 250 ms of every 500 held a bundle for the whole 15 s that it was watched, at each of four phases.
   No story shows the late singles at 50 ms: in 110 regular patterns of cuts the longest took 1.8 s. The story at 80 ms shows the same cause.
