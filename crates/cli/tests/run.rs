@@ -311,7 +311,7 @@ fn every_kind_of_attack_is_made_and_costs_the_honest_nothing_but_time() {
         ("heavy_bundles", "", "failed"),
         ("heavy_singles", "event = 'arena'", "applied"),
         ("heavy_simulations", "event = 'arena'", "accepted"),
-        ("conflicting_programmes", "keys = 2", "accepted"),
+        ("conflicting_programmes", "keys = 2", "applied"),
         ("conflicting_transfers", "keys = 2", "applied"),
         ("watches", "keys = 2", "applied"),
         ("receipts", "size = 100", "accepted"),

@@ -70,10 +70,13 @@ pub(super) async fn plan(stranger: &Stranger) -> Result<Plan> {
             let bundle = stranger.bundle(buy_seats(stranger).await?.1);
             calls(move || Simulate { bundle: bundle.clone() })
         }
-        AttackKind::ConflictingProgrammes => Plan::Send(signed(move |_, from, number| {
-            let programme = |&ledger| offer(Step::new(ledger, action::RUN_PROGRAMME, from), number + 1);
-            ledgers.iter().map(programme).collect()
-        })),
+        AttackKind::ConflictingProgrammes => {
+            stranger.grant(attack.keys, &ledgers).await?;
+            Plan::Send(signed(move |_, from, number| {
+                let programme = |&ledger| offer(Step::new(ledger, action::RUN_PROGRAMME, from), number + 1);
+                ledgers.iter().map(programme).collect()
+            }))
+        }
         AttackKind::ConflictingTransfers => Plan::Send(ring(stranger, ledgers).await?),
         AttackKind::Watches => Plan::SendAndWatch(ring(stranger, ledgers).await?),
         AttackKind::NewEvents => Plan::Send(signed(move |_, from, _| {

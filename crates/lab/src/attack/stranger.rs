@@ -154,11 +154,19 @@ impl Stranger {
 
     /// Has the issuer give each of the first `keys` this `amount` on each of `ledgers`.
     pub(super) async fn fund(&self, keys: u32, ledgers: &[Name], amount: u64) -> Result<()> {
+        self.favour(keys, ledgers, action::ISSUE, amount).await
+    }
+
+    /// Has the issuer let so many keys create events, items and programmes on each of `ledgers`.
+    pub(super) async fn grant(&self, keys: u32, ledgers: &[Name]) -> Result<()> {
+        self.favour(keys, ledgers, action::GRANT, 0).await
+    }
+
+    async fn favour(&self, keys: u32, ledgers: &[Name], action: Name, amount: u64) -> Result<()> {
         let issuer = Key::from(issuer(self.seed));
-        let issue =
-            |to, ledger| vec![Step { to, amount, ..Step::new(ledger, action::ISSUE, issuer.address) }];
+        let favour = |to, ledger| vec![Step { to, amount, ..Step::new(ledger, action, issuer.address) }];
         let owners = (0..keys.into()).map(|number| self.key(number).address);
-        let issues = owners.flat_map(|owner| ledgers.iter().map(move |&ledger| issue(owner, ledger)));
-        self.land(&issuer, issues.collect()).await.map(drop)
+        let favours = owners.flat_map(|owner| ledgers.iter().map(move |&ledger| favour(owner, ledger)));
+        self.land(&issuer, favours.collect()).await.map(drop)
     }
 }

@@ -21,7 +21,7 @@ pub enum AttackKind {
     HeavySingles,
     /// The same, unsigned, through `sb_simulate`.
     HeavySimulations,
-    /// Bundles from empty keys that each try to rewrite their sender's programmes, which takes a grant.
+    /// Bundles that each rewrite their sender's programmes, and so wait for each other. The keys have a grant and no money.
     ConflictingProgrammes,
     /// Bundles that each pass a key's whole balance to the next key in a ring, and so wait for each other.
     ConflictingTransfers,
