@@ -1,8 +1,11 @@
 //! What is checked while the run goes on, by looking inside the nodes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
-use sb_protocol::{BundleId, Name, NodeId};
+use sb_protocol::{BundleId, Name, NodeId, Status};
 use sb_replica::{ReplicaStatus, Standing};
 
 use crate::{
@@ -37,6 +40,8 @@ pub(crate) struct Monitor {
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
     /// When each overridden ledger was last seen to wait for its lost parts, while a group that it needs was not healthy.
     kept_waiting_ms: BTreeMap<Name, u64>,
+    /// When each ledger was last seen to have no open link, and not to be recovering.
+    settled_ms: BTreeMap<Name, u64>,
 }
 
 impl Monitor {
@@ -55,6 +60,7 @@ impl Monitor {
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
+            world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name, clients));
         }
     }
 
@@ -65,7 +71,6 @@ impl Monitor {
             self.note_health(world, replica);
         }
         world.network.groups().for_each(|group| self.note_voters(world, group));
-        world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         for ReplicaStatus { id, applied_index, .. } in replicas {
             let applied = self.applied.entry(id.group).or_default();
             *applied = applied_index.max(*applied);
@@ -114,22 +119,47 @@ impl Monitor {
         }
     }
 
-    /// It needs every builder group. One that was overridden too needs every ledger, and so does one that has restarted.
-    /// Once those are healthy, its wait excuses nothing.
-    fn note_recovery(&mut self, world: &World, ledger: Name) {
-        let is_recovering = |id| world.node(id).role().is_some_and(|role| role.is_recovering());
-        let is_builder = |group| world.network.builder(group).is_some();
-        let has_uncleared = |id| world.node(id).role().is_some_and(|role| role.has_uncleared());
-        let needs_all = world.overrides.iter().any(|&(group, _)| is_builder(group))
-            || world.network.builders.iter().any(|it| world.leader(it.name).is_some_and(has_uncleared));
-        let mut needed = world.network.groups().filter(|&it| it != ledger && (needs_all || is_builder(it)));
-        if world.leader(ledger).is_some_and(is_recovering)
-            && needed.any(|it| {
-                !self.has_had_majority(world, it, world.now_ms) || world.plan.lying_group() == Some(it)
-            })
-        {
+    /// Once the groups that it needs are healthy, its wait excuses nothing.
+    fn note_recovery(&mut self, world: &World, ledger: Name, clients: &Clients) {
+        let Some(role) = world.leader(ledger).and_then(|id| world.node(id).role()) else { return };
+        if !role.is_recovering() {
+            if role.status().is_some_and(|status| status.pulse.open.is_empty()) {
+                self.settled_ms.insert(ledger, world.now_ms);
+            }
+            return;
+        }
+        let landed = clients.transactions.iter().filter_map(|(id, it)| {
+            let has_landed = matches!(it.outcome, Some(Status::Applied { .. }))
+                && it.signed.bundle.part(ledger).next().is_some();
+            Some((world.network.home(id).filter(|_| has_landed)?, it.sent_ms..it.answered_ms?))
+        });
+        let is_ailing = |group| {
+            !self.has_had_majority(world, group, world.now_ms) || world.plan.lying_group() == Some(group)
+        };
+        if self.needed_by(world, ledger, &Vec::from_iter(landed)).into_iter().any(is_ailing) {
             self.kept_waiting_ms.insert(ledger, world.now_ms);
         }
+    }
+
+    /// The groups that an overridden `ledger` waits for: each builder group, and each ledger that one of those has not
+    /// cleared since a restart. One that was overridden too asks every ledger, unless this one has kept a later part.
+    /// `landed` has the home of each of its applied bundles, and the time from its sending to its outcome.
+    fn needed_by(&self, world: &World, ledger: Name, landed: &[(Name, Range<u64>)]) -> Vec<Name> {
+        let settled_ms = self.settled_ms.get(&ledger).copied().unwrap_or(0);
+        let may_lack_links = |&(group, at_ms): &(Name, u64)| {
+            let is_kept_since =
+                |(home, ms): &(Name, Range<u64>)| *home == group && at_ms < ms.start && ms.end < settled_ms;
+            world.network.builder(group).is_some() && !landed.iter().any(is_kept_since)
+        };
+        let needs_all = world.overrides.iter().any(may_lack_links);
+        let builders =
+            world.network.builders.iter().filter_map(|it| world.node(world.leader(it.name)?).role());
+        let is_needed = |&group: &Name| {
+            needs_all
+                || world.network.builder(group).is_some()
+                || builders.clone().any(|it| it.has_not_cleared(group))
+        };
+        world.network.groups().filter(|&it| it != ledger).filter(is_needed).collect()
     }
 
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
@@ -209,6 +239,28 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn an_overridden_ledger_is_excused_only_by_the_ledgers_that_a_builder_group_must_hear() {
+        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);
+        let [ledger, down, up, builder] = Vec::from_iter(network.groups()).try_into().unwrap();
+        let (mut story, mut monitor) = (Story::start(0, network, Story::genesis(1, 1)), Monitor::default());
+        story.wait_ms(3000);
+        assert_eq!(monitor.needed_by(&story.world, ledger, &[]), [builder]);
+
+        story.members(down).into_iter().for_each(|id| story.kill(id));
+        story.members(builder).into_iter().for_each(|id| story.kill(id));
+        story.members(builder).into_iter().for_each(|id| story.boot(id));
+        story.wait_ms(3000);
+        assert_eq!(monitor.needed_by(&story.world, ledger, &[]), [down, builder]);
+
+        story.world.overrides.push((builder, 1000));
+        monitor.settled_ms.insert(ledger, 3000);
+        for (landed_ms, is_needed) in [(1500..2500, false), (500..2500, true), (1500..3500, true)] {
+            let needed = monitor.needed_by(&story.world, ledger, &[(builder, landed_ms)]);
+            assert_eq!(needed.contains(&up), is_needed);
+        }
+    }
 
     #[test]
     fn two_voters_of_three_are_healthy_though_the_file_still_lists_a_fourth() {

@@ -122,12 +122,12 @@ impl Queue {
     }
 
     /// The ledgers that are not cleared.
-    pub(crate) fn uncleared(&self) -> impl Iterator<Item = Name> {
+    pub fn uncleared(&self) -> impl Iterator<Item = Name> {
         self.head.resumption.uncleared.keys().copied()
     }
 
     /// Whether some ledger has yet to show that a restart has made the group forget nothing.
-    pub fn has_uncleared(&self) -> bool {
+    pub(crate) fn has_uncleared(&self) -> bool {
         !self.head.resumption.uncleared.is_empty()
     }
 

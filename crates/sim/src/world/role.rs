@@ -118,9 +118,9 @@ impl Role {
         matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::Chain::is_recovering))
     }
 
-    /// Whether it is a builder group that has restarted, and has yet to hear from some ledger.
-    pub(crate) fn has_uncleared(&self) -> bool {
-        matches!(self, Self::Builder(builder) if builder.core().is_some_and(sb_builder::Queue::has_uncleared))
+    /// Whether it is a builder group that has restarted, and has yet to hear from `ledger`.
+    pub(crate) fn has_not_cleared(&self, ledger: sb_protocol::Name) -> bool {
+        matches!(self, Self::Builder(builder) if builder.core().is_some_and(|it| it.uncleared().any(|it| it == ledger)))
     }
 
     pub(crate) fn keys_held(&self) -> usize {
