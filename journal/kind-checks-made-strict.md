@@ -15,3 +15,26 @@ The test is `a_restored_part_does_not_date_its_block_and_must_be_in_every_read_a
 After a ledger's override the audit accepted any part of a bundle in that ledger's own sections. Now the bundle must have been sent before the override, and the ledger's chain must lack its link.
 Only a lie of that ledger, or of the bundle's builder group, excuses anything else. The seeds override a group from its leader, which loses no link, so in a seed without such a liar no part may be restored at all.
 The tests are `a_part_whose_link_was_not_lost_is_restored_only_if_its_ledger_or_its_home_has_lied` and the one before it.
+
+## The wait of an overridden ledger
+
+The simulator times no single of an overridden ledger while a group that it waits for is unhealthy. Once any builder group had been overridden, or had restarted, every ledger counted as such a group.
+Now a ledger counts only if a builder group has not cleared it since a restart. All count only if a builder group was overridden, and the waiting ledger has settled no bundle that was sent to that group afterwards.
+The test is `an_overridden_ledger_is_excused_only_by_the_ledgers_that_a_builder_group_must_hear`.
+
+## `too_busy`
+
+The audit believed it wherever it believed `held`. Now the cut must also have had much to try (rule 3): over ten open parts, or enough singles to use up its 262,144 steps.
+Their cost is bounded from above by their weight and the number of fates. Beside three open parts, 20 singles are not enough, and 100 are.
+The test is `a_single_is_too_busy_only_beside_over_ten_open_parts_or_among_many_singles`.
+
+## A block's date
+
+Only steps back were checked. But expiry goes by a block's date, so a ledger that ran ahead or stayed behind could judge it wrongly and pass.
+Now a block's date must lie between the sending of the transactions before it and the first sight of it, give or take what that ledger's clocks were wrong by at the time.
+The test is `a_ledgers_time_is_off_only_as_far_as_its_own_clocks_were_wrong_and_only_then`. An older test had let a ledger be a day ahead because its clocks were later a day behind. Its ledger is now behind too.
+
+## The attack `conflicting_programmes`
+
+Ever since programmes have needed a grant, all its bundles failed as `not_authorised`, and none waited for another. Its keys now get a grant first, and the test of all attacks requires that some of its bundles land.
+`scenarios/attacks.toml` has not been run at its full rate since.

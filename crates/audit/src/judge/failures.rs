@@ -174,13 +174,19 @@ impl Judge<'_> {
         std::iter::successors(Some(*window.positions.end()), earlier).any(holds_at)
     }
 
-    /// Whether it depended on a part that may have been open in the window, on the blamed ledger.
+    /// Whether it depended on a part that may have been open in the window, on the blamed ledger. For `too_busy`,
+    /// there must also have been much to try.
     fn was_held(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
         let blamed = failure.ledger.filter(|_| self.may_fail_as_held(known, bundle));
         let Some(ledger) = bundle.only_ledger().or(blamed) else { return Some(false) };
         let window = self.window(known, ledger)?;
         let found = match bundle.only_ledger() {
-            Some(_) => self.depended(&window, bundle),
+            Some(_) => self.cuts(&window).any(|cut| {
+                let may_lack_time =
+                    |(parts, weight)| self.crowds.may_lack_time(window.place, known, parts, weight);
+                (failure.reason == Reason::Held || may_lack_time(cut.open_parts()))
+                    && self.depended_in(&window, &cut, bundle)
+            }),
             None => self.shared_a_key(&window, bundle, ledger),
         };
         (found || !self.audit.setting.allowances.other_clients).then_some(found)

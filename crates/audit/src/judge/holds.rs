@@ -27,6 +27,13 @@ impl Cut<'_> {
     pub(super) fn may_be_open(&self, at: usize) -> bool {
         at <= self.sealed && self.blocks[at].may_be_open_after(self.blocks[self.sealed].height)
     }
+
+    /// How many parts may have been open during it, and the weight of their bundles.
+    pub(super) fn open_parts(&self) -> (u64, u64) {
+        let open =
+            (0..=self.sealed).filter(|&at| self.may_be_open(at)).map(|at| self.blocks[at].sealed_parts);
+        open.fold((0, 0), |(parts, weight), more| (parts + more.0, weight + more.1))
+    }
 }
 
 impl Judge<'_> {
@@ -41,19 +48,21 @@ impl Judge<'_> {
         keys.any(|(key, _)| trace.holds.get(&key).is_some_and(|holds| holds.iter().any(was_open)))
     }
 
-    /// Whether, during some cut in the window, open parts decided what one of the single's steps does, or
-    /// whether there was room for it.
-    pub(super) fn depended(&self, window: &Window, single: &Bundle) -> bool {
-        let blocks = &self.traces[window.place].blocks;
-        let cuts = blocks.windows(2).enumerate().filter(|(_, pair)| pair[0].height >= window.sealed_height);
-        cuts.take_while(|(_, pair)| pair[0].end <= *window.positions.end()).any(|(sealed, pair)| {
-            let (first, last) = window.positions.clone().into_inner();
-            let cut = Cut { blocks, sealed, positions: pair[0].end.max(first)..=pair[1].own_end.min(last) };
-            !cut.positions.is_empty() && self.depended_in(window, &cut, single)
-        })
+    pub(super) fn cuts<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = Cut<'a>> {
+        let (blocks, (first, last)) =
+            (&self.traces[window.place].blocks, window.positions.clone().into_inner());
+        let pairs = blocks.windows(2).enumerate().filter(|(_, pair)| pair[0].height >= window.sealed_height);
+        let cuts = pairs.take_while(move |(_, pair)| pair[0].end <= last).map(move |(sealed, pair)| Cut {
+            blocks,
+            sealed,
+            positions: pair[0].end.max(first)..=pair[1].own_end.min(last),
+        });
+        cuts.filter(|cut| !cut.positions.is_empty())
     }
 
-    fn depended_in(&self, window: &Window, cut: &Cut, single: &Bundle) -> bool {
+    /// Whether, during the `cut`, open parts decided what one of the single's steps does, or whether there was
+    /// room for it.
+    pub(super) fn depended_in(&self, window: &Window, cut: &Cut, single: &Bundle) -> bool {
         let trace = &self.traces[window.place];
         let keys: Vec<_> =
             single.steps.iter().flat_map(|it| model::keys(single, it)).map(|it| it.0).collect();

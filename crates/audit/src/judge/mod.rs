@@ -18,7 +18,7 @@ use crate::{
     check::Audit,
     model::{Key, Value},
     progress::Progress,
-    replay::Trace,
+    replay::{Mark, Trace},
 };
 
 /// A group's time may run 5% fast while it catches up with its replicas' clocks.
@@ -50,6 +50,7 @@ impl Judge<'_> {
         for (trace, progress) in self.traces.iter().zip(self.made) {
             self.pace(trace, progress);
             self.steps_back(trace, progress);
+            self.dates(trace, progress);
         }
         Ok(())
     }
@@ -98,6 +99,32 @@ impl Judge<'_> {
                 );
                 self.broken(Promise::Sovereignty, None, detail);
             }
+        }
+    }
+
+    /// Expiry goes by a block's date. So that may differ from the clients' time only as far as the ledger's clocks were wrong.
+    fn dates(&self, trace: &Trace, progress: &Progress) {
+        let allowances = &self.audit.setting.allowances;
+        // A block's date may be that of its cut, which came after the seal before it.
+        let mut sent_ms = 0;
+        for block in trace.blocks.iter().filter(|_| !allowances.unrecorded_clocks) {
+            let seen_ms = progress.reached_ms(AsOf { height: block.height, sealed: true });
+            let (from_ms, to_ms) = (self.audit.surely_before(sent_ms), self.audit.surely_after(seen_ms));
+            let Mark { height, sealed_at_ms: date_ms, .. } = *block;
+            for (way, sign, off_ms) in
+                [("ahead", 1, date_ms.saturating_sub(to_ms)), ("behind", -1, from_ms.saturating_sub(date_ms))]
+            {
+                let wrong_ms = self.audit.wrong_by_ms(Some(trace.ledger), from_ms, to_ms, sign);
+                if off_ms > wrong_ms.saturating_add(allowances.group_clocks_ms) {
+                    let ledger = trace.ledger;
+                    let detail = format_args!(
+                        "the time of {ledger} is {off_ms} ms {way} at block {height}, \
+                         though its clocks were so by {wrong_ms} ms at most"
+                    );
+                    return self.broken(Promise::Sovereignty, None, detail);
+                }
+            }
+            sent_ms = block.last_sent_ms;
         }
     }
 

@@ -96,11 +96,18 @@ impl<'a> Replay<'a> {
             sealed_at_ms: header.sealed_at_ms,
             settled_at_ms: block.linked.iter().map(|section| section.settled_at_ms).max().unwrap_or(0),
             open_until: None,
+            sealed_parts: self.sealed_parts(block),
             own_end,
             end: self.position,
             last_sent_ms: self.last_sent_ms(),
         });
         Ok(())
+    }
+
+    fn sealed_parts(&self, block: &Block) -> (u64, u64) {
+        let ids = block.linked.iter().filter(|_| self.watch.holds).flat_map(LinkedSection::accepted);
+        let weights = ids.map(|id| u64::from(self.audit.index.with(id, |known| known.weight)));
+        weights.fold((0, 0), |(parts, weight), more| (parts + 1, weight + more))
     }
 
     /// Takes in one transaction of `block`, from the own section or from the link of `group`.

@@ -28,6 +28,8 @@ pub(crate) struct Mark {
     pub(crate) settled_at_ms: u64,
     /// The height of the last block that can have been sealed before that. See [`Trace::place_settlements`].
     pub(crate) open_until: Option<u64>,
+    /// How many parts it sealed, void or not, and the weight of their bundles. Kept only if holds are watched.
+    pub(crate) sealed_parts: (u64, u64),
     /// The positions after its own section, and after all of it.
     pub(crate) own_end: u64,
     pub(crate) end: u64,

@@ -49,17 +49,22 @@ fn wrong_time(group: Name, from_ms: u64, until_ms: u64, ahead_ms: i64) -> Vec<Wr
 
 #[test]
 fn a_ledgers_time_goes_back_only_as_far_as_its_own_clocks_were_wrong_and_only_then() {
-    let passes = |wrong_times| {
+    let passes_with = |alter_header, wrong_times| {
         let mut story = Story::new();
-        story.alter_header = a_day_ahead_before::<7>;
+        story.alter_header = alter_header;
         story.applies(5, vec![pay(Ann, Bob, 1)]);
         story.see(7100, Seen::Block(Sighting::of_header(&story.chains()[&PAY][6].seal)));
         story.setting.allowances.wrong_times = wrong_times;
         keeps(Promise::Sovereignty, &story.verdict())
     };
+    let passes = |wrong_times| passes_with(a_day_ahead_before::<7>, wrong_times);
+    let a_day_behind_from_7 = |header: &mut Header| {
+        let by_ms = DAY_MS * u64::from(header.ledger == PAY && header.height >= 7);
+        (header.sealed_at_ms, header.slot) = (header.sealed_at_ms - by_ms, header.slot - by_ms / 1000);
+    };
     let day_ms = DAY_MS as i64;
     assert!(passes(wrong_time(PAY, 0, 6500, day_ms)));
-    assert!(passes(wrong_time(PAY, 6500, 20_000, -day_ms)));
+    assert!(passes_with(a_day_behind_from_7, wrong_time(PAY, 6500, 20_000, -day_ms)));
     assert!(!passes(Vec::new()), "no clock was wrong");
     assert!(!passes(wrong_time(TICKETS, 0, 6500, day_ms)), "another group's were");
     assert!(!passes(wrong_time(PAY, 0, 6500, 3000)), "they were 3 s off");
@@ -219,5 +224,56 @@ fn a_single_is_held_on_a_counter_only_if_the_open_parts_decide_whether_it_is_cov
             story.fails(5, vec![pay(Bob, Issuer, amount)], held());
             assert_eq!(keeps(Promise::HonestFailure, &story.verdict()), is_believed, "{amount}");
         }
+    }
+}
+
+#[test]
+fn a_single_is_too_busy_only_beside_over_ten_open_parts_or_among_many_singles() {
+    let passes = |parts, singles, reason| {
+        let mut story = Story::new();
+        for _ in 0..parts {
+            let elsewhere = Step::transfer(POINTS, Bob.address(), Shop.address(), 1);
+            let bundle = story.send(3500, vec![pay(Bob, Cat, 1), elsewhere], Answer::Unknown);
+            story.place(bundle, 4, Some(5500));
+        }
+        (0..singles).for_each(|_| _ = story.applies(5, vec![pay(Ann, Ann, 1)]));
+        story.fails(5, vec![pay(Bob, Issuer, 100)], Failure::at(1, PAY, reason));
+        keeps(Promise::HonestFailure, &story.verdict())
+    };
+    assert!(passes(3, 0, Reason::Held));
+    assert!(!passes(3, 0, Reason::TooBusy), "three parts have eight fates");
+    assert!(!passes(3, 20, Reason::TooBusy), "there is time to try those for each single");
+    assert!(passes(3, 100, Reason::TooBusy));
+    assert!(passes(11, 0, Reason::TooBusy));
+    assert!(!passes(0, 100, Reason::TooBusy), "nothing is open");
+}
+
+#[test]
+fn a_ledgers_time_is_off_only_as_far_as_its_own_clocks_were_wrong_and_only_then() {
+    // From block 7 on it is a day ahead, or up to block 7 it is a day behind. So it never goes back.
+    let ahead: fn(&mut Header) = |header| {
+        header.sealed_at_ms += DAY_MS * u64::from(header.ledger == PAY && header.height >= 7);
+    };
+    let behind: fn(&mut Header) = |header| {
+        let by_ms = DAY_MS * u64::from(header.ledger == PAY && header.height <= 7);
+        (header.sealed_at_ms, header.slot) = (header.sealed_at_ms - by_ms, header.slot - by_ms / 1000);
+    };
+    for (alter_header, by_ms) in [(ahead, DAY_MS as i64), (behind, -(DAY_MS as i64))] {
+        let passes = |wrong_times| {
+            let mut story = Story::new();
+            story.alter_header = alter_header;
+            story.applies(6, vec![pay(Ann, Bob, 1)]);
+            story.applies(8, vec![pay(Ann, Bob, 1)]);
+            story.see(7100, Seen::Block(Sighting::of_header(&story.chains()[&PAY][6].seal)));
+            story.setting.allowances.wrong_times = wrong_times;
+            keeps(Promise::Sovereignty, &story.verdict())
+        };
+        assert!(passes(wrong_time(PAY, 6500, 20_000, by_ms)));
+        assert!(!passes(Vec::new()), "no clock was wrong");
+        assert!(!passes(wrong_time(TICKETS, 6500, 20_000, by_ms)), "another group's were");
+        assert!(!passes(wrong_time(PAY, 6500, 20_000, -by_ms)), "they were wrong the other way");
+        assert!(!passes(wrong_time(PAY, 6500, 20_000, by_ms / 2)), "they were half as wrong");
+        assert!(!passes(wrong_time(PAY, 0, 4000, by_ms)), "they had been put right");
+        assert!(!passes(wrong_time(PAY, 9000, 20_000, by_ms)), "they went wrong later");
     }
 }
