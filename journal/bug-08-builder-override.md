@@ -231,7 +231,7 @@ A cancelled bundle does not land after a second override on a replica that the f
 A part that lands after its id was recorded as dropped reads as included. A part whose void was overturned comes back when its ledger loses it.
 By reading, a stranger can make a ledger keep 40 bytes for each bundle that the builder group admits, as a failed single always could. They leave memory after the expiry.
 
-One more cost was seen. After all clocks are set back by an hour, no ledger stages a bundle from before, so a new leader cannot cancel it. It ends when the life that it had left is over.
+One more cost was seen. After all clocks are set back by an hour, no ledger stages a bundle from before, so a new leader cannot cancel it. That was [fixed later](bug-new-steps-back-and-what-was-saved.md).
 
 The changed tests were read a second time, and are as strict as they were. `a_bundle_that_has_failed_since_the_override_...` still fails without its guard. `random_overrides` keeps its draws.
 

@@ -41,13 +41,55 @@ It gave the witnesses wrong clocks and the groups right ones, and the reverse, a
 The first has a cost. For a day after an outage that no builder group ran through, a ledger that steps back can land a single late by up to that outage's length.
 By reading, no reading of a witness can overflow, be passed off as another's, or close a second, and no bundle expires while it is linked or in doubt.
 
+## A ledger that was founded behind landed singles late
+
+**How it showed.** A ledger was founded 100 s behind, while the gateways and the builder group were right. It saved a single 25 s after its expiry. This was known, and was not among the known issues.
+
+**Cause.** A group listened to its witnesses only once its own time had stepped. A ledger that is founded behind sees what a right one sees when all its witnesses were founded ahead, and promise 5 had been put first.
+
+**Fix.** Safety is put first. Every group refuses what has been expired for a second by most gateways and by most witness groups, less the steps that those doubt. It fails nothing sooner.
+Test: `a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one`. Witnesses that merely step ahead still cost no single: `no_clocks_but_its_own_cost_a_ledger_a_single`.
+
+**Cost.** A right group refuses good transactions while most gateways are ahead, if most of its witness groups were founded ahead, have been so for a day, or lie. That used to take an outage of its own too.
+Expected failure: `a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead`. The simulator's excuse for such refusals no longer asks for an outage.
+
+## A tie about the slots
+
+**How it showed.** A builder group and one ledger of three were a second ahead, and the two right ledgers got no bundles ([seed 965500073](five-seeds.md#a-sixth-seed-965500073)).
+
+**Fix.** With an odd number of ledgers, the group gives up its own time if the middle ledger and most gateways are on the same side of it. That moves only the moment at which it begins a slot.
+Test: `right_ledgers_take_bundles_though_the_builder_group_is_off_together_with_a_third_ledger`.
+
+**Cost.** Wrong gateways break a tie the wrong way, as with three wrong ledgers of five and a right builder group. The simulator now excuses that too.
+Expected failure: `right_ledgers_take_bundles_though_the_builder_group_is_ahead_with_a_third_ledger_and_the_gateways`.
+
+## What no design can do
+
+A node knows its own wall clock, its uptime since its start, its disk, and what other nodes say. In each row below, the group has just the same of all that in both histories.
+So it acts the same in both, and one of them goes wrong. Where one side is a refusal or a wait and the other a wrong outcome, the group takes the refusal or the wait.
+
+| one history | the other | what gives way |
+| --- | --- | --- |
+| All machines restart at once. A single is good. | All are off for a minute, and boot a minute behind. It has expired. | It lands late. The only other choice is to take nothing after any restart. |
+| All are off for 280 s. A new bundle has 20 s to live. | All boot 280 s ahead. It has 300 s. | It fails early. The only other choice is that nothing ever expires after an outage. |
+| A ledger is off for 30 s with the builder down, and the gateways go a minute ahead. | It is off for 90 s, and boots a minute behind. | A single lands late. **This one is a choice.** To believe the gateways alone would let one wrong clock stop every ledger of a network with one gateway. |
+| A ledger boots an hour ahead. | All are off for an hour, and its witnesses boot an hour behind. | Good singles are refused. |
+| Its witnesses were founded ahead. | It was founded behind. | Good singles are refused. |
+| Of two voters one is slow, and no witness is heard. | The outage was shorter, and the other is fast. | [It may follow the wrong one](bug-29-two-voters.md). |
+| All are off for an hour. | All boot an hour ahead. | [What has expired stays pending](bug-41-expired-stays-pending.md). |
+
+An expiry in a client's transaction is no evidence of the time, since anyone can sign any expiry.
+
+Two cases are not of this kind, and no fix was tried. A ledger that is 600 ms off could begin its slots by its witnesses' time, which would let them move its cuts.
+And a group that was founded ahead could look ids up on its disk, in those closed seconds of which it has never said *never*.
+
 ## What is left
 
 - **With most gateways' clocks wrong too, or out of reach, both wrong answers remain.** That is the case when most hosts are wrong and each runs one of everything.
   If all machines are off for a minute and boot a minute behind, every node sees exactly what it sees after an instant restart, when the single must land. So no design tells them apart
-  without a clock from outside. Expected failure: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`.
-- A ledger that is founded behind sees what a right one sees when all its witnesses are ahead. Promise 5 wins, so it lands singles late. The same holds for one that comes back
-  behind by less than its outage, unless a builder group has run through that outage.
+  without a clock from outside. Expected failures: `nothing_lands_after_its_expiry_though_all_clocks_are_behind` and `nothing_fails_as_expired_early_though_all_clocks_are_ahead`.
+- A ledger that comes back behind by less than its outage lands singles late, unless a builder group has run through that outage. So does one that is founded behind while no builder group is heard.
+  Expected failure: `nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down`.
 - **The two refusals under Cost remain.** In each, the ledger sees just what it sees when its own clocks have gone behind, and then taking the single would land it late. A refusal is the safe side.
   Expected failures: `a_ledger_that_has_had_an_outage_takes_good_singles_though_…` and `a_ledger_that_was_founded_ahead_with_the_gateways_…`.
 - **A network that was founded ahead refuses what expires in the seconds that it ran through**, even once every clock is right. Seed 910800046 showed it: founded 45 s ahead, it had
@@ -57,5 +99,5 @@ By reading, no reading of a witness can overflow, be passed off as another's, or
   ahead, when `expired` would be false. Expected failure: `a_single_that_expires_before_its_cut_fails_within_2_s_though_the_gateways_are_behind`.
   It needs no outage if the builder groups are behind too: `…though_all_its_witnesses_are_behind`. The simulator excuses only an expired single, in these two cases.
 - **A second reader** found both excuses too kind. One covered seconds that the group had not yet run through. The other covered any ledger, and so hid the case with no outage. Both are now as narrow as the known issues.
-- A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and is not final.
+- A group that is ahead still refuses good transactions as *expired*. A refusal saves nothing, and [is not final](bug-new-steps-back-and-what-was-saved.md#is-a-refusal-as-expired-a-wrong-answer).
 - A bundle from a wallet that is as far ahead as its home, by more than the longest lifetime, fails as `expired` when the life that the wallet meant is over.

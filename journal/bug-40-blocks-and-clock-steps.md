@@ -28,3 +28,7 @@ A slot is the time divided by its length, and ledgers take bundles only while th
 | Never step back, and lean at 5% | That was the first design. Three hours took [60 to make up](way-back.md), with no bundles and good singles refused. |
 | Add an offset to the numbers, shared by all ledgers | That was the second. It let [one ledger renumber all others](no-shared-numbers.md). |
 | Let the numbers come again | Kept. Nothing is stored or signed under a slot's number alone. |
+
+No design avoids all four, for a large step. A ledger that was an hour ahead has used the numbers of the next hour. When the others get there, it either cuts under those numbers again,
+or cuts nothing under them. In the second case it has no block in common with the others, or no block at all, for as long as it was ahead. Numbers of its own that never repeat already exist: the heights.
+A step of a few seconds could be absorbed by longer slots. That was not tried, since it would leave the issue as it is for any larger one.

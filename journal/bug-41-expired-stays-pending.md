@@ -27,10 +27,23 @@ that had left memory, however young. Seed 77000078 with `--disaster` showed it. 
 
 The other findings are [with the witnesses' time](bug-21-wrong-clocks-and-expiry.md).
 
+## A correction of running clocks
+
+**How it showed.** All clocks were an hour behind, and were set right. What was acknowledged in the last second before the groups stepped then stayed pending, since it could neither land nor fail.
+
+**Fix.** A clock that is set takes 20 s to step, so the step can be foreseen. In its last 5 s a leader refuses what has expired by its own wall clock and by most gateways, if most voters' clocks are leaning.
+What it saved before that lands before the step, unless something else holds it up. The fix only refuses, and only what would be refused 5 s later anyway.
+
+**Tests.** `a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired`, which failed before, and `a_glitch_of_all_clocks_costs_no_refusal`.
+
+**Cost.** When most clocks and the gateways' go wrongly ahead, good transactions are refused after 15 s, and not after 20 s.
+
 ## What is left
 
-After an outage of the whole network, or a correction of all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all
+After an outage of the whole network, or a restart that corrects all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all
 clocks go ahead, where failing the bundle would be a wrong answer; so one of the two must give way. Expected failure: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s`.
-The independent check's `expired_within_30_s` has such an episode, with every node 400 s behind, and still fails there: three transactions with `--seed 70126`.
+The independent check's `expired_within_30_s` has such an episode, with every node 400 s behind, and still fails there if the nodes are then restarted, as with `--seed 70126`.
+To fail it for another reason than `expired` would be honest, but would still end a good bundle in the other history, which `witnesses_whose_clocks_went_ahead_too_make_no_bundle_fail` forbids. No design passes both tests.
+Such a transaction can be cancelled: `what_expired_during_an_outage_of_the_whole_network_can_be_cancelled`.
 
 For a day after an outage of its own, a group vouches only for a time that is behind by that outage.

@@ -55,7 +55,7 @@ The simulator now gives the same excuse to any group that had logged no time whe
 That is [the known issue of a group that has had an outage](bug-21-wrong-clocks-and-expiry.md#what-is-left), which had a story only for a ledger. The group sees just what it would after a longer outage with its own clocks behind,
 when the bundle has truly expired.
 
-**Test.** Expected to fail: `a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead`. It first shows that the bundle is taken after a restart with no outage.
+**Test.** Expected to fail: `a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead`.
 The simulator excuses only that refusal: by a group that has had an outage, while most gateways are ahead, if most of its witness groups were founded ahead, and of what has expired by their time.
 
 ## Two checks that were too kind
@@ -73,9 +73,9 @@ The simulator excuses only that refusal: by a group that has had an outage, whil
 **Cause.** After a jump of the clocks and restarts, its builder group and the third ledger were both about a second ahead. A builder group begins its slots by the median of the ledgers' times and its own (rule 8).
 That was two against two, so it kept to its own, and gave each slot up before the right ledgers had begun it. This belongs to the known issue of a group's own wrong clocks. It costs a wait, and no wrong answer.
 
-**Not tried.** With an odd number of ledgers, their median alone would settle this tie. It would not help with an even number, and one slow link and one liar could then move the slots of a network of three.
+**Fixed later**, [with the gateways' time](bug-21-wrong-clocks-and-expiry.md#a-tie-about-the-slots). **Not tried.** With an odd number of ledgers, their median alone would settle this tie. It would not help with an even number, and one slow link and one liar could then move the slots of a network of three.
 
-**Test.** Expected to fail: `right_ledgers_take_bundles_though_the_builder_group_is_ahead_together_with_a_third_ledger`. It first shows that the bundle lands if only one of the two is ahead.
+**Test.** It was expected to fail, and is now `right_ledgers_take_bundles_though_the_builder_group_is_off_together_with_a_third_ledger`. It first shows that the bundle lands if only one of the two is ahead.
 The simulator no longer times a bundle while that median may be off, by the clocks that it has set. **That check is kinder than it was**, in just this case.
 
 ## A seventh seed: 970500020

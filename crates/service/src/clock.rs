@@ -60,6 +60,12 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
+    /// The time that the group is about to step to, as far as most gateways bear it out, or 0.
+    pub(crate) fn foreseen_ms(&self) -> u64 {
+        let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
+        foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
+    }
+
     /// The latest expiry that a bundle may have now.
     pub fn latest_expiry_s(&self) -> u64 {
         self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)

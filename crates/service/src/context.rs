@@ -177,6 +177,13 @@ impl<L: Leader> Context<'_, L> {
             && self.statuses().in_memory(id) == Some(Status::Unknown)
     }
 
+    /// Whether saving the bundle `id` could add to what is pending, whatever the time is by then.
+    pub(crate) fn could_be_saved(&self, id: &BundleId) -> bool {
+        self.core().pending(id).is_none()
+            && self.statuses().in_memory(id).is_none_or(|it| it == Status::Unknown)
+            && !self.statuses().is_closed(id)
+    }
+
     /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
     /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
     pub fn is_home(&self, id: &BundleId) -> bool {

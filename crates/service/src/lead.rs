@@ -195,7 +195,8 @@ impl<L: Leader> Lead<L> {
             Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms(), cx.latest_expiry_s());
+        // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
+        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
         let next_cut_ms = next_cut_ms(cx);
         let mut checked = verdicts.into_iter();
         let mut judge = |last_cut_ms: Result<u64, Refusal>| {
@@ -209,7 +210,8 @@ impl<L: Leader> Lead<L> {
                 // It may have landed, and then its sender must hear that, and not that it has failed or is too late.
                 return Err(OVERLOADED);
             }
-            if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
+            // It may have been saved before a step back of the time, and then its sender must hear that.
+            if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
             }
             if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
@@ -305,14 +307,17 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out as expired, and one that is pruned may never have been saved.
+    /// left out for its expiry, and one that is pruned may never have been saved.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving -= taken;
-        let ids = verdicts.iter().flatten().copied().collect();
+        let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (_, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => Err(Refusal::Expired),
+                (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
+                    let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
+                    Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
+                }
                 (id, Some(status)) => {
                     tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
                     Ok((id, status))
@@ -399,7 +404,8 @@ impl<L: Leader> Lead<L> {
             cx.office.desk.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
-        let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id);
+        let is_ruled_out =
+            |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id) && !L::is_pruned_elsewhere(cx, id);
         let if_absent: Vec<_> =
             ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
         cx.answer_from_disk(call, move || {

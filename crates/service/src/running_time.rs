@@ -134,18 +134,21 @@ impl RunningTime {
         self.steps.front().map_or(0, |believed| self.now_ms.saturating_add_signed(believed.ahead_ms))
     }
 
-    /// Weighs what is heard at `time_ms`. No witness can raise the earliest time above that of a group
-    /// whose own has never stepped, so none can stop such a ledger's singles.
+    /// Weighs what is heard at `time_ms`. Witnesses that have stepped ahead do not raise the earliest time, so
+    /// they cannot stop a ledger's singles. Those that believe their time do: the group may have been founded behind.
     pub(crate) fn bounds(&self, time_ms: u64, outside_time: &OutsideTime) -> TimeBounds {
         let has_stepped = !self.steps.is_empty() && time_ms > self.believed_ms() + BELIEVED_STEP_MS;
         let gateways_ms = outside_time.gateways_from_ms.unwrap_or(0);
-        let proven_ms = gateways_ms.min(outside_time.groups_from_ms.filter(|_| has_stepped).unwrap_or(0));
+        let witnessed_ms = gateways_ms.min(outside_time.groups_from_ms.unwrap_or(0));
+        let proven_ms = if has_stepped { witnessed_ms } else { 0 };
         // The running time never outruns the true time, so this is ahead only after a step back.
         let carried_ms = self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it));
         let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
         let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
         TimeBounds {
-            earliest_ms: proven_ms.max(carried_ms.min(gateways_ms)),
+            earliest_ms: proven_ms
+                .max(witnessed_ms.saturating_sub(AGREEMENT_MS))
+                .max(carried_ms.min(gateways_ms)),
             latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
             proven_ms,
         }

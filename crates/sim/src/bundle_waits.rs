@@ -125,9 +125,14 @@ fn is_misled(world: &World, clock_errors: &ClockErrors, builder: Name) -> bool {
     let ledgers = &world.network.ledgers;
     [Way::Ahead, Way::Behind].into_iter().any(|way| {
         let off = ledgers.iter().filter(|it| is_off(world, clock_errors, it.name, way)).count();
-        // In a tie it keeps to its own time.
+        // In a tie it keeps to its own time, unless it hears most gateways against it.
+        let skews_ms =
+            world.members(NodeId::GATEWAYS).into_iter().map(|id| world.node(id).conditions.skew_ms);
+        let gateways_off = skews_ms.filter(|&it| is_far(world, way.of(it))).count();
         if is_off(world, clock_errors, builder, way) {
             2 * off + 1 >= ledgers.len()
+        } else if 2 * gateways_off > world.network.gateways.len() {
+            2 * off > ledgers.len()
         } else {
             2 * off > ledgers.len() + 1
         }
@@ -135,6 +140,9 @@ fn is_misled(world: &World, clock_errors: &ClockErrors, builder: Name) -> bool {
 }
 
 fn is_off(world: &World, clock_errors: &ClockErrors, group: Name, way: Way) -> bool {
-    clock_errors.may_be_far_off(group)
-        || clock_errors.of(group, way) * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
+    clock_errors.may_be_far_off(group) || is_far(world, clock_errors.of(group, way))
+}
+
+fn is_far(world: &World, error_ms: u64) -> bool {
+    error_ms * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
 }

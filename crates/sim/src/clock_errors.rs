@@ -21,7 +21,7 @@ pub(crate) enum Way {
 
 impl Way {
     /// How far a clock that is `ahead_ms` ahead is off in this way.
-    fn of(self, ahead_ms: i64) -> u64 {
+    pub(crate) fn of(self, ahead_ms: i64) -> u64 {
         match self {
             Self::Either => ahead_ms,
             Self::Ahead => ahead_ms.max(0),

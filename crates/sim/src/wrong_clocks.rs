@@ -97,8 +97,8 @@ pub(crate) struct WrongClocks {
     misled: Vec<Name>,
     /// The groups that had logged a time before any clock went wrong.
     founded_right: BTreeSet<Name>,
-    /// When each group whose witnesses were founded ahead was first seen to have had an outage.
-    stepped_ms: BTreeMap<Name, u64>,
+    /// When each group was first seen to have witnesses that were founded ahead.
+    outvoted_ms: BTreeMap<Name, u64>,
     ended_ms: Option<u64>,
     /// How far some wallets' clocks are ahead now.
     pub(crate) wallets_ahead_ms: i64,
@@ -149,8 +149,8 @@ impl WrongClocks {
         }
     }
 
-    /// The groups that have had an outage while most gateways were ahead, and whose witness groups were mostly
-    /// founded ahead. Such a group refuses what has expired by their time: a known issue.
+    /// The groups whose witness groups were mostly founded ahead, together with most gateways.
+    /// Such a group refuses what has expired by their time: a known issue.
     pub(crate) fn witnesses_ahead(&self, world: &World) -> Vec<WrongTime> {
         let Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms, .. }) = world.plan.episode else {
             return Vec::new();
@@ -160,7 +160,7 @@ impl WrongClocks {
             let since_ms = seen_ms.saturating_sub(GAUGE_LAG_MS).max(from_ms);
             WrongTime { group, during_ms: EPOCH_MS + since_ms..until_ms, ahead_ms }
         };
-        self.stepped_ms.iter().map(of_group).collect()
+        self.outvoted_ms.iter().map(of_group).collect()
     }
 
     /// Notes what those two go by.
@@ -177,8 +177,8 @@ impl WrongClocks {
             for group in network.groups() {
                 let is_witness = |it: &Name| network.ledger(*it).is_some() != network.ledger(group).is_some();
                 let wrong = ahead.iter().map(|it| it.group).filter(is_witness).count();
-                if 2 * wrong > network.groups().filter(is_witness).count() && has_stepped(world, group) {
-                    self.stepped_ms.entry(group).or_insert(world.now_ms);
+                if 2 * wrong > network.groups().filter(is_witness).count() {
+                    self.outvoted_ms.entry(group).or_insert(world.now_ms);
                 }
             }
         }

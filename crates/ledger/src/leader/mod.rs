@@ -64,7 +64,9 @@ impl Leader for LedgerLeader {
     fn new(cx: &mut Context) -> Self {
         if cx.core().epoch() < cx.epoch() {
             let builders = cx.network.builders.iter().map(|builder| builder.name).collect();
-            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), builders });
+            // The survivor's clock may be the one that the lost replicas outvoted.
+            let slot = cx.time_ms().max(cx.outside_time().gateways_from_ms.unwrap_or(0)) / cx.network.slot_ms;
+            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), slot, builders });
         }
         Self {
             slot: Slot::new(cx),

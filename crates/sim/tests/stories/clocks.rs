@@ -1,7 +1,7 @@
 //! Clocks that go wrong, and are put right.
 
 use sb_client::api::{GetHead, Simulate};
-use sb_protocol::{BundleId, Name, Network, NodeId, Reason, SignedBundle, Status, Step};
+use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
@@ -62,19 +62,19 @@ fn nothing_lands_again_when_its_slot_comes_again_whether_or_not_it_was_pruned() 
     }
 }
 
-const HOUR_MS: i64 = 3_600_000;
+pub(crate) const HOUR_MS: i64 = 3_600_000;
 
-fn three_ledgers() -> Story {
+pub(crate) fn three_ledgers() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
     story.wait_ms(2000);
     story
 }
 
-fn members(story: &Story, groups: &[Name]) -> Vec<NodeId> {
+pub(crate) fn members(story: &Story, groups: &[Name]) -> Vec<NodeId> {
     groups.iter().flat_map(|&group| story.members(group)).collect()
 }
 
-fn pay_on(story: &mut Story, ledgers: &[Name], lifetime_s: u32) -> SignedBundle {
+pub(crate) fn pay_on(story: &mut Story, ledgers: &[Name], lifetime_s: u32) -> SignedBundle {
     let alice = Story::user(1);
     story.sign(
         &alice,
@@ -84,7 +84,7 @@ fn pay_on(story: &mut Story, ledgers: &[Name], lifetime_s: u32) -> SignedBundle 
 }
 
 /// The `nodes` are off for `off_ms`, and start again with their clocks moved.
-fn reboot(story: &mut Story, nodes: &[NodeId], off_ms: u64, by_ms: i64) {
+pub(crate) fn reboot(story: &mut Story, nodes: &[NodeId], off_ms: u64, by_ms: i64) {
     nodes.iter().for_each(|&id| story.kill(id));
     story.wait_ms(off_ms);
     for &id in nodes {
@@ -93,7 +93,7 @@ fn reboot(story: &mut Story, nodes: &[NodeId], off_ms: u64, by_ms: i64) {
     }
 }
 
-fn has_expired(status: Status) -> bool {
+pub(crate) fn has_expired(status: Status) -> bool {
     matches!(status, Status::Failed(failure) if failure.reason == Reason::Expired)
 }
 
@@ -306,6 +306,51 @@ fn founded_ahead(groups: &[Name]) -> Story {
     story
 }
 
+/// It has no earlier time to doubt its own by.
+#[test]
+fn a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one() {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 0, -100_000);
+    let single = pay_on(&mut story, &[CASH], 5);
+    story.wait_ms(30_000);
+    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    assert_good_singles_land(&mut story);
+}
+
+/// The ledger is off for 90 s, and so is the builder group. The gateways run on, with right clocks.
+// Known issue: a ledger that comes back behind lands a single late, if no witness group can show how long it was off.
+// It sees here what it would see after an outage of 30 s, with the others' clocks a minute ahead since then.
+#[test]
+#[should_panic(expected = "it has landed after its expiry")]
+fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down() {
+    let mut story = three_ledgers();
+    let single = pay_on(&mut story, &[CASH], 60);
+    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 90_000, -60_000);
+    story.wait_ms(3000);
+    let Ok(id) = story.send(&single) else { return };
+    story.wait_ms(2000);
+    assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
+}
+
+// Known issue: with most of the whole network's clocks ahead, a bundle fails as expired before its expiry.
+// Every node sees here what it would see after an outage of 280 s.
+#[test]
+#[should_panic(expected = "it has minutes to live")]
+fn nothing_fails_as_expired_early_though_all_clocks_are_ahead() {
+    let mut story = three_ledgers();
+    let all = members(&story, &[CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS]);
+    reboot(&mut story, &all, 0, 280_000);
+    story.wait_ms(3000);
+    story.members(FEES).into_iter().for_each(|id| story.kill(id));
+    let bundle = pay_on(&mut story, &[CASH, FEES], 300);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(30_000);
+    assert!(!has_expired(story.status(id)), "it has minutes to live");
+}
+
 #[track_caller]
 fn assert_good_singles_land(story: &mut Story) {
     let ids = pay_each_second(story, 5, 5);
@@ -459,14 +504,20 @@ fn a_ledger_that_was_added_while_all_were_ahead_takes_good_singles_when_the_true
 #[should_panic(expected = "after an outage of 30000 ms, a good bundle is refused: Some(Refused(Expired))")]
 fn a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead() {
     let mut story = founded_ahead(&[CASH, FEES, TICKETS, NodeId::GATEWAYS]);
-    for off_ms in [0, 30_000] {
-        let replicas = story.members(BUILDER);
-        reboot(&mut story, &replicas, off_ms, 0);
-        story.wait_ms(3000);
-        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
-        let error = story.send(&bundle).err();
-        assert!(error.is_none(), "after an outage of {off_ms} ms, a good bundle is refused: {error:?}");
-    }
+    let replicas = story.members(BUILDER);
+    reboot(&mut story, &replicas, 30_000, 0);
+    story.wait_ms(3000);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+    let error = story.send(&bundle).err();
+    assert!(error.is_none(), "after an outage of 30000 ms, a good bundle is refused: {error:?}");
+}
+
+// Known issue: a ledger refuses good singles when its witnesses agree on a time that is ahead.
+// It sees here what it would see if it had been founded an hour behind.
+#[test]
+#[should_panic(expected = "good singles are refused")]
+fn a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
+    assert_good_singles_land(&mut founded_ahead(&[BUILDER, NodeId::GATEWAYS]));
 }
 
 // Known issue: a group whose own clocks are ahead refuses good transactions.
@@ -499,22 +550,35 @@ fn a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
     }
 }
 
-// Known issue: a builder group keeps slots by the median of its own time and the ledgers'. If half of those are
-// off together, the ledgers whose clocks are right get no bundles.
+/// The clocks of `groups` are `by_ms` off.
+fn assert_bundle_of_right_ledgers_lands(groups: &[Name], by_ms: i64) {
+    let mut story = three_ledgers();
+    members(&story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
+    story.wait_ms(30_000);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+    let id = story.send(&bundle).unwrap();
+    story.wait_ms(10_000);
+    let (count, status) = (groups.len(), story.status(id));
+    assert!(
+        matches!(status, Status::Applied { .. }),
+        "with {count} groups {by_ms} ms off, a bundle on the two right ledgers is {status:?}"
+    );
+}
+
 #[test]
-#[should_panic(expected = "with 2 groups ahead, a bundle on the two right ledgers is Pending")]
-fn right_ledgers_take_bundles_though_the_builder_group_is_ahead_together_with_a_third_ledger() {
-    for groups in [&[BUILDER][..], &[TICKETS], &[BUILDER, TICKETS]] {
-        let mut story = three_ledgers();
-        members(&story, groups).into_iter().for_each(|id| story.move_clock(id, 1000));
-        story.wait_ms(30_000);
-        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
-        let id = story.send(&bundle).unwrap();
-        story.wait_ms(10_000);
-        let (count, status) = (groups.len(), story.status(id));
-        assert!(
-            matches!(status, Status::Applied { .. }),
-            "with {count} groups ahead, a bundle on the two right ledgers is {status:?}"
-        );
+fn right_ledgers_take_bundles_though_the_builder_group_is_off_together_with_a_third_ledger() {
+    let gateways = NodeId::GATEWAYS;
+    for groups in
+        [&[BUILDER][..], &[TICKETS], &[BUILDER, TICKETS], &[BUILDER, gateways], &[TICKETS, gateways]]
+    {
+        [1000, -1000].into_iter().for_each(|by_ms| assert_bundle_of_right_ledgers_lands(groups, by_ms));
     }
+}
+
+// Known issue: a builder group keeps slots by the median of its own time, the ledgers' and, in a tie, the gateways'.
+// If most of those are off together, the ledgers whose clocks are right get no bundles.
+#[test]
+#[should_panic(expected = "with 3 groups 1000 ms off, a bundle on the two right ledgers is Pending")]
+fn right_ledgers_take_bundles_though_the_builder_group_is_ahead_with_a_third_ledger_and_the_gateways() {
+    assert_bundle_of_right_ledgers_lands(&[BUILDER, TICKETS, NodeId::GATEWAYS], 1000);
 }

@@ -1,0 +1,225 @@
+//! What was sent or saved before a step of the clocks, and is asked about after it.
+
+use sb_client::{
+    ApiError,
+    api::{Cancel, GetReceipt, SendBundle},
+};
+use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, Status};
+use sb_replica::Operation;
+use sb_service::{Message, Response};
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS,
+    clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
+    lost_links::{ending, kill_all_but, override_on, purchase, send_a_chain, start},
+};
+
+const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS];
+
+fn set_clocks(story: &mut Story, groups: &[Name], by_ms: i64) {
+    members(story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
+}
+
+fn cancel(story: &mut Story, id: BundleId) {
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    story.ask(0, Cancel { cancellation }).unwrap();
+}
+
+fn cut_off_fees(story: &mut Story) {
+    story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, FEES));
+}
+
+/// After 60 s the ledger has dropped the bundle, and only remembers its id.
+#[test]
+fn a_new_leader_cancels_a_bundle_from_before_a_step_of_the_clocks() {
+    for (by_ms, wait_ms) in [(-HOUR_MS, 25_000), (-HOUR_MS, 60_000), (HOUR_MS, 25_000), (HOUR_MS, 60_000)] {
+        let mut story = three_ledgers();
+        cut_off_fees(&mut story);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 300);
+        let id = story.send(&bundle).unwrap();
+        set_clocks(&mut story, &ALL, by_ms);
+        story.wait_ms(wait_ms);
+        let leader = story.leader(BUILDER);
+        story.kill(leader);
+        story.wait_ms(3000);
+        cancel(&mut story, id);
+        assert_eq!(story.tally(&[id]), [("cancelled", 1)].into(), "{wait_ms} ms after a step of {by_ms} ms");
+    }
+}
+
+#[test]
+fn what_expired_during_an_outage_of_the_whole_network_can_be_cancelled() {
+    for ledgers in [&[CASH][..], &[CASH, FEES]] {
+        let mut story = three_ledgers();
+        story.wait_until_slot_age(100);
+        let signed = pay_on(&mut story, ledgers, 300);
+        let id = story.send(&signed).unwrap();
+        let all = members(&story, &ALL);
+        reboot(&mut story, &all, 400_000, 0);
+        story.wait_ms(5000);
+        cancel(&mut story, id);
+        assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
+    }
+}
+
+/// One single has left memory by the step, one has not, and the bundle is pending.
+#[test]
+fn what_was_saved_before_a_step_of_the_clocks_is_acknowledged_when_it_is_sent_again() {
+    for by_ms in [-HOUR_MS, HOUR_MS] {
+        let mut story = three_ledgers();
+        cut_off_fees(&mut story);
+        let sent = [(&[CASH][..], 5), (&[CASH], 300), (&[CASH, FEES], 300)]
+            .map(|(ledgers, lifetime_s)| pay_on(&mut story, ledgers, lifetime_s));
+        let unsent = [5, 300].map(|lifetime_s| pay_on(&mut story, &[CASH], lifetime_s));
+        let ids: Vec<_> = sent.iter().map(|it| story.send(it).unwrap()).collect();
+        story.wait_ms(15_000);
+        let all = members(&story, &ALL);
+        reboot(&mut story, &all, 0, by_ms);
+        story.wait_ms(5000);
+        for (signed, &id) in sent.iter().zip(&ids) {
+            assert_eq!(story.send(signed), Ok(id), "after a step of {by_ms} ms");
+        }
+        let refusal = if by_ms < 0 { Refusal::LivesTooLong } else { Refusal::Expired };
+        unsent.iter().for_each(|it| assert_eq!(story.send(it), Err(refusal.clone().into())));
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&ids), [("applied", 2), ("pending", 1)].into());
+        assert_eq!(story.balance(CASH, SHOP), Ok(2));
+    }
+}
+
+/// A refusal speaks of one call. It must not be given for a call that has made another attempt, which may yet be saved.
+#[test]
+fn a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead() {
+    let mut story = three_ledgers();
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 0, HOUR_MS);
+    story.wait_ms(5000);
+    let single = pay_on(&mut story, &[CASH], 60);
+    let id = single.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    let mut is_first = true;
+    story.lose(move |_, _, _, message| {
+        matches!(message, Some(Message::Answer { response: Response::Saved(_), .. }))
+            && std::mem::take(&mut is_first)
+    });
+    assert_eq!(story.ask(1, SendBundle { bundle: single.clone().into() }), Err(ApiError::OutcomeUnknown));
+
+    // Nor does its status rule it out, and once the clocks are right it lands.
+    for _ in 0..10 {
+        assert_eq!(story.status(id), Status::Unknown);
+        story.wait_ms(1000);
+    }
+    reboot(&mut story, &replicas, 0, -HOUR_MS);
+    story.wait_ms(5000);
+    assert_eq!(story.send(&single), Ok(id));
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+/// Clocks that were set take 20 s to step, and wallets that were as wrong go on sending until then.
+#[test]
+fn a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired() {
+    for numbers in [&[0, 1, 2][..], &[0, 1], &[1, 2], &[0, 2]] {
+        let mut story = three_ledgers();
+        let mut wrong = members(&story, &ALL);
+        wrong.retain(|id| id.is_gateway() || numbers.contains(&id.number));
+        reboot(&mut story, &wrong, 0, -HOUR_MS);
+        story.wait_ms(5000);
+        wrong.iter().for_each(|&id| story.move_clock(id, HOUR_MS));
+        let mut ids = Vec::new();
+        for _ in 0..100 {
+            for ledgers in [&[CASH][..], &[CASH, FEES]] {
+                let mut bundle = pay_on(&mut story, ledgers, 300).bundle;
+                bundle.expires_at -= 3600;
+                ids.extend(story.send(&Story::user(1).sign(bundle)));
+            }
+            story.wait_ms(220);
+        }
+        story.wait_ms(5000);
+        assert_eq!(story.tally(&ids).get("pending"), None, "with replicas {numbers:?} behind");
+    }
+}
+
+#[test]
+fn a_glitch_of_all_clocks_costs_no_refusal() {
+    let mut story = three_ledgers();
+    let mut ids = Vec::new();
+    for by_ms in [HOUR_MS, -HOUR_MS] {
+        set_clocks(&mut story, &ALL, by_ms);
+        for _ in 0..14 {
+            let single = pay_on(&mut story, &[CASH], 5);
+            ids.push(story.send(&single).unwrap());
+            story.wait_ms(950);
+        }
+    }
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&ids), [("applied", 28)].into());
+}
+
+/// The survivor never had the purchase, whose ledgers have pruned it. Its clock is put right after the override.
+fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId>) {
+    let (mut story, survivor) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    story.lose(move |_, from, to, _| [from, to].contains(&survivor));
+    let purchase = purchase(&mut story, 1, 5);
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(30_000);
+    let behind = behind(&story, survivor);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    behind.iter().for_each(|&id| story.move_clock(id, -700_000));
+    story.wait_ms(25_000);
+    override_on(&mut story, survivor);
+    assert_eq!(story.balance(CASH, SHOP), Ok(1));
+    behind.iter().for_each(|&id| story.move_clock(id, 700_000));
+    for _ in 0..75 {
+        assert_eq!(story.status(id), Status::Pruned, "it has landed");
+        story.wait_ms(10_000);
+    }
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
+}
+
+#[test]
+fn a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_clock() {
+    assert_pruned_after_an_override(|_, survivor| vec![survivor]);
+}
+
+#[test]
+fn a_bundle_that_has_landed_is_not_unknown_after_an_override_while_all_clocks_are_behind() {
+    assert_pruned_after_an_override(|story, _| members(story, &ALL));
+}
+
+/// The other ledgers need the word of `CASH` on a link that both it and the builder group have lost.
+/// Its survivor's clock is an hour behind at the override, and so are those of `others`.
+fn override_on_a_slow_clock(others: &[Name]) -> (Story, BundleId) {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    let (leader, mut lost) = (story.leader(CASH), story.members(CASH));
+    let behind = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
+    let ids = send_a_chain(&mut story, vec![survivor, behind]);
+    lost.into_iter().for_each(|id| story.kill(id));
+    kill_all_but(&mut story, survivor);
+    reboot(&mut story, &[behind], 0, -HOUR_MS);
+    set_clocks(&mut story, others, -HOUR_MS);
+    story.wait_ms(3000);
+    for id in [behind, survivor] {
+        assert!(story.operate(id, Operation::Override));
+        story.wait_ms(5000);
+    }
+    story.move_clock(behind, HOUR_MS);
+    set_clocks(&mut story, others, HOUR_MS);
+    story.wait_ms(30_000);
+    (story, ids[1])
+}
+
+#[test]
+fn a_ledger_that_is_overridden_on_a_slow_clock_splits_no_bundle_that_does_not_touch_it() {
+    let (mut story, id) = override_on_a_slow_clock(&[]);
+    assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true));
+}
+
+// Known issue: a ledger that is overridden while its clock and the gateways' are behind does not vouch for its last links.
+#[test]
+#[should_panic(expected = "a part stays open")]
+fn a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it() {
+    let (mut story, id) = override_on_a_slow_clock(&[NodeId::GATEWAYS]);
+    assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true), "a part stays open");
+}

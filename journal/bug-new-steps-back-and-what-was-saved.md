@@ -1,0 +1,61 @@
+# After a step back of the clocks, what was saved before it got wrong answers
+
+The first was found by reading. The others were found by looking at every place that compares a time with something saved earlier.
+Each has a story that failed before its fix:
+
+    cargo test -p sb-sim --test stories clock_steps
+
+## A new leader could not cancel a bundle
+
+**How it showed.** All clocks went back an hour, and the builder group's leader died. A cancellation of an older bundle was then answered *pending* until the bundle's life was over.
+
+**Cause.** A bundle fails only once one of its ledgers has staged it, and a new leader must hear that for itself. A ledger stages nothing that expires too far ahead, to bound its memory.
+
+**Fix.** A ledger stages again whatever it still remembers, which takes no more memory. Test: `a_new_leader_cancels_a_bundle_from_before_a_step_of_the_clocks`.
+A bundle that no ledger had received before the step still cannot be cancelled, [like any that none has staged](bug-08-builder-override.md#a-failed-bundle-landed-when-it-was-sent-again).
+
+## A transaction that had landed was refused when it was sent again
+
+**How it showed.** After the same step, sending a saved transaction again gave *the expiry is too far ahead*, whether it was pending or applied. It should give its id. A lower `maxLifetimeS` met the same check.
+
+**Cause.** The lifetime was checked before the group looked whether it had the id.
+
+**Fix.** It is checked only for an id that could still be saved. One that is pending, final or of a closed second can never be saved again, so nothing gets past the limit.
+Test: `what_was_saved_before_a_step_of_the_clocks_is_acknowledged_when_it_is_sent_again`.
+
+## A bundle that had landed read as unknown after an override
+
+**How it showed.** A builder group was overridden on a replica whose clock was 700 s behind. One wrong clock is enough, since it is then the only one. A bundle that the survivor never had,
+and that its ledgers had pruned, did not read as *pruned*. Its buyer could have paid again.
+
+**Cause.** The group took its own time for the latest expiry of what the ledgers had pruned.
+
+**Fix.** Each ledger keeps the latest expiry that it has seen pass, which never goes back, and gives it with its answer. The group takes the later of the two. It does not say *never* of such an id either.
+Tests: `a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_clock`, and `..._while_all_clocks_are_behind`.
+
+**Cost.** Four bytes in that answer and in a ledger's checkpoint: the formats are at version 7. If two ledgers once took transactions while they were far ahead, and have pruned a link in question at an override,
+an id that was never saved reads as *pruned* and not as *never*, until the true time gets there. Two lying ledgers can cause the same.
+
+## A ledger that was overridden on a slow clock kept a bundle half applied
+
+**How it showed.** A ledger and the builder group both lost a link. The ledger's survivor was an hour behind. A bundle on two other ledgers stayed applied on one and open on the other, even after that clock was put right.
+
+**Cause.** Those ledgers need its word on the link. It gives that only for slots up to its override, which it dated by its own clock.
+
+**Fix.** It dates the override by most gateways' time, if that is later. Test: `a_ledger_that_is_overridden_on_a_slow_clock_splits_no_bundle_that_does_not_touch_it`.
+
+**Cost.** One more field in a log command. If most gateways are ahead at the override, the ledger takes a builder group's word on lost links for that much longer. Only a lying group could misuse that.
+
+**What is left.** If most gateways are behind too, or cannot be heard, the link stays open. That belongs to the known issue of wrong clocks. To vouch for any slot would mend it, but then a ledger that was ever overridden would take a builder group's word on every later link.
+Expected failure: `a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it`.
+
+## Is a refusal as *expired* a wrong answer?
+
+A group that is ahead refuses good transactions as expired, and the same signed transaction can land once its clocks are right. But no client is told that the refusal is final.
+
+- A transaction that is saved is never refused so: the home looks for the id first, and gateways do not check expiries.
+- If any other attempt at the call went unanswered, the gateway, the Rust client and the SDK each turn the refusal into *outcome unknown*. `superbuilder send` then exits with 3.
+- Otherwise nothing was saved, and only a holder of the signed bundle can send it again. `superbuilder send` keeps no copy.
+- Its status stays a bare *unknown*, and not *never*.
+
+`a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead` checks the gateway and the status, and passed at once. No code changed. The API's advice now covers a bundle that somebody else holds too.
