@@ -236,9 +236,9 @@ impl Queue {
         self.head.inquiry.ledgers.get(&ledger).is_some_and(Option::is_none)
     }
 
-    /// Its [head](sb_service::Core::head), without what only an override needs.
+    /// Its [head](sb_service::Core::head), without what only an override or pruning needs.
     pub fn head_without_tail(&self) -> impl Serialize {
-        Head { tail: Tail::default(), ..self.head.clone() }
+        Head { tail: Tail::default(), kept: BTreeMap::new(), ..self.head.clone() }
     }
 
     /// Whether a link with this `number` could only have been opened before `epoch` began.
