@@ -193,11 +193,21 @@ While the two leaders differ on a bundle it neither lands nor fails, until anoth
 `a_builders_leader_with_another_rule_fails_no_good_bundle` shows one that does. Such a program now refuses to start, and says that the rules need a kind of their own. The simulator still replaces them, to stand for another release.
 The test is `a_program_that_replaces_the_rules_of_a_built_in_kind_starts_no_node`, in `cargo test -p parking`.
 
+## Reads through the log
+
+This was tried for wrong reads, on the branch `reads-through-the-log`. A ledger logs the keys of each `Look`, every replica reads them, and they compare what they find. A builder fails no bundle on a base, and looks again first.
+367 tests of the builder, the ledger and the stories passed with it. It was not kept, for three reasons.
+
+- Each read becomes a write to a majority's disks, and anyone may read. That was not measured under load.
+- Each bundle that fails takes two more round trips, in an ordinary slot too.
+- It is only half of a fix. The builder's leader still has the only copy of the answer until it logs the failure, so the expected failure stays. Each value would need a checksum of the ledger's too.
+
 ## What is left
 
-- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. A majority would have to serve each read.
+- **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. [A majority would have to serve each read.](#reads-through-the-log)
   Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
 - **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone shows its open parts, and vouches for them.
+  The whole inquiry would have to move into the replicated state, with every answer in the log. That was not tried.
   Expected failure: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle`.
 - **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
   [Waiting there](#offers-where-nodes-are-far-apart) kept all bundles from landing.
