@@ -20,3 +20,6 @@ If it kept the hold but let a rival land, it could sell one seat twice. Expected
 **It can lie to a gateway that has missed a newer group**, since that gateway takes it for the home of some of the new group's ids.
 A gateway that hears only the liar sees exactly what it would if no group had been added. So it could be safe only by serving no bundle without a fresh word from others.
 Expected failure: `a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_its_bundles`.
+
+That was tried for the easier case, on the branch `waits-attempts`: a gateway that most ledgers show to be a revision behind told no bundle's status. The test then passed.
+But `a_gateway_that_missed_a_new_builder_group_denies_nothing_of_its_share` failed, since such a gateway no longer served the old group's own bundles. A pulse does not say what has changed, so any missed revision would cost that.

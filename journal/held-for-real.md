@@ -52,3 +52,9 @@ An earlier run of the new code, with the machine more than twice as loaded, left
 
 They stay pending, since an outage looks like a wrong clock and `expired` might be false ([`way-back.md`](way-back.md)). But they also counted against the block: after 63 s down with
 a full block of 200, all 200 new singles were refused (measured). Now they count for nothing. If the step is taken back, they and the new ones may need two blocks, once (reasoned).
+
+## Never failing a bundle as `held`
+
+A rival can fail as `held` by a bundle that then never lands. Nobody can know that beforehand, so the only cure is to keep it pending. That was tried, on the branch `waits-attempts`, and
+`no_rival_fails_as_held_by_a_bundle_that_never_lands` passed. But one sender's flood then stayed in line: 134,914 bundles were pending in `a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out`.
+That test failed, and so did two more that demand the bound.
