@@ -14,3 +14,5 @@ leave such a replica behind, since the folder is to be copied to the new machine
 **What failed.** Removing the keys when the change is recorded. That stopped a running voter before its group had removed it, which is [another bug](bug-22-revoked-before-removed.md).
 
 **An independent attempt to break it** read which files each save removes, and found no way to a data directory.
+
+**An attempt on real processes.** [Commands that were killed at random](bug-new-what-killed-commands-left.md) deleted no data directory in 230 rounds, in which one host ran on `hosts/h0` itself. No group was stopped at a `replace-host` there: only the two tests show that case.

@@ -18,3 +18,5 @@ and none that ran alone exited with 0 while its change was open.
 Asking for revisions before `lead` too: one stolen gateway could veto it.
 
 **What is left.** `finish` and the changes exit with 0 while some node is down. They name it, and `status` complains until a later `finish` reaches it.
+
+**A later attempt.** [Commands that were killed at random](bug-new-what-killed-commands-left.md) at their system calls could all be finished. None that exited with 0 had left its work undone.

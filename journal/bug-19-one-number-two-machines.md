@@ -13,3 +13,5 @@ Two machines with one number can each vote, which is how a ledger once forked. T
 **What is left.** Nothing stops an operator from copying one host's folder to two machines.
 
 **An independent attempt to break it** read how an old folder is noticed now that unsealed revisions are ignored. Every command saves, and so seals, a file before it sends it, and every copy of the folder has the same key, so it found no honest revision that is ignored.
+
+**An attempt on real processes.** [Commands that were killed at random](bug-new-what-killed-commands-left.md), two at a time, gave no number to a second machine in 230 rounds. They all ran on one copy of the operator's folder.

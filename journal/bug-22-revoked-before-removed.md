@@ -39,3 +39,8 @@ With `Ignore` switched off, `a_leader_that_is_ignored_can_be_removed` and `a_gro
 
 **A third attempt** ran that under load, behind a firewall that drops the operator's calls. A peer restarted meanwhile, and every host just after the revocation, which took 13 to 22 s. No transaction was lost.
 One run of three never served again, probably since the test itself held the leader's port; that did not recur once it let go. [The medley](medley.md) sends `Ignore` at random, and no answer was wrong.
+
+**The run that never served again** was repeated 36 times on the present code. The leader's admin port was moved, and the script listened on the true one and answered nothing. In half of the runs it let go before every host restarted.
+All those served. Of the others one did not: its hosts restarted just before the old leader was removed. That one had been sent the operator's file, with the true port, and ended with *Address already in use*.
+Its peers waited for it, as rule 9 says, and went on as soon as the port was free. With the same seed and a free port it served. So a held port does have that effect, though the first run's logs are gone.
+The commands could [cause the same themselves](bug-new-what-killed-commands-left.md), which is fixed.

@@ -33,3 +33,8 @@ nor `RENAME_NOREPLACE`, `init` and every change are refused.
 
 **An independent attempt to break it** killed `admin add-host` at each of its renames, links and unlinks, with `strace -e inject` and `renameat2` refused. An edit waited in the file or in `replaced/`.
 Then came another edit, another kill, or neither. In 266 such cases no edit was lost, and the 18 that had no `network.toml` were mended by the next command. In 14 there were two edits, and it stopped and named the file.
+
+## An attempt on a running network
+
+[Commands that were killed at random](bug-new-what-killed-commands-left.md) met edits of the retention, in place or by a rename, in about a quarter of their turns. In 230 rounds none locked the operator out, and no edit vanished in silence.
+A command that meets an edit can fail with *the network file was edited while the command ran*, which does not say whether its change is recorded. `finish` is right in both cases.

@@ -14,3 +14,5 @@
 
 **An independent attempt to break it** checked that the counters which the public port no longer serves are still tested on the monitor port, by `every_alert_watches_metrics…`.
 A second one saw `a_mistyped_command_changes_nothing` fail with a ledger's key drawn first.
+
+A third ran [commands that were killed at random](bug-new-what-killed-commands-left.md), and found two more ways for a key to stay where it should not.

@@ -67,6 +67,17 @@ pub(crate) fn remove(path: &Path) -> Result<(), SetupError> {
     }
 }
 
+/// Removes the file, and any draft of it that a killed process has left.
+pub(crate) fn remove_with_drafts(path: &Path) -> Result<(), SetupError> {
+    let is_draft = |other: &PathBuf| {
+        let ending = other.extension().and_then(|it| it.to_str()).unwrap_or_default();
+        other.file_stem() == path.file_stem() && ending.len() == 16 && u64::from_str_radix(ending, 16).is_ok()
+    };
+    let neighbours = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    neighbours.flatten().map(|entry| entry.path()).filter(is_draft).try_for_each(|draft| remove(&draft))?;
+    remove(path)
+}
+
 /// Durably, and in one step, since all the nodes of a host read and write one network file.
 fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
