@@ -257,3 +257,6 @@ By its log and by reading, the liar had altered its oath, which sent the founder
   it trusts the survivor's clock, and a wrong one would bring back *expired* for a bundle that has landed.
 
 Each has an expected failure, the first in `lost_links` and the others in `after_overrides`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md).
+
+An independent attempt overrode a builder group and a ledger on any replicas and in either order, while a second ledger was down (`what_has_landed_is_never_denied_…` in `stories/random_faults.rs`).
+In 300 stories nothing that had landed was called unknown or failed, and no bundle was split. With an overridden ledger's word believed again, 24 of 30 fail.

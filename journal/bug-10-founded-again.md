@@ -120,3 +120,6 @@ An added group now goes back to the first round every 3 s. A restart does the sa
 If every group is founded again, from folders that are as `init` wrote them, and the gateways have restarted, then every file and every message is as at the first start. A rule that lets the first start begin lets
 this one begin. Only the time differs. A founding that expires some time after `init` would narrow the case, but would not close it, and was not built.
 `a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew` is the expected failure.
+
+An independent attempt had an overridden builder group swear falsely up to eight times to an added ledger, which was then put back to its first disks (`an_added_ledger_begins_after_any_false_oaths_…` in `stories/random_faults.rs`).
+In 80 stories it always began, and never began again. Without the return to the first round, none of 20 began. If its only witness group lies in both rounds, it does begin anew: that group is all that it can ask.

@@ -102,3 +102,6 @@ No format changes, but a replica that replays a log from before the fix can give
   which the part credits or debits by 1 where it is a positive or a negative literal, and which starts at its number of negative ones. Expected failure: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`.
 - A single that succeeds in every fate but with other effects, such as an `earn` whose programme an open part changes, is `held`. What it does depends on that part, as rule 7 asks.
 - A single that fails in every fate, but not at the same step or for the same reason, is `held` too. No other reason is sure to be true, since the link may be committed already: `a_single_is_held_if_an_open_part_decides_which_of_its_steps_fails`.
+
+An independent attempt asked whether `too_busy`, which hangs on a count of steps, comes out the same on replicas that restart from a checkpoint or fetch their state (`replicas_agree_on_which_singles_are_too_busy_…` in `stories/random_faults.rs`).
+In 12 stories, with 2,500 bundles offered and 1,200 singles each, no replica diverged and no single stayed pending.

@@ -15,3 +15,5 @@ and a checkpoint's file has its length before its replica stops reading from mem
 **Cost.** Up to a quarter of a read window more in a round, and 8 bytes for each watch.
 
 **An independent attempt to break it** read how lots are halved, dropped and renewed, and found nothing. It brought back the test of the damaged status, which fails on the release before the fix.
+
+**An attempt on real processes.** For 70 s a stranger watched 40 made-up ids a second, of every kind of home and expiry, while a ledger and the builder group were killed or frozen 15 times. An honest subscriber heard all its 539 outcomes.

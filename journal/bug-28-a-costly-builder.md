@@ -23,3 +23,6 @@ arrive and its certificates do not. The node's log names only 20 bundles of a lo
 **Left.** Nothing limits how many messages a peer sends.
 
 **An independent reading** of the fixes and of the counted tests found no flaw. The counted bounds are tighter than the timed ones, which allowed three times as much.
+
+**An attempt in the simulator** kept every certificate from a ledger for up to about a minute, while its leader and the builders' were killed (`links_that_stay_open_…` in `stories/random_faults.rs`).
+In 80 stories every single took under 2 s, and no hold stayed. The simulator does not count CPU time, so that says nothing of the other three cases.

@@ -34,3 +34,6 @@ ahead or lying, made a ledger restart on its fast clock, which it had not done b
 The cost named above is real, and had no test. Where the only builder group is as fast as that clock, the ledger refuses good singles that it took before the fix. It sees the same when the other clock and the gateways are slow,
 which one machine can cause. Expected failure: `one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_fast`.
 What held: every group had two voters, and one machine booted a minute ahead after a power cut. In 24 orders of booting, no good bundle was refused.
+
+A later attempt restarted two voters with one clock 20 s off, beside two or three builder groups of which one was down or as wrong. Of 16 cases 14 held. With one of two groups down, the ledger keeps to a slow clock,
+so half of the witnesses are enough for the known issue. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_one_builder_group_of_two`.

@@ -19,3 +19,6 @@ The waits at a group can take twice the memory. Clients that share a /48 share o
 **What no design can do.** A client has no name but its address. A stranger with as many addresses as a gateway has seats looks exactly like that many clients. Over 500 can hold each connection to its 128 waits.
 
 **An independent attempt to break it** read who is closed and who gets the kept room, and found nothing beyond the costs above. It found that a few addresses could take [another room](bug-31-a-gateways-memory.md).
+
+**An attempt on real processes.** Against a limit of 1,024, a stranger with 20 addresses kept a long wait or a batch of waits on each connection, by HTTP or WebSocket, and came back whenever it was closed.
+In six runs of 25 s, 692 of 711 new clients were served, and never more than four in a row were turned away. The room for waits was not attacked.

@@ -30,6 +30,9 @@ address would refuse a shop's own servers.
 No design cures it. A backlog must have a bound, and nobody pays for a bundle that waits. A stranger who spreads 50,000 units of money over as many keys sends exactly what 50,000 honest buyers would.
 So a builder that takes the buyers takes the stranger too, and is then full. Running the backlog as a whole, and not each bundle alone, would only raise the price to that, and the stranger keeps the money.
 
+**An attempt in the simulator** had an empty key send 18,000 heavy bundles for a ledger that was down, while the builder group restarted three times (`no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_…` in `stories/random_faults.rs`).
+In four stories a bundle of two healthy ledgers was taken after each flood, and landed within 2.5 s. That flood is about half of one backlog's bound.
+
 ## A new leader failed those that waited for their funds
 
 **How it showed.** A new leader of the builder group does not know at once that a ledger is down, and runs its backlog on the other ledgers. Only 8,192 of weight then got [a reprieve](bug-38-a-slow-ledger.md),

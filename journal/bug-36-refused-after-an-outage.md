@@ -41,3 +41,6 @@ Ledgers get no such time, since singles have none to spare.
 **Rerun**, in turn, on a 32-core EPYC: without the fix 210, 120 and 0 bundles were refused, and with it none in three runs.
 
 **Cost.** If a new leader really is overloaded, a bundle can wait a second longer for its refusal. `overload.toml`, in the same runs, applied 163,000 to 172,000 bundles with the fix, and 112,000 to 193,000 without.
+
+**An attempt in the simulator** sent bursts of 4,000 bundles just as the builder group came back, three times over (`no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_…` in `stories/random_faults.rs`). In four stories no single was refused or took over 2 s.
+The simulator does not count CPU time, so busy cores are still untried.

@@ -24,3 +24,6 @@ The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admi
   The builder cannot tell that from a hub that is overloaded. A quota for each ledger would cure it, and was not tried.
 - A chain still fails if a ledger answers its reads and misses three links in a row, or is silent for more than five slots. Waiting for longer would be the very stall that this is about.
   Expected failure: `a_chain_outlasts_a_ledger_that_is_late_for_four_slots`.
+
+**A second attempt** made one ledger slow or silent in another way every few seconds: for its reads, votes, offers, certificates or staging (`a_ledger_that_is_faulty_in_ever_new_ways_…` in `stories/random_faults.rs`).
+In 200 stories each of 4,000 bundles of the other ledgers landed within 2.5 s, though it spent from the same account. The load was light.

@@ -42,3 +42,6 @@ The cost is that a send over such a link ends as *outcome unknown* sooner. With 
   No story shows the late singles at 50 ms: in 110 regular patterns of cuts the longest took 1.8 s. The story at 80 ms shows the same cause.
 - From 65 ms each way, no bundle of a ledger lands while both its leader and the builder's are reached through followers. The grace is at its cap of 85% of the slot, so longer deadlines
   cannot help. The lead would have to move, which [was set aside](relaying.md).
+
+**An attempt in the simulator** cut a ledger's leader off for any share of any period up to 1.2 s, one way or both, from its peers, the gateways or everyone (`a_single_is_in_time_however_the_link_…` in `stories/random_faults.rs`).
+In 400 stories each of 6,400 singles took under 2 s. The nodes were 1 ms apart.

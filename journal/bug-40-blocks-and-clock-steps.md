@@ -15,6 +15,16 @@ Merely delaying the cut was tried first. A block that is cut late takes no bundl
 
 **An independent attempt to break it** read the budget against clocks that lean at the full 5%, short slots, a paused leader and a new one. None of them loses a slot, and no other group's time enters into it.
 
+## Too fast while the lead keeps moving: open
+
+An independent attempt ran the staircase with a hand-over every 7 s, or every 20 s on average. Each new leader had two spare cuts again, and 13 stories of 16 broke the bound, with up to 245 blocks in 205 s.
+Expected failure: `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving`.
+
+**Tried, and failed.** A new leader began with no spare cuts (`may_cut_ms` in `Slot::new` set to the start of the present slot, or one gap later if that is cut). Ten of the 16 still failed, with up to 235 blocks.
+It still cuts at once a slot that its predecessor had let go by.
+
+The budget would have to go into the log. That was not built. A new leader cannot tell a step from an outage by the log alone, so it would sometimes let a slot go by after a failover, and a single would pass its 2 s.
+
 ## Twice in a slot: open
 
 After a step back of 5 s, four slot numbers have two blocks each. The blocks are still half a slot to one and a half apart, and have heights of their own.

@@ -31,3 +31,6 @@ a gateway that knew it answer 2007 instead, which broke the simulator's seeds.
 
 **An independent attempt to break it** read the warnings and the clients' turns, and found no warning that ends a watch, and no stale refusal that is believed after an unanswered attempt.
 The rewritten tests demand more than the first ones. `checks/independent` resumes a subscription to blocks at the next height, and looks for gaps across the break too.
+
+**An attempt on real processes.** A ledger and the builder group were killed or frozen 15 times, wholly or their leaders, for up to 12 s. A subscriber was warned 13 times, and heard all its 539 outcomes.
+A subscription to headers was ended twice, and went on from the next height with no gap. Stale gateways were not tried again.

@@ -15,3 +15,5 @@ a slot after the settling. It now demands the status and the part's proof for th
 **What is left.** The builder group counts its own retention from its decision. If it was running, and only cut off from the ledger, its share of the receipt may be gone by then.
 
 **An independent attempt to break it** found no flaw in it, since it only lowers the note. A seed found [one in the same note](bug-41-expired-stays-pending.md), from another fix. The changed test still demands *pruned* in the end, and is stricter before that.
+
+**An attempt in the simulator** kept links open for many times a retention of 3 s, beside failovers (`links_that_stay_open_…` in `stories/random_faults.rs`). In 80 stories every block of that time could be read 2.5 s after the certificates got through again.

@@ -46,3 +46,5 @@ The cost is that such a liar's own bundles wait or expire. If it has claimed hei
 - By reading, 64 links of about 15,000 bundles fill the room too, and so do about ten liars.
 
 No link is lost in either case.
+
+A later attempt ran a retention of 3 s beside a ledger that lost its offers, votes or certificates at random (`a_ledger_that_is_faulty_in_ever_new_ways_…` in `stories/random_faults.rs`). In 200 stories no hold stayed and no bundle was split.

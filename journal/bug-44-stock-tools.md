@@ -12,3 +12,6 @@ ethers were tried by hand as the document says, and a gateway took both signatur
 **Cost.** None: digests are unchanged. A program that gave ethers every type but `Cancel` must now leave out `EIP712Domain` too.
 
 **An independent attempt to break it** only reran the tests, which pass. It did not try the other tools again.
+
+**A second attempt** signed with ethers and MetaMask's eth-sig-util, as `docs/api.md` says: singles, bundles, lists of accepted money, names that look like numbers, and cancellations. A gateway took them all.
+An amount that is written as a string is refused as malformed, with either tool.

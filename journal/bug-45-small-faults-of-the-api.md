@@ -12,3 +12,5 @@
 With `silence_ms` set below 48 s, a single long wait over HTTP can still be cut off.
 
 **An independent attempt to break it** read the two new refusals in a batch. Each comes before its call has run, so neither can hide a saved bundle.
+
+A second one put subscriptions in a batch on a real gateway, also with an escaped or a capital letter in the method's name. Each call was answered once.

@@ -25,3 +25,5 @@ draw other steps than those with which they failed.
 
 **An independent attempt to break it** read these changes, and found no check weaker but for the excuse above.
 A second reader judged the harm during changes of members to be only stricter: it adds faults, and no excuse.
+
+A later check ran 60 fresh seeds with harmed disks during changes of members, and 30 with wrong clocks during such changes. All passed. It did not plant the old bugs again.

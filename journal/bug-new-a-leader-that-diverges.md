@@ -213,3 +213,6 @@ This was tried for wrong reads, on the branch `reads-through-the-log`. A ledger 
   [Waiting there](#offers-where-nodes-are-far-apart) kept all bundles from landing.
 - A leader can refuse a good transaction. Nothing is saved then.
 - Two replicas with the same fault still outvote a sound one.
+
+An independent attempt restarted a builder group's replicas at random on three different sets of rules for a team's own kind, under load. In 40 simulated stories no replica diverged, and no bundle was split.
+That was before a ledger had to confirm such a failure, and took a changed simulator, so it is not kept.

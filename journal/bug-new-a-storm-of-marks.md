@@ -31,3 +31,6 @@ a single near the state's cap [waited for an open link](bug-20-false-held.md) wh
 
 What held: a leader that is cut off from all outsiders still stops on a gateway's mark, while another gateway shows forgeries, also in the first one's name (`a_leader_that_is_cut_off_hears_of_a_loss_…`).
 With the leaders of both groups cut off, a new lead's marks were still taken within 1.5 s.
+
+A later attempt asked whether the proofs that a follower passes on in its own name bring the storm back. It added gateways while a follower's disk took 3 s, and moved the lead twice.
+The ledger sent 797 marks with 10 gateways and 2,605 with 40, against 647 and 2,386 with no slow disk.

@@ -114,3 +114,6 @@ Nothing stays held when both followers restart under their leader and all ledger
 One split a purchase (`a_late_certificate_splits_nothing_though_its_ledger_fails_over_…`). A forgotten leader's late offer left its marks waiting for the ledger's next command.
 The ledger logged the new mark and was cleared. Its next block then logged the older marks in place of that. Its leader died before the next housekeeping, and the next one took the forgotten leader's certificate.
 Now the waiting marks are brought up to date and logged with the question, which costs nothing.
+
+An independent attempt told that story at random (`stories/late_calls.rs`). The forgotten leaders' offers, certificates and marks come late, in any order with the question, a single and the ledger's failovers.
+In 450 stories no bundle was split. Of 150, 4 split one with this mend taken out, and 56 once no late certificate was refused.

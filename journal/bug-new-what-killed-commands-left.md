@@ -17,6 +17,6 @@ Five runs had 230 rounds, with 677 commands of which 289 were killed, and 8,738 
 | The draft of a private key stayed in `hosts/` after its node was revoked. A draft of a group's key would go to the next machine of that name | The command was killed before it had renamed the draft | Drafts are removed with the keys | `a_draft_of_a_groups_key_…` |
 | A group stopped after a restart, with every disk intact. This one was found by reading, and then run | A new node was given the ports of a voter that was being replaced, and had not been removed yet. If the new one started first, the voter could not listen | A replica keeps its ports until it is revoked. Only `replace-host` at the old address gives them out at once, since the old machine goes | `a_new_node_does_not_take_the_ports_…` |
 
-Each test fails without its fix.
+Each test fails without its fix. With the fixes, two more runs of 40 rounds passed, with no old key and no draft left.
 
 **Cost.** `replace-replica` onto the same host gives the new replica the next free ports, where it sometimes got the old one's.

@@ -17,7 +17,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X8 | Old disks on half of a group lose the last moments, or make two histories | **open** | A restarted group waits for a witness: [5](bug-05-old-disks.md), [6](bug-06-restored-machine.md), [9](bug-09-marks-not-relayed.md). Every answer carries a mark. True disks are kept: [13](bug-13-true-disk-diverged.md). | Issue 1: `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` |
 | X9 | After an override, bundles vanish, change status or stay half applied | **open** | A builder group asks its ledgers what it has lost: [8](bug-08-builder-override.md). A ledger [gets its lost parts back](bug-new-a-ledgers-lost-parts.md). What only the lost disks held cannot be brought back. | Issues 3 and 4: `a_lost_part_comes_back_though_a_lost_single_paid_for_it`, `a_cancelled_bundle_that_the_survivor_never_had_still_reads_as_failed` |
 | X10 | A leader that diverges answers wrongly for a moment; a liar can split a bundle | **open** | [A leader now waits for a majority to confirm its state](bug-new-a-leader-that-diverges.md): `a_leader_with_another_rule_never_tells_its_outcome`. No design can make a ledger apply its own part, or [outlast a lying builder without stalling on a silent ledger](bug-new-a-builder-that-decides-twice.md). | Issue 6: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed`. Issue 7: `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` |
-| X11 | Blocks come too fast under clock steps; a slot comes twice | **open** | Too fast: [40](bug-40-blocks-and-clock-steps.md), `blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps` | Issue 22: `no_ledger_has_two_blocks_for_one_slot` |
+| X11 | Blocks come too fast under clock steps; a slot comes twice | **open** | Too fast: [40](bug-40-blocks-and-clock-steps.md), `blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps` | Issue 22: `no_ledger_has_two_blocks_for_one_slot`. While the lead keeps moving: `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving` |
 | X12 | Wrong clocks give refusals, early `expired`, late landings and long waits | **open** | One group's wrong clocks give no wrong outcome while it hears gateways that are right, but for the cases in [21](bug-21-wrong-clocks-and-expiry.md); see also [41](bug-41-expired-stays-pending.md). If all clocks are wrong alike, no design can tell. | Issue 8: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`; and issues 18 to 20. Issue 17: `a_ledger_that_boots_an_hour_ahead_takes_good_singles`, `a_ledger_whose_clocks_are_600_ms_off_takes_bundles` |
 | X13 | What expired during an outage stays pending | **open** | After one group's outage: [41](bug-41-expired-stays-pending.md), `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back` | Issue 20: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s` |
 | X14 | A leader cut from its callers, a silent ledger or a far one delays bundles | **open** | The far ledger: [29](bug-29-bundles-that-only-expired.md). A slow one: [38](bug-38-a-slow-ledger.md). | Issue 15: `bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way`, `bundles_land_through_two_relays_at_80_ms_each_way`. Issue 27: `a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it` |

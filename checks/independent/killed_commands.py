@@ -188,8 +188,7 @@ class Fleet:
         for name, address in self.hosts().items():
             for path in (self.folder / "hosts" / name).glob("nodes/*/*"):
                 is_own = file["nodes"].get(path.parent.name.replace(".", "/"), {}).get("address") == address
-                if not is_own and path.name not in ("data", "node.log"):
-                    print(f"LEFT: {path}")
+                demand(is_own or path.name in ("data", "node.log"), f"{path} has outlasted its node")
         self.disks |= set(self.folder.glob("hosts/*/nodes/*/data"))
         demand(all(disk.exists() for disk in self.disks), "a disk is deleted")
         with self.lock:
@@ -293,8 +292,7 @@ def withdraw(fleet, dice, endings):
         if name not in fleet.groups():
             fleet.run(add, patience_s=1)
         key = (fleet.operator / f"groups/{name}.key").read_text()
-        if key in fleet.keys:
-            print(f"OLD KEY: {name}")
+        demand(key not in fleet.keys, f"{name} has the key of a withdrawn group")
         fleet.keys.add(key)
         for kill in (kill_point(dice, 1), None):
             status, _ = fleet.run(f"{take_back} {name}", kill)

@@ -2,6 +2,7 @@
 
 use sb_client::api::GetHead;
 use sb_protocol::{Address, Name, Status, Step, action::kind::PAYMENTS};
+use sb_replica::Operation;
 use sb_sim::Story;
 
 const CASH: Name = Name::new("payments-0");
@@ -10,8 +11,7 @@ const BUILDER: Name = Name::new("builder-0");
 
 /// The bound is that of the check of the record: 105% of real time, and three blocks to spare. A ledger that keeps
 /// to it by cutting late takes no bundles, so they must go on landing.
-#[test]
-fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps() {
+fn climb(mut after_each_step: impl FnMut(&mut Story)) {
     let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
     let height = |story: &mut Story| story.ask(0, GetHead { ledger: CASH }).unwrap().height;
     let (alice, from_ms, first) = (Story::user(1), story.now_ms(), height(&mut story));
@@ -27,8 +27,24 @@ fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps() {
             let id = story.send(&bundle).unwrap();
             story.wait_ms(20_500 / 3);
             assert!(matches!(story.status(id), Status::Applied { .. }));
+            after_each_step(&mut story);
         }
     }
     let (blocks, ms) = (height(&mut story) - first, story.now_ms() - from_ms);
-    assert!(blocks <= ms * 105 / 100_000 + 3, "{blocks} blocks in {ms} ms");
+    assert!(blocks <= ms * 105 / 100_000 + 3, "too many blocks: {blocks} in {ms} ms");
+}
+
+#[test]
+fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps() {
+    climb(|_| {});
+}
+
+// Known issue: each leader has a budget of its own for blocks.
+#[test]
+#[should_panic(expected = "too many blocks")]
+fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving() {
+    climb(|story| {
+        let leader = story.leader(CASH);
+        assert!(story.operate(leader, Operation::HandOver(None)));
+    });
 }
