@@ -55,8 +55,10 @@ Each has a story in `lost_parts.rs` that fails without it.
 | In that case a third ledger that had its part open was told to **void** it. | The same certificates count as proof of the commit. | `an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored` |
 | An owed part landed even in a full block, since a rival could take its seat before the next. | It waits, and that block takes no bundles. | `an_owed_part_lands_in_a_block_of_the_ledgers_own_size` |
 | The last lost part brought what an owed one needed, and a single that the survivor had saved spent it. An independent check saw that order on real processes. | The owed parts are tried once more before those singles. | `an_owed_part_gets_what_the_last_lost_part_brings_...` |
+| A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes the last 32 such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
+| A builder group lost every disk, and had no backup. It could not be overridden, so an overridden ledger **waited for good**. | `admin override` gives an empty replica of a builder group the opening state, and overrides that. It is the oldest backup there can be, and the group learns the rest from the ledgers. `admin vouch` would be wrong: the parts must still be delivered. An empty ledger is refused as before. | `a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden`, and on real processes `a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot` |
 
-**The cost.** Both formats are at version 7. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
+**The cost.** Both formats are at version 7. Each break costs an overridden ledger one more question. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
 A single can wait a slot while owed parts fill a block. A receipt for a bundle whose link and all of whose parts were lost reads through all the kept certificates.
 
 ## What is left
@@ -91,9 +93,6 @@ It names the decision, and is never given by the ledger. All that the ledger its
 - **The order within a lost link.** Each other ledger knows it only for its own bundles. A part may take what a chain needs, if that chain would have given it back. The chain is then owed, and named.
 - **How a saved single ended.** The survivor cannot tell one that failed from one that landed, or that no cut reached. It runs them after the lost parts, so that none takes what a part needs. So one that was told as failed may land. Most have expired by then.
 - **Whether a deposed leader's last entries were committed.** Its disk is the same either way. If they were, dropping them loses singles that were told as applied. If not, keeping them lets a single take what a lost part needs, which is then owed, and named.
-
-**Two histories.** If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
-It takes old disks that no witness has noticed, so the parts were lost before the override.
 
 ## An attempt to break it
 

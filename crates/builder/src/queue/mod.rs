@@ -31,7 +31,10 @@ use self::{
     resumption::Resumption,
     unreleased::Unreleased,
 };
-use crate::{CheckedVote, Link, link::Fate};
+use crate::{
+    CheckedVote, Link,
+    link::{Fate, Trail},
+};
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
 /// of the shortest slots, and every JSON reader holds it exactly.
@@ -142,6 +145,8 @@ struct Head {
     resumption: Resumption,
     /// The number of each ledger's last link.
     last_links: BTreeMap<Name, u64>,
+    /// By ledger.
+    trails: BTreeMap<Name, Trail>,
     /// The start and the end of the numbers of the links that each override has left in question.
     once_in_question: BTreeMap<u64, u64>,
 }
@@ -345,6 +350,7 @@ impl Queue {
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             link.follow(&mut self.head.last_links);
+            link.extend_trails(&mut self.head.trails);
             self.keep_for_its_ledgers(change, &link);
             self.await_its_ledgers(&link);
             self.head.open.insert(number, link);
@@ -509,6 +515,11 @@ impl Queue {
     /// The number of the last link of `ledger`, or 0.
     pub(crate) fn last_link_of(&self, ledger: Name) -> u64 {
         self.head.last_links.get(&ledger).copied().unwrap_or(0)
+    }
+
+    /// The last link of `ledger` below `number` that may have been the last of another history.
+    pub(crate) fn break_before(&self, ledger: Name, number: u64) -> Option<u64> {
+        self.head.trails.get(&ledger)?.breaks.range(..number).next_back().copied()
     }
 
     /// The numbers of the links that overrides may have lost.

@@ -4,12 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use sb_node::admin::Standing;
+use sb_node::admin::{NodeStatus, Standing};
 use sb_protocol::{NodeId, Status};
 
 use crate::fleet::Fleet;
 use crate::load::{Load, transaction};
-use crate::{PAYMENTS, eventually};
+use crate::{BUILDER, PAYMENTS, eventually};
 
 const STOPPED: &str = "is down: its group has stopped, because acknowledged data may be gone";
 /// The first file of a ledger's headers.
@@ -98,6 +98,38 @@ async fn the_override_that_status_names_lets_the_ledger_go_on() {
     let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
     assert!(matches!(report.unwrap().status, Status::Applied { .. }));
     fleet.all_is_well().await;
+}
+
+/// The overridden ledger waits for that group, so without this it would never serve again.
+#[tokio::test]
+async fn a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot() {
+    let mut fleet = Fleet::found(3).await;
+    let ended = Load::start(fleet.client()).await.check().await;
+    stop(&mut fleet, 0..3).await;
+    for id in (0..3).map(|number| NodeId { group: BUILDER, number }) {
+        let path = format!("machine-{}/nodes/{BUILDER}.{}/data", fleet.host_of(id), id.number);
+        fs::remove_dir_all(fleet.path(&path)).unwrap();
+    }
+    [0, 1].into_iter().for_each(|number| drop(swap_disk(&fleet, number, None)));
+    start(&mut fleet, 0..2);
+    eventually("an empty ledger is refused", async || {
+        let refusal = fleet.run_admin("override payments-0/0 --accept-data-loss").await.unwrap_err();
+        let is_empty =
+            |it: &NodeStatus| it.role.replica.as_ref().is_some_and(|it| it.standing == Standing::Fetching);
+        let are_empty = fleet.statuses().await.iter().filter(|it| is_empty(it)).count() == 4;
+        (are_empty && refusal.contains("has no state to go on from")).then_some(())
+    })
+    .await;
+    start(&mut fleet, [2]);
+    status_says(&fleet, STOPPED).await;
+    fleet.run_admin("override builder-0/0 --accept-data-loss").await.unwrap();
+    fleet.run_admin("override payments-0/2 --accept-data-loss").await.unwrap();
+    // It has restarted, and no witness is left that has seen it.
+    fleet.run_admin("vouch ticketing-0 --no-disk-is-old").await.unwrap();
+    fleet.all_is_well().await;
+    Load::still_stands(&fleet.client(), PAYMENTS, &ended).await;
+    let report = fleet.client().send_and_wait(transaction(fleet.file().network.name, PAYMENTS, true)).await;
+    assert!(matches!(report.unwrap().status, Status::Applied { .. }));
 }
 
 /// Every process has restarted, so only the builder's log can show that the ledger has gone back.

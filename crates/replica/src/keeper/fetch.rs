@@ -11,7 +11,7 @@ use sb_host::{Host, Lane, Point};
 use sb_store::{FrameRange, Gap, fetch};
 
 use super::{Checkpoint, Keeper, State, StoreNews, Transfer, download::Download, head::HeadDownload, spawn};
-use crate::{Machine, consensus::Consensus, message::Message};
+use crate::{Machine, OperationError, consensus::Consensus, log::Anchor, message::Message};
 
 /// A fetch that is getting nowhere asks for a manifest this often.
 const ASK_EVERY_MS: u64 = 100;
@@ -71,6 +71,27 @@ impl<M: Machine> Keeper<M> {
     pub(super) fn begin_fetch(&mut self, host: &mut dyn Host) {
         tracing::info!(node = %self.config.id, "fetching a checkpoint");
         self.leave_for(host, fetching(Step::Asking));
+    }
+
+    /// Stops looking, and begins as a founder would. The disk was empty at the start, so it stays marked as one that has
+    /// forgotten, and only an override lets it serve.
+    pub(crate) fn begin_blank(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+    ) -> Result<(), OperationError> {
+        let is_asking = matches!(self.state, State::Fetching(Fetch { step: Step::Asking, .. }));
+        if !is_asking
+            || self.checkpoint.is_some()
+            || consensus.log().last().index > 0
+            || consensus.leader().is_some()
+        {
+            return Err(OperationError::NotEmpty);
+        }
+        self.founding = Anchor::founded_by(self.config.members.iter().copied().collect());
+        consensus.adopt_checkpoint(&self.founding);
+        self.load(host);
+        Ok(())
     }
 
     /// Leaves the present step for a job. Returns the checkpoint that was being downloaded, if any.

@@ -99,9 +99,16 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Anch
     if marker.founders.is_empty() {
         return Ok(Anchor::default());
     }
-    let position = Position::FOUNDED;
-    let members = Membership { index: position.index, voters: marker.founders, ..Membership::default() };
-    Ok(Anchor { position, members, ..Anchor::default() })
+    Ok(Anchor::founded_by(marker.founders))
+}
+
+impl Anchor {
+    /// Where the log of a group with these first `voters` begins.
+    pub(crate) fn founded_by(voters: BTreeSet<u16>) -> Self {
+        let position = Position::FOUNDED;
+        let members = Membership { index: position.index, voters, ..Membership::default() };
+        Self { position, members, ..Self::default() }
+    }
 }
 
 fn write(disk: &dyn Disk, marker: &Marker) -> Result<(), Fatal> {

@@ -19,7 +19,7 @@ use sb_protocol::{
     action::{CREATE_NUMBERED_EVENT, MAX_ADJACENT_SEATS, kind::PAYMENTS},
     root,
 };
-use sb_replica::Operation;
+use sb_replica::{Operation, Standing};
 use sb_service::{Message, Request, Response};
 use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
@@ -1036,14 +1036,13 @@ fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
 }
 
 /// `TICKETS` goes on from backups, unseen by its witnesses, and sells another seat before it hears of that.
-// Known issue: the search for lost parts ends at the first link that the ledger has, though it may lack earlier ones.
 #[test]
-#[should_panic(expected = "a ticket of the other history is missing")]
 fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let members = sale.story.members(TICKETS);
     let backups: Vec<_> = members.iter().map(|&id| sale.story.back_up(id)).collect();
     sale.sell(2);
+    sale.sell(1);
     members.iter().for_each(|&id| sale.story.kill(id));
     sale.story.wait_ms(100);
     sale.story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
@@ -1058,6 +1057,8 @@ fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
     sale.story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
     sale.override_on(survivor, 3000);
     assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
 }
 
 /// The ledger has never been overridden, or has its parts back.
@@ -1179,6 +1180,47 @@ fn a_builder_group_that_has_lost_every_disk_restores_the_parts_once_it_is_overri
         sale.go_back_to(builders[0], &disk);
         sale.assert_whole();
         sale.sell(1);
+    }
+}
+
+/// It has no backup, and may have been overridden before. Until its override it serves nothing, and that survives a restart.
+#[test]
+fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
+    for (was_overridden, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let builder = sale.story.leader(BUILDER);
+        assert!(!sale.story.operate(builder, Operation::Blank), "it has data");
+        if was_overridden {
+            sale.override_on(builder, 3000);
+        }
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+        sale.override_on(survivor, 3000);
+        sale.story.wipe(builder);
+        sale.story.boot(builder);
+        sale.story.wait_ms(3000);
+        sale.story.revise(|network| network.builders[0].members = vec![builder.number]);
+        assert!(sale.story.operate(builder, Operation::Blank));
+        sale.story.wait_ms(100);
+        if restarts {
+            sale.story.kill(builder);
+            sale.story.wait_ms(100);
+            sale.story.boot(builder);
+            sale.story.wait_ms(10_000);
+            assert_eq!(sale.story.replica(builder).unwrap().standing, Standing::Probing);
+        }
+        assert!(sale.story.operate(builder, Operation::Override));
+        sale.story.wait_ms(8000);
+        sale.assert_whole();
+        assert_eq!(sale.story.send_all(&sale.purchases), sale.ids);
+        sale.sell(1);
+        sale.assert_whole();
+        let [old, new] = [3, 4].map(|place| match sale.story.status(sale.ids[place]) {
+            Status::Applied { at } => at,
+            status => panic!("{status:?}"),
+        });
+        assert!(new > old, "a link's number is used again");
     }
 }
 

@@ -6,6 +6,9 @@
 //! other ledgers then show the certificates of those, which they have settled or had parts restored by. At last the leader goes forward through
 //! all that it has found, and makes one [`Delivery`] after another.
 //!
+//! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
+//! each of the latest breaks in its blocks.
+//!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
 mod delivery;
@@ -62,6 +65,8 @@ struct Search {
     /// The ledger's.
     epoch: u64,
     stage: Stage,
+    /// The link that the ledger has had all along, from which on its losses lie, once one has been found.
+    floor: Option<u64>,
     /// That of the link at hand. While searching, it is only asked what is lost.
     delivery: Option<Delivery>,
     /// What is yet to be delivered, by the link's number.
@@ -94,6 +99,7 @@ impl LostParts {
                 ledger,
                 epoch,
                 stage: Stage::Confirming(ticket),
+                floor: None,
                 delivery: None,
                 found: BTreeMap::new(),
                 heights: BTreeMap::new(),
@@ -224,17 +230,27 @@ impl Search {
     fn read(&mut self, cx: &mut Context, number: u64) -> Option<Option<Arc<Link>>> {
         let found = cx.core().archive(cx.store()).get(number).map_err(|error| cx.report(error)).ok()?;
         let Found::Present(link) = found else {
-            self.has_gaps = true;
+            self.has_gaps |= self.is_among_losses() || !matches!(self.stage, Stage::Searching(_));
             return Some(None);
         };
         self.delivery = Delivery::of_own_link((self.ledger, self.epoch), link.clone());
         Some(Some(link))
     }
 
-    /// The ledger has lost nothing of the link with this `number`, or before it.
+    /// Whether the search is in the end of a chain that the ledger has lost, and not only at a break.
+    fn is_among_losses(&self) -> bool {
+        self.floor.is_none_or(|floor| self.found.keys().next().is_some_and(|&(number, _)| number < floor))
+    }
+
+    /// The ledger has lost nothing of the link with this `number`, or of its history before it.
     fn end_search(&mut self, cx: &Context, number: u64) {
+        let floor = self.floor.filter(|_| !self.is_among_losses()).unwrap_or(number);
+        self.floor = Some(floor);
+        if let Some(before) = cx.core().break_before(self.ledger, number) {
+            return self.stage = Stage::Searching(before);
+        }
         let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
-        let lost = cx.core().once_in_question().filter(|numbers| number < numbers.end);
+        let lost = cx.core().once_in_question().filter(|numbers| floor < numbers.end);
         let left: Vec<_> = lost
             .flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))))
             .collect();
