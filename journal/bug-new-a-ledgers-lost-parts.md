@@ -55,6 +55,7 @@ Each has a story in `lost_parts.rs` that fails without it.
 | In that case a third ledger that had its part open was told to **void** it. | The same certificates count as proof of the commit. | `an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored` |
 | An owed part landed even in a full block, since a rival could take its seat before the next. | It waits, and that block takes no bundles. | `an_owed_part_lands_in_a_block_of_the_ledgers_own_size` |
 | The last lost part brought what an owed one needed, and a single that the survivor had saved spent it. An independent check saw that order on real processes. | The owed parts are tried once more before those singles. | `an_owed_part_gets_what_the_last_lost_part_brings_...` |
+| A bundle's link was lost, and then all its parts. Its receipt was called *pruned*, though nothing was. | It is *not found*, unless a ledger says that it has pruned the id. | `the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned` |
 | A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes the last 32 such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
 | A builder group lost every disk, and had no backup. It could not be overridden, so an overridden ledger **waited for good**. | `admin override` gives an empty replica of a builder group the opening state, and overrides that. It is the oldest backup there can be, and the group learns the rest from the ledgers. `admin vouch` would be wrong: the parts must still be delivered. An empty ledger is refused as before. | `a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden`, and on real processes `a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot` |
 

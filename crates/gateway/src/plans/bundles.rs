@@ -100,9 +100,11 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
             Some(Err(error @ (ApiError::Pruned | ApiError::NotFound))) => Err(error.clone()),
             _ => Err(MISFIT),
         };
-        let is_pruned = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));
+        let none_has_it = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));
+        let is_pruned = heard.values().any(|it| matches!(it, Err(ApiError::Pruned)));
+        let gone = if is_pruned { ApiError::Pruned } else { ApiError::NotFound };
         let found = heard.keys().find_map(|ledger| proof_of(ledger).ok());
-        let bundle = found.ok_or(if is_pruned { ApiError::Pruned } else { MISFIT })?.0.clone();
+        let bundle = found.ok_or(if none_has_it { gone } else { MISFIT })?.0.clone();
         let ledgers = bundle.ledgers();
         let parts: Vec<_> =
             ledgers.iter().map(|it| Ok(proof_of(it)?.1.clone())).collect::<Result<_, ApiError>>()?;

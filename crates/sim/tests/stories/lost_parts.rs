@@ -482,6 +482,24 @@ fn a_bundle_that_all_its_ledgers_have_lost_is_named() {
     assert_eq!((lost.len(), sale.missing_on(CASH), sale.named()), (2, lost.clone(), lost));
 }
 
+/// The builder group has lost the link, and has learnt from the ledgers that it had landed. Nothing is ever pruned.
+#[test]
+fn the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [builder, cash, tickets] = sale.leave_behind([BUILDER, CASH, TICKETS]);
+    sale.sell(1);
+    sale.kill_peers(builder);
+    sale.story.lose(move |_, from, to, _| [from, to].iter().any(|it| [cash, tickets].contains(it)));
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.wait_ms(8000);
+    sale.kill_peers(tickets);
+    sale.override_on(cash, 3000);
+    sale.override_on(tickets, 0);
+    assert_eq!([CASH, TICKETS].map(|ledger| sale.missing_on(ledger).len()), [1; 2]);
+    assert_eq!(sale.story.ask(0, GetReceipt { id: sale.ids[2] }).err(), Some(ApiError::NotFound));
+}
+
 /// The buyer's money comes by a single, which the survivor has saved or has never heard of.
 fn lose_a_gift_and_what_it_paid_for(is_saved: bool) -> Sale {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
