@@ -80,8 +80,14 @@ So it acts the same in both, and one of them goes wrong. Where one side is a ref
 
 An expiry in a client's transaction is no evidence of the time, since anyone can sign any expiry.
 
-Two cases are not of this kind, and no fix was tried. A ledger that is 600 ms off could begin its slots by its witnesses' time, which would let them move its cuts.
-And a group that was founded ahead could look ids up on its disk, in those closed seconds of which it has never said *never*.
+## Two attempts that failed
+
+Two cases are not of that kind. The branch `clocks-attempts` has an attempt at each, turned on by an environment variable.
+
+- **A ledger that is up to 2 s off begins its slots by its witnesses' time** (`SHIFT_SLOTS`). A ledger that is 600 ms off then takes bundles. But witnesses that are 500 ms behind put off a right ledger's cut,
+  and a single landed after its expiry. The branch has that story. Judging expiry by the ledger's own time at the cut might mend that, and was not tried. Others could still move its cuts.
+- **A group doubts the time of its founding for a day, and retires no id until then** (`DOUBT_FOUNDING`). A network or a ledger that was founded ahead then takes good singles later.
+  But every new group kept its statuses beyond their retention, which failed two stories. By reading, it would not say *never* in its first day either, so no client could give a bundle up.
 
 ## What is left
 
