@@ -59,6 +59,8 @@ Each has a story in `lost_parts.rs` that fails without it.
 | A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes the last 32 such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
 | A builder group lost every disk, and had no backup. It could not be overridden, so an overridden ledger **waited for good**. | `admin override` gives an empty replica of a builder group the opening state, and overrides that. It is the oldest backup there can be, and the group learns the rest from the ledgers. `admin vouch` would be wrong: the parts must still be delivered. An empty ledger is refused as before. | `a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden`, and on real processes `a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot` |
 
+With these, the random story passed seeds 8 to 69. The simulator passed 105 fresh seeds with overrides, among them disasters, pruning and lying builder groups.
+
 **The cost.** Both formats are at version 7. Each break costs an overridden ledger one more question. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
 A single can wait a slot while owed parts fill a block. A receipt for a bundle whose link and all of whose parts were lost reads through all the kept certificates.
 
