@@ -20,20 +20,20 @@ use crate::{
 
 const GATEWAYS: Name = NodeId::GATEWAYS;
 
-fn start() -> Story {
+pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
     story.wait_until_slot_age(500);
     story
 }
 
 /// The user with this number orders the seat with it, for 20 s.
-fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
+pub(crate) fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
     let buyer = Story::user(number);
     let purchase = story.sign(&buyer, 20, buy_seats(buyer.address(), money, number as u32, 1));
     story.send(&purchase).unwrap()
 }
 
-fn kill(story: &mut Story, groups: &[Name]) {
+pub(crate) fn kill(story: &mut Story, groups: &[Name]) {
     groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.kill(id)));
     story.wait_ms(100);
 }
@@ -55,24 +55,24 @@ fn restart_on(story: &mut Story, disks: &[MemoryDisk], down: &[Name]) {
     story.wait_ms(5000);
 }
 
-fn is_vote(message: Option<&Message>) -> bool {
+pub(crate) fn is_vote(message: Option<&Message>) -> bool {
     matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
 }
 
 /// Opens a link of a purchase with `CASH` and one with `FEES`. The vote of `TICKETS` is lost.
-fn open_a_link(story: &mut Story) -> [BundleId; 2] {
+pub(crate) fn open_a_link(story: &mut Story) -> [BundleId; 2] {
     let ids = [order(story, 1, CASH), order(story, 2, FEES)];
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
     story.wait_until_slot_age(100);
     ids
 }
 
-fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<bool, ApiError> {
+pub(crate) fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<bool, ApiError> {
     story.ask(0, GetPart { ledger, id }).map(|it| matches!(it, PartStatus::Included { .. }))
 }
 
 /// The group hears of its loss from the `ledgers` that come back, and is overridden.
-fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
+pub(crate) fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
     let survivor = story.leader(BUILDER);
     boot(story, ledgers);
     story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());

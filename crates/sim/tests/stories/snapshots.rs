@@ -1,0 +1,111 @@
+//! Machines are put back from snapshots with their memory, so that no process sees a restart.
+
+use sb_client::{ApiError, api::GetStatus};
+use sb_protocol::{BundleId, NodeId, Status, Step};
+use sb_service::Message;
+use sb_sim::{ResumedClocks, Story};
+
+use crate::{
+    BUILDER, CASH, FEES, SHOP, TICKETS, is_offer,
+    restarted_builder::{has_part, is_vote, kill, open_a_link, order, start, stop_and_override},
+};
+
+/// Tells a story up to a link that is open at this age of its slot.
+fn until_the_snapshot(age_ms: u64) -> (Story, BundleId) {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    story.wait_until_slot_age(age_ms);
+    (story, id)
+}
+
+/// Only `CASH` hears what the group decides after the snapshots, and is down when they are put back. The group would
+/// now decide otherwise. Returns what `TICKETS` then says of its part.
+fn resume_with_a_link_open(
+    (age_ms, is_committed): (u64, bool),
+    clocks: ResumedClocks,
+) -> (Story, BundleId, Result<bool, ApiError>) {
+    let ((mut snapshot, _), (mut story, id)) = (until_the_snapshot(age_ms), until_the_snapshot(age_ms));
+    story.lose(move |_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+            || !is_committed && from.group == TICKETS && is_vote(message)
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
+    kill(&mut story, &[CASH, BUILDER, NodeId::GATEWAYS]);
+    story.wait_ms(3000);
+
+    story.lose(move |_, from, _, message| is_committed && from.group == TICKETS && is_vote(message));
+    story.members(BUILDER).into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, clocks));
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|it| story.boot(it));
+    story.wait_ms(5000);
+    story.heal();
+    let seated = has_part(&mut story, TICKETS, id);
+    (story, id, seated)
+}
+
+#[test]
+fn a_link_that_snapshots_have_open_ends_as_the_ledger_that_was_down_has_settled_it() {
+    for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn] {
+        for case @ (_, is_committed) in [(100, true), (100, false), (250, true), (590, false)] {
+            let (mut story, id, seated) = resume_with_a_link_open(case, clocks);
+            assert_eq!(seated, Err(ApiError::InDoubt), "it is split, with {case:?} and {clocks:?}");
+            stop_and_override(&mut story, &[CASH]);
+            let parts = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
+            assert_eq!(parts, [Ok(is_committed), Ok(is_committed)]);
+        }
+    }
+}
+
+// Known issue: a builder group that goes on from snapshots before its clocks are set can split its open link.
+#[test]
+#[should_panic(expected = "she has paid and has no seat")]
+fn snapshots_split_no_link_though_their_clocks_are_not_set() {
+    let (.., seated) = resume_with_a_link_open((100, true), ResumedClocks::Stale);
+    assert_ne!(seated, Ok(false), "she has paid and has no seat");
+}
+
+// Known issue: a ledger that goes on from snapshots answers before any witness has stopped it.
+#[test]
+#[should_panic(expected = "it was applied")]
+fn a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied() {
+    let (mut snapshot, mut story, payer) = (start(), start(), Story::user(1));
+    let payment = story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    let id = story.send(&payment).unwrap();
+    story.wait_ms(3000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+    for it in story.members(CASH) {
+        story.resume_machine(it, &mut snapshot, ResumedClocks::WallIsSet);
+    }
+    assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
+}
+
+/// These look like snapshots to the replicas that meet them. While those are a minority, it costs a failover at most.
+#[test]
+fn a_pause_or_a_step_of_one_clock_leaves_nothing_held_for_a_ledger_that_is_down() {
+    for (place, is_paused) in [0, 1, 2].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut story = start();
+        let ids = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+        story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
+        story.wait_until_slot_age(100);
+        story.members(CASH).into_iter().for_each(|id| story.kill(id));
+        let replica = story.members(BUILDER)[place];
+        if is_paused {
+            story.pause(replica, 3000)
+        } else {
+            story.move_clock(replica, 60_000)
+        }
+        story.wait_ms(1500);
+        assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(false), Ok(true)]);
+    }
+}
+
+#[test]
+fn a_step_of_all_clocks_of_a_builder_group_leaves_nothing_held() {
+    let mut story = start();
+    let ids = open_a_link(&mut story);
+    story.members(BUILDER).into_iter().for_each(|id| story.move_clock(id, 60_000));
+    story.heal();
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+}
