@@ -4,6 +4,8 @@
 //! sealed and settled nothing that the log lacks. If not, it stays uncleared, and as a witness it stops the group.
 //!
 //! An overridden ledger may have lost marks with its parts, so it is cleared only after all that have lost nothing.
+//!
+//! A ledger with a newer network file is not cleared until the group has that too. It may list ledgers that have not been asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,14 +46,17 @@ impl Recollection {
         }
     }
 
-    pub(super) fn answered(&mut self, cx: &mut Context, ledger: Name, response: Response) {
+    pub(super) fn answered(&mut self, cx: &mut Context, ledgers: &Ledgers, ledger: Name, response: Response) {
         let end = cx.core().resumed_from(ledger);
+        let is_file_current = ledgers.pulse(ledger).is_some_and(|it| it.revision <= cx.network.revision);
         match response {
             Response::Marks { marks, .. } if marks.iter().any(|mark| cx.has_forgotten(mark, end)) => {
                 tracing::error!(%ledger, "it has seen more of this group's log than this leader has");
             }
-            Response::Marks { is_recovering: true, .. } => drop(self.recovering.insert(ledger)),
-            Response::Marks { .. } => drop(cx.propose(QueueCommand::Clear(ledger))),
+            Response::Marks { is_recovering: true, .. } if is_file_current => {
+                self.recovering.insert(ledger);
+            }
+            Response::Marks { .. } if is_file_current => drop(cx.propose(QueueCommand::Clear(ledger))),
             _ => drop(self.due_ms.insert(ledger, Some(cx.host.uptime_ms() + RETRY_MS))),
         }
     }

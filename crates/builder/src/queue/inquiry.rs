@@ -89,6 +89,13 @@ pub(super) struct Inquiry {
 }
 
 impl Inquiry {
+    /// Awaits `ledger` too, if any other still is.
+    pub(super) fn include(&mut self, ledger: Name) {
+        if !self.ledgers.is_empty() {
+            self.ledgers.entry(ledger).or_insert(None);
+        }
+    }
+
     /// Whether `ledger` has yet to say what became of `id` there.
     fn awaits(&self, ledger: &Name, id: &BundleId) -> bool {
         self.ledgers.get(ledger).is_some_and(|open| open.as_ref().is_none_or(|open| open.contains(id)))

@@ -217,6 +217,12 @@ impl Core for Queue {
             || self.head.resumption.doubts_unknown_ids() && self.turn(id).is_none() && !is_final()
     }
 
+    /// It may be new only to this log, whose network file was as old as the log itself.
+    fn add_ledger(&mut self, ledger: Name) {
+        self.head.resumption.include(ledger);
+        self.head.inquiry.include(ledger);
+    }
+
     fn changes(&self) -> u64 {
         self.head.tail.changes
     }

@@ -45,6 +45,14 @@ struct Interrupted {
 }
 
 impl Resumption {
+    /// Has `ledger` asked too, if any other still is.
+    pub(super) fn include(&mut self, ledger: Name) {
+        if let Some((&first, &end)) = self.uncleared.values().min().zip(self.ends.values().min()) {
+            self.uncleared.entry(ledger).or_insert(first);
+            self.ends.entry(ledger).or_insert(end);
+        }
+    }
+
     pub(super) fn hear(&mut self, ledger: Name) {
         self.uncleared.remove(&ledger);
         self.ends.remove(&ledger);

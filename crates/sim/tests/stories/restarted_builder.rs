@@ -489,13 +489,13 @@ fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_hav
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
 }
 
-// Known issue: a builder group on backups does not ask a ledger that its network file lacks.
-#[test]
-#[should_panic(expected = "it has landed")]
-fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+/// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
+/// the group comes back. The ledgers `uninformed` have missed that revision too.
+fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
     let (backups, informed) = (back_up(&story), story.leader(BUILDER));
-    let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    others.extend(uninformed.iter().flat_map(|&it| story.members(it)));
     story.revise_without(&others, |network| {
         network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
     });
@@ -512,7 +512,50 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
     story.heal();
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(5000);
+    (story, id)
+}
+
+#[track_caller]
+fn assert_not_unknown(story: &mut Story, id: BundleId) {
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it has landed");
+}
+
+#[test]
+fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[]);
+    assert_not_unknown(&mut story, id);
+
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    stop_and_override(&mut story, &[CASH, FEES]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+// Known issue: a builder group on backups does not ask a ledger that neither it nor any ledger that answers has heard of.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_group_has_it() {
+    let mut story = start();
+    let builders = story.members(BUILDER);
+    let spare = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+    story.revise_without(&builders, |network| network.ledgers.push(spare));
+    let ids = open_a_link(&mut story);
+    power_cut(&mut story, &[]);
+    let new = order(&mut story, 3, FEES);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+
+    builders.into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+    assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
 }
 
 /// The failure is doubted for so long that it has left memory, and the override makes the bundle pending again.
