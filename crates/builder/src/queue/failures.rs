@@ -31,7 +31,7 @@ impl Queue {
     pub(super) fn fail(&mut self, change: &mut Change, part: Stopped) {
         let id = part.id;
         if let Some(failure) = self.failure_of(change, part)
-            && self.take_to_fail(&id, failure)
+            && self.take_to_fail(change, &id, failure)
         {
             change.finish(id, Status::Failed(failure));
         }

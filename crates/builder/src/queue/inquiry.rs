@@ -105,10 +105,30 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// Whether a lost leader may have committed it, and one of its ledgers is still to say. The word of the others
-    /// is not enough: they may have lost their parts. A bundle that seems new may be an old one that was sent again.
-    pub(super) fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
+    /// Whether one of its ledgers is still to say what became of it.
+    fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
         !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
+    }
+
+    /// Whether a lost leader may have committed the `bundle` with this `turn`. One that was saved since the override may
+    /// be an old one that was sent again. It is ruled out as its id was before it came: by one of its ledgers that has
+    /// no part of it, and has neither pruned it nor been `overridden`. No commit can have had that ledger's vote.
+    pub(super) fn doubts_pending(
+        &self,
+        turn: Option<u64>,
+        checked @ CheckedBundle { id, bundle, .. }: &CheckedBundle,
+        overridden: impl Iterator<Item = Name>,
+    ) -> bool {
+        if !self.doubts(checked) {
+            return false;
+        }
+        let mut ledgers = bundle.ledgers();
+        let is_open =
+            ledgers.iter().filter_map(|it| self.ledgers.get(it)?.as_ref()).any(|it| it.contains(id));
+        overridden.for_each(|loser| ledgers.retain(|it| *it != loser));
+        turn.is_none_or(|turn| turn < self.first_new_turn)
+            || is_open
+            || ledgers.iter().all(|it| self.awaits(it, id) || self.may_have_pruned(it, id))
     }
 
     /// Whether the `bundle` with this `turn` may not be linked.
@@ -228,7 +248,9 @@ impl Queue {
         inquiry.epoch < epoch
             || !inquiry.ledgers.is_empty()
                 && match self.turns.get(id) {
-                    Some(turn) => inquiry.doubts(&self.head.line[turn].bundle),
+                    Some(&turn) => {
+                        inquiry.doubts_pending(Some(turn), &self.head.line[&turn].bundle, overridden)
+                    }
                     None => !is_final && inquiry.doubts_id(id, overridden),
                 }
     }
@@ -238,7 +260,7 @@ impl Queue {
         self.head.inquiry.bars(turn, bundle)
     }
 
-    /// Whether `ledger` has said nothing since the override, so that none of its bundles can be linked or end.
+    /// Whether `ledger` has said nothing since the override, so that none of its bundles can be linked.
     pub(crate) fn is_unheard(&self, ledger: Name) -> bool {
         self.head.inquiry.ledgers.get(&ledger).is_some_and(Option::is_none)
     }

@@ -201,8 +201,8 @@ impl Core for Queue {
         self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
     }
 
-    fn withdraw(&mut self, id: &BundleId) -> bool {
-        self.take_to_fail(id, Failure::whole(Reason::Cancelled))
+    fn withdraw(&mut self, id: &BundleId, change: &Change) -> bool {
+        self.take_to_fail(change, id, Failure::whole(Reason::Cancelled))
     }
 
     fn doubts(
@@ -239,7 +239,7 @@ impl Core for Queue {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
-        let expired = expired.filter(|pending| !self.may_have_landed(&pending.bundle));
+        let expired = expired.filter(|pending| !self.may_have_landed(change, &pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
             let (pending, failure) =
                 (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
@@ -282,8 +282,10 @@ impl Core for Queue {
             }
             QueueCommand::SentAgain(ids) => {
                 let failure = Failure::whole(Reason::Overridden);
-                for id in ids.into_iter().filter(|id| self.take_to_fail(id, failure)) {
-                    change.finish(id, Status::Failed(failure));
+                for id in ids {
+                    if self.take_to_fail(change, &id, failure) {
+                        change.finish(id, Status::Failed(failure));
+                    }
                 }
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
@@ -311,15 +313,15 @@ impl Queue {
     }
 
     /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
-    fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
+    fn may_have_landed(&self, change: &Change, bundle: &CheckedBundle) -> bool {
         self.head.unsettled_voids.contains_key(&bundle.id)
-            || self.head.inquiry.doubts(bundle)
+            || self.head.inquiry.doubts_pending(self.turn(&bundle.id), bundle, change.overridden())
             || self.head.resumption.doubts(bundle)
     }
 
     /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
-    fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
-        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(bundle));
+    fn take_to_fail(&mut self, change: &Change, id: &BundleId, failure: Failure) -> bool {
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(change, bundle));
         let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
         taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
     }
@@ -429,7 +431,9 @@ impl Queue {
         }
         let pending = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && !self.may_have_landed(&pending.bundle) => {
+            Fate::Vetoed(ledger, veto)
+                if veto != Veto::NotNow && !self.may_have_landed(change, &pending.bundle) =>
+            {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
                 let failure = Failure::at(step, ledger, reason);

@@ -43,7 +43,11 @@ fn follower(story: &mut Story, group: Name) -> NodeId {
 
 /// Sends bundles that touch `ledger` for so many seconds, 40,000 of weight in each. Returns the weight that was acknowledged.
 fn flood(story: &mut Story, ledger: Name, seconds: usize) -> usize {
-    let payer = Story::user(3);
+    flood_from(story, 3, ledger, seconds)
+}
+
+fn flood_from(story: &mut Story, user: u64, ledger: Name, seconds: usize) -> usize {
+    let payer = Story::user(user);
     let steps = [CASH, CASH, CASH, ledger].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1));
     let second = |_| {
         let bundles: Vec<_> = (0..10_000).map(|_| story.sign(&payer, 500, steps.to_vec())).collect();
@@ -91,18 +95,85 @@ fn a_ledger_that_answers_all_but_the_inquiry_gets_no_larger_backlog_than_one_tha
     assert_other_ledgers_serve(&mut story);
 }
 
-// Known issue: after an override of a builder group, the bundles of a ledger that stays down do not expire.
 #[test]
-#[should_panic(expected = "it has long expired, and reads as Err(InDoubt)")]
 fn a_bundle_is_final_soon_after_its_expiry_though_a_ledger_is_down_since_before_an_override() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     kill_group(&mut story, TICKETS);
     override_on(&mut story, survivor);
     let purchase = purchase(&mut story, 1, 5);
     let id = story.send(&purchase).unwrap();
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+    assert_ends(&mut story, id);
+}
+
+#[track_caller]
+fn assert_ends(story: &mut Story, id: BundleId) {
     story.wait_ms(30_000);
     let status = story.ask(0, GetStatus { id }).map(|it| it.status);
     assert!(matches!(status, Ok(Status::Failed(_))), "it has long expired, and reads as {status:?}");
+}
+
+// Known issue: after an override of a builder group, a bundle from before it waits for a ledger that stays down.
+#[test]
+#[should_panic(expected = "it has long expired, and reads as Err(InDoubt)")]
+fn a_bundle_from_before_an_override_is_final_soon_after_its_expiry_though_a_ledger_is_down() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    kill_group(&mut story, TICKETS);
+    let purchase = purchase(&mut story, 1, 20);
+    let id = story.send(&purchase).unwrap();
+    override_on(&mut story, survivor);
+    assert_ends(&mut story, id);
+}
+
+// Known issue: so does a new one, if its other ledgers have been overridden too.
+#[test]
+#[should_panic(expected = "it has long expired, and reads as Err(InDoubt)")]
+fn a_bundle_is_final_soon_after_its_expiry_though_one_ledger_is_down_and_the_other_was_overridden() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    let behind = follower(&mut story, CASH);
+    override_ledger(&mut story, behind);
+    kill_group(&mut story, TICKETS);
+    override_on(&mut story, survivor);
+    let purchase = purchase(&mut story, 1, 5);
+    let id = story.send(&purchase).unwrap();
+    assert_ends(&mut story, id);
+}
+
+#[test]
+fn a_key_with_no_money_does_not_fill_the_backlog_of_a_ledger_that_is_down_since_before_an_override() {
+    let (mut story, survivor) = start(Story::network(&FOUR_PAYMENTS));
+    kill_group(&mut story, SILENT[0]);
+    override_on(&mut story, survivor);
+    flood_from(&mut story, 99, SILENT[0], 6);
+    story.wait_ms(2000);
+    assert!(flood(&mut story, SILENT[0], 1) > 0, "the backlog is full");
+}
+
+/// The purchase has landed on both ledgers, or is open on `CASH`, and the survivor never had it.
+#[test]
+fn a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again() {
+    for is_open in [false, true] {
+        let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+        story.lose(move |_, from, to, message| {
+            [from, to].contains(&survivor) || is_open && to.group == CASH && is_certificate(message)
+        });
+        let purchase = purchase(&mut story, 1, 20);
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(1500);
+        assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+        kill_group(&mut story, TICKETS);
+        override_on(&mut story, survivor);
+        drop(story.send(&purchase));
+        story.wait_ms(30_000);
+        let status = story.ask(0, GetStatus { id }).map(|it| it.status);
+        assert!(
+            matches!(status, Ok(Status::Applied { .. }) | Err(ApiError::InDoubt)),
+            "it reads as {status:?}"
+        );
+        story.members(TICKETS).into_iter().for_each(|it| story.boot(it));
+        story.wait_ms(5000);
+        assert_applied(&mut story, id);
+    }
 }
 
 #[test]
