@@ -15,7 +15,7 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, is_offer,
+    is_certificate, is_offer, lost_links::override_on,
 };
 
 const GATEWAYS: Name = NodeId::GATEWAYS;
@@ -385,6 +385,63 @@ fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
     story.wait_ms(3000);
     assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
     assert_ne!(has_part(&mut story, CASH, id), Ok(true), "she has paid and has no seat");
+}
+
+/// The backups end in a commit that only a deposed leader had logged. No ledger hears of the leads after it, which void
+/// the purchase, until the last one's certificate comes. Its term is that of the leader which has resumed, or later.
+#[test]
+fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
+    for (later_leads, fails_over) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let deposed = story.leader(BUILDER);
+        story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+        story.wait_ms(180);
+        let (backups, late) = (back_up(&story), Rc::new(RefCell::new(None)));
+        let kept = late.clone();
+        story.kill(deposed);
+        story.lose(move |_, from, to, message| {
+            if to.group == CASH && is_certificate(message) {
+                kept.replace(Some((from, message.unwrap().clone())));
+            }
+            from.group == BUILDER && to.group != BUILDER && !matches!(message, Some(Message::Ping { .. }))
+        });
+        story.wait_ms(2000);
+        for _ in 0..later_leads {
+            let leader = story.leader(BUILDER);
+            let other = story.members(BUILDER).into_iter().find(|it| ![leader, deposed].contains(it));
+            story.make_leader(other.unwrap());
+            story.wait_ms(1000);
+        }
+
+        kill(&mut story, &[BUILDER, GATEWAYS]);
+        story
+            .members(BUILDER)
+            .into_iter()
+            .zip(&backups)
+            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        let no_certificate =
+            |_, _, to: NodeId, message: Option<&Message>| to.group == CASH && is_certificate(message);
+        story.lose(no_certificate);
+        boot(&mut story, &[BUILDER, GATEWAYS]);
+        story.wait_ms(5000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(true), "the story needs a commit");
+        if fails_over {
+            let leader = story.leader(CASH);
+            story.kill(leader);
+            story.wait_ms(1000);
+        }
+        let ((from, certificate), to) = (late.take().expect("the story needs a void"), story.leader(CASH));
+        story.heal();
+        story.forge(from, to, &certificate);
+        story.lose(no_certificate);
+        story.wait_ms(100);
+        story.heal();
+        story.wait_ms(3000);
+        assert_ne!(has_part(&mut story, CASH, id), Ok(false), "she has a seat and has not paid");
+        override_on(&mut story, deposed);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
 }
 
 /// The leader is paused, its followers void its link, and they come back on disks of its own term.
