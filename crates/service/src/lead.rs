@@ -78,9 +78,11 @@ pub(crate) struct Lead<L> {
 
 impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
+        let mut witness = cx.machine().0.witness.clone();
+        witness.enter(cx.network, cx.group, cx.epoch());
         Self {
             role: L::new(cx),
-            witness: cx.machine().0.witness.clone(),
+            witness,
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,

@@ -242,8 +242,12 @@ impl World {
         tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
         self.wake(place, self.now_ms);
         let is_done = answer == Some(Ok(()));
-        self.overrides
-            .extend((is_done && operation == Operation::Override).then_some((id.group, self.now_ms)));
+        if is_done && operation == Operation::Override {
+            self.overrides.push((id.group, self.now_ms));
+            let is_ledger = |group| self.network.ledger(group).is_some();
+            self.with_lost_witness
+                .extend(self.network.groups().filter(|&it| is_ledger(it) != is_ledger(id.group)));
+        }
         is_done
     }
 

@@ -899,7 +899,12 @@ fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_overr
         builders.iter().for_each(|&id| sale.story.boot(id));
         sale.override_on(survivor, 3000);
         added.iter().for_each(|&id| sale.story.boot(id));
-        sale.story.wait_ms(10_000);
+        sale.story.wait_ms(2000);
+        // Its oldest witness may have lost all trace of an earlier founding.
+        if (ledger, adds_builder) == (CASH, true) {
+            added.iter().for_each(|&id| assert!(sale.story.operate(id, Operation::Vouch)));
+        }
+        sale.story.wait_ms(8000);
         assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "{ledger}, {adds_builder}");
         sale.assert_whole();
         sale.sell(1);
