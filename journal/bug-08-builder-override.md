@@ -253,10 +253,42 @@ By its log and by reading, the liar had altered its oath, which sent the founder
 - **A failed bundle can land if the ledgers that had staged it lose that too.** One ledger is enough for a failure, and after both losses no disk that is left has a trace of it.
   To wait for all its ledgers would only make that rarer, and nothing could be cancelled while one is down.
 - **A bundle that was told as applied is void if no ledger had settled it, and one has lost its part too.** What is left is the same as if that ledger had vetoed it, and then it was told as failed. It is not split.
-- **The bundles of a ledger that has not answered do not expire.** Those that expire over ten minutes after the override cannot be old, and could. That was not built:
-  it trusts the survivor's clock, and a wrong one would bring back *expired* for a bundle that has landed.
+- **Some bundles of a ledger that has not answered do not expire.** See [below](#new-bundles-of-a-silent-ledger).
 
 Each has an expected failure, the first in `lost_links` and the others in `after_overrides`. A ledger that was overridden too now [gets its parts back](bug-new-a-ledgers-lost-parts.md).
 
 An independent attempt overrode a builder group and a ledger on any replicas and in either order, while a second ledger was down (`what_has_landed_is_never_denied_…` in `stories/random_faults.rs`).
 In 300 stories nothing that had landed was called unknown or failed, and no bundle was split. With an overridden ledger's word believed again, 24 of 30 fail.
+
+## Why these stay
+
+Each argument takes two runs that no surviving disk can tell apart.
+
+- **Acknowledged, and then unknown.** A bundle is acknowledged while its ledgers are down, and the replicas that have it are lost. What is left is the same as if it had never been sent. So no design can know it.
+  For one that was told as failed, a ledger does keep the id. To use that, the inquiry would have to fetch every such id. A ledger's word at the time of the question is not enough, since nothing shows that the bundle is one of its own. That was not tried.
+- **Cancelled, and then it lands.** While one ledger is cut off, only the builder group and the other ledger can hold a cancellation. Once both have lost it, the bundle looks new, and only its expiry shows that it could be old.
+  An attempt failed every bundle that could be, once both had been overridden (`X_DOUBLE`, on the branch `attempts-snapshots-overrides`). The cancelled bundle then did not land. But nor did new ones on that ledger, for up to ten minutes and
+  even if nothing was lost: `a_cancelled_bundle_does_not_land_after_its_ledgers_are_overridden_without_a_loss` and `a_builder_group_that_has_lost_every_disk_restores_the_parts_…` failed. It was not kept.
+- **Applied, and then on no ledger.** The payment's ledger votes and hears no more. In one run the ticket's ledger votes too, and the bundle is told as applied. In the other it vetoes, and the bundle is told as failed. Then the builder group
+  and the ticket's ledger lose all that. The runs are now the same, so one answer is wrong whatever the survivor does. To wait for one ledger to settle does not help, since that may be the one that is lost. Only a design that tells
+  no outcome while one of two ledgers is down avoids it.
+
+## New bundles of a silent ledger
+
+**How it showed.** With a ledger down at an override, its new bundles had no status and never ended. A key with no money filled its backlog.
+
+**Cause.** A bundle that seems new may have landed before the override, so each waited for all its ledgers. Yet a moment before it was sent, its id had read as *unknown* on the word of one.
+
+**Fix.** A bundle that was saved since the override is ruled out as its id was: by one of its ledgers that has answered, has no part of it, has not pruned it and has never been overridden. No commit can have had that ledger's vote.
+It is then pending, and can expire, be cancelled or fail for lack of funds. It is still not linked. A ledger that is added during an inquiry must answer it too.
+
+**Tests**, in `after_overrides`. `a_bundle_is_final_soon_after_its_expiry_though_a_ledger_is_down_since_before_an_override` was the expected failure. In `a_key_with_no_money_…` the backlog filled without the fix.
+`a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again` tries to break it.
+
+**Cost.** No format changed. If a ledger denies a part that it has applied while the other is silent, the bundle read as *unknown*. If it is then sent again, it can now read as failed until the other answers.
+
+**What is left.** Both have expected failures.
+
+- If its other ledgers are silent or were overridden, nobody who is up can tell whether it has landed.
+- A bundle that the survivor had pending still waits for all its ledgers. An attempt ruled those out in the same way (`X_OLD`, on the same branch). But just those may have been told as applied or failed a moment before, and they read as pending again.
+  One false word then has a paid purchase expire: `a_bundle_from_before_an_override_has_no_status_on_the_word_of_one_ledger_that_denies_it`.

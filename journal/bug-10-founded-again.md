@@ -103,8 +103,7 @@ A replica now knows that its group is being added from `founding` in its network
 The tests are `a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_…`, and both failed before. No format changed.
 The cost: a new builder group waits for the first ledger, or for `admin vouch`. `a_witness_that_is_newer_than_the_lost_payment…` now gives that word, and asserts what it did.
 
-Left: an *added* group that loses all its disks and is started from its first folders founds itself again. It begins if the oldest witness group has lost its marks too, since that is just how a true addition
-after an override looks. `an_added_ledger_that_is_founded_again_does_not_begin_beside…` is the expected failure.
+Left then: an *added* group that lost all its disks and was started from its first folders founded itself again, if the oldest witness group had lost its marks too. See [below](#an-added-group-beside-an-overridden-witness).
 
 On real processes, emptied hosts were passed off as hosts of gateways alone, by renaming their replicas' configs. `--found` then founded nothing, was refused once they were renamed back, and no group began.
 
@@ -114,6 +113,22 @@ Nor did a builder group that was founded again begin beside a newer ledger. With
 
 It did cost a wait with no end. A lying builder group swore to an added ledger that it had never been led, which sent the founders to the second round. It was overridden, and so never answered there, even once it was honest.
 An added group now goes back to the first round every 3 s. A restart does the same, so that allows nothing new. Test: `an_added_ledger_begins_though_an_overridden_builder_group_has_once_sworn_…`.
+
+## An added group beside an overridden witness
+
+**How it showed.** An added ledger was founded again, and began, since the builder group had been overridden on disks from before the addition and swore that it had no mark of it.
+
+**Cause.** An overridden group's lack of a mark counted as much as any other's. That is true only for a group that is added after the override.
+
+**Fix.** A group logs which groups it witnessed at its last override. If it has no mark of one of those, it does not vouch for it as new. That only refuses more.
+
+**Tests**, in `witnesses`: `an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_on_older_disks`, which was the expected failure, and the same for an added builder group.
+
+**Cost.** A field in what a witness logs. A group that was added before its oldest witness group's override, and first starts after it, needs `admin vouch`, as its status says. An overridden ledger waits for such a builder group meanwhile.
+`lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override` now gives that word in one of its four cases. So does the simulator's operator, for just those groups.
+
+**What is left.** The survivor's network file may lack the added group too, and be brought up to date only after the override. Then every disk and message is as at a true addition after an override.
+`an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_that_had_lost_its_name` is the expected failure.
 
 ## Why the rest cannot be fixed
 

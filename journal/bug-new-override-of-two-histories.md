@@ -101,9 +101,9 @@ One now demands *applied* where it demanded *in doubt*, which is the true status
 
 **What is left.**
 
-- A ledger that the restored network file lacks is not asked, so an id can read as *unknown* while only one known ledger is not cleared. Doubting it then would put every unknown id in doubt after each power cut with one ledger down.
-- By reading: machines that are restored with their memory have not restarted, and go on in the same lead. Nothing tells that from a pause.
-- By reading: a late certificate still counts if its lead had the same term as the one that resumed, or a later one, and the ledger had never heard of that lead.
+- A restored network file could lack a ledger: see [below](#a-restored-network-file-lacked-a-ledger).
+- Machines that are restored with their memory have not restarted: see [that bug](bug-new-snapshots.md).
+- A late certificate counted if its ledger had never heard of its lead: see [below](#a-late-certificate-of-a-lead-that-nobody-had-heard-of).
 - Lying ledgers, and a second builder group, were left to the simulator's seeds. They were not told together with backups.
 
 ## A later attempt on those fixes
@@ -117,3 +117,46 @@ Now the waiting marks are brought up to date and logged with the question, which
 
 An independent attempt told that story at random (`stories/late_calls.rs`). The forgotten leaders' offers, certificates and marks come late, in any order with the question, a single and the ledger's failovers.
 In 450 stories no bundle was split. Of 150, 4 split one with this mend taken out, and 56 once no late certificate was refused.
+
+## A restored network file lacked a ledger
+
+**How it showed.** A bundle had landed on an old ledger and on one that was newer than the backups. Both were down, and it read as *unknown*.
+
+**Cause.** An unknown id is in doubt while two ledgers are not cleared, and the group counted only those that it knew.
+
+**Fix.** A ledger whose pulse shows a newer revision is not cleared until the group has that revision. And a ledger that a revision adds is asked too, if any other still is. The same goes for the inquiry after an override.
+Both only doubt more. A ledger that makes a revision up is merely never cleared, as if it were down.
+
+**Test.** `what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown`, which was the expected failure. It now goes on through the new file and the override.
+
+**Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, its last link stays held, and unknown ids are in doubt, until it has. New bundles go on: `a_power_cut_while_a_revision_goes_round_…`.
+
+**What is left.** Every ledger that is up may have missed that revision too: `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown`. If the gateways have as well, every node that runs sees just what it would
+after a power cut with one ledger down, in a network that has never grown. With two new ledgers, not even one is down. So any design either says *unknown* here, or never does after a restart.
+
+## A late certificate of a lead that nobody had heard of
+
+**How it showed.** The backups ended in a commit that only a deposed leader had logged. Later leaders voided the purchase while they were cut off from the ledgers, and one certificate was on its way.
+The group came back on the backups, cleared every ledger, and committed. Then the void arrived, and the buyer had a seat for nothing.
+
+**Cause.** A ledger refused only the certificates of earlier terms. A group that has gone back uses its terms again, so the forgotten lead had the same term or a later one.
+
+**Fix.** A ledger logs which lead has asked for its marks. It takes no certificate from another lead of that epoch until one has checked the asker's mark against its own log. A true successor does that as it
+takes the lead, and a forgotten one cannot.
+
+**Test.** `a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing`, which fails without the fix.
+
+**Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
+
+## A restart took the proof of an instalment away
+
+**How it showed.** An independent check saw it on real processes, with ordinary faults. A ledger had settled an instalment that committed some parts. The builder group restarted while their other ledger was down,
+and sent a certificate that withheld those decisions and voided the rest. The ledger filed the instalment as disowned, and from then on showed the landed parts as open. In a story, a later override then voided the ticket of a paid purchase.
+
+**Cause.** A ledger took any certificate that decided all that it had open, since a group that has lost its decisions must be able to end the holds.
+
+**Fix.** A certificate that calls a part open which the ledger has settled changes nothing. It contradicts no decision, and the whole one follows once the other ledger is cleared.
+
+**Tests.** `cargo test -p sb-sim --test stories instalments`. Both failed before the fix.
+
+**Cost.** On that ledger, the rest of that link stays held until the ledger that is down is back.
