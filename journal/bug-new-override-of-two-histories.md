@@ -147,16 +147,3 @@ takes the lead, and a forgotten one cannot.
 **Test.** `a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing`, which fails without the fix.
 
 **Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
-
-## A restart took the proof of an instalment away
-
-**How it showed.** An independent check saw it on real processes, with ordinary faults. A ledger had settled an instalment that committed some parts. The builder group restarted while their other ledger was down,
-and sent a certificate that withheld those decisions and voided the rest. The ledger filed the instalment as disowned, and from then on showed the landed parts as open. In a story, a later override then voided the ticket of a paid purchase.
-
-**Cause.** A ledger took any certificate that decided all that it had open, since a group that has lost its decisions must be able to end the holds.
-
-**Fix.** A certificate that calls a part open which the ledger has settled changes nothing. It contradicts no decision, and the whole one follows once the other ledger is cleared.
-
-**Tests.** `cargo test -p sb-sim --test stories instalments`. Both failed before the fix.
-
-**Cost.** On that ledger, the rest of that link stays held until the ledger that is down is back.

@@ -34,9 +34,7 @@ fn restart_after_an_instalment() -> (Story, BundleId, u64, MemoryDisk) {
     (story, id, height, backup)
 }
 
-// Known issue: the restarted group's next instalment calls the purchase open, and the ledger keeps that as its last.
 #[test]
-#[should_panic(expected = "it shows what has landed as open")]
 fn a_ledger_shows_the_certificate_that_committed_its_part() {
     let (mut story, id, height, _) = restart_after_an_instalment();
     let query = GetSettledCertificate { group: BUILDER, height, ledger: CASH, disowned: false };
@@ -44,9 +42,7 @@ fn a_ledger_shows_the_certificate_that_committed_its_part() {
     assert!(certificate.parts.contains(&(id, Decision::Committed)), "it shows what has landed as open");
 }
 
-// Known issue: no ledger then shows the override that the purchase was committed.
 #[test]
-#[should_panic(expected = "it is half applied")]
 fn what_an_instalment_committed_before_a_restart_stays_whole_through_an_override() {
     let (mut story, id, _, backup) = restart_after_an_instalment();
     let builders = story.members(BUILDER);
