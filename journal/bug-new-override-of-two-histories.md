@@ -65,6 +65,9 @@ none of its messages are lost, and shows what a power cut and a failover cost. `
 - A bundle whose ledgers are all down does not expire until one is back. While two ledgers are down, an unknown id is *in doubt*.
 - A faulty ledger that never shows its marks is never cleared. That costs what its being down does, and the group cannot prune its links.
 
+No design avoids those holds. `after_a_power_cut_a_bundle_of_the_open_link_expires_…` and the two runs of `a_link_that_backups_have_open_ends_…` leave every running node with the same disk. In one the ledger that is down
+has applied the purchase, and in another it has voided it. So whichever way the holds are ended, one of those runs is split.
+
 **What this does not cover.** What no ledger has sealed is lost as [any group's last moments are](bug-05-old-disks.md#why-the-rest-cannot-be-fixed). A ledger that was added after the backups is
 asked only if the network file that the group restarts with has it. Otherwise it stops the group as any witness does, when it is first heard.
 
