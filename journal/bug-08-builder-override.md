@@ -291,4 +291,4 @@ It is then pending, and can expire, be cancelled or fail for lack of funds. It i
 
 - If its other ledgers are silent or were overridden, nobody who is up can tell whether it has landed.
 - A bundle that the survivor had pending still waits for all its ledgers. An attempt ruled those out in the same way (`X_OLD`, on the same branch). But just those may have been told as applied or failed a moment before, and they read as pending again.
-  One false word then has a paid purchase expire: `a_bundle_from_before_an_override_has_no_status_on_the_word_of_one_ledger_that_denies_it`.
+  No story of that time failed on it, but by reading, one false word then has a paid purchase expire. So it was not kept, and `a_bundle_from_before_an_override_has_no_status_on_the_word_of_one_ledger_that_denies_it` guards against that.
