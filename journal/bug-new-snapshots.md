@@ -12,6 +12,7 @@ before it writes anything. The rules for a restart do the rest. It keeps its flo
 
 **Tests.** `cargo test -p sb-sim --test stories snapshots`. `a_link_that_snapshots_have_open_…` fails without the fix.
 The builder's own harness repeats no call, so it now waits for the election after it has moved the clock. No assertion changed.
+Two stories in `clock_steps` asked for a status at the very moment of such a step. They now allow *in doubt* for that one question.
 
 **Cost.** No format changed.
 
