@@ -38,3 +38,10 @@ The test is `a_ledgers_time_is_off_only_as_far_as_its_own_clocks_were_wrong_and_
 
 Ever since programmes have needed a grant, all its bundles failed as `not_authorised`, and none waited for another. Its keys now get a grant first, and the test of all attacks requires that some of its bundles land.
 `scenarios/attacks.toml` has not been run at its full rate since.
+
+## Settled certificates
+
+No seed could see [an instalment that took back an earlier one](bug-new-an-instalment-after-a-restart.md): every answer was right until a later override.
+Now a seed ends by asking each ledger for the certificate of each of its links. It must commit exactly the parts that landed, and must have disowned no earlier one. Only a lying builder group is excused.
+On the code before that bug's fix, the check found both faults in its story. `a_certificate_that_disagrees_with_its_block_is_found` plants two more.
+Seeds with a disaster are left out, and so are certificates that have been pruned.

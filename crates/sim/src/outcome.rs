@@ -19,7 +19,7 @@ pub enum Check {
     BundleWait,
     /// Without faults a ledger misses no slot, even while it is changed or restarted in turn.
     EverySlot,
-    /// A receipt proves what it is for.
+    /// A receipt proves what it is for, and a settled certificate agrees with its block.
     Receipts,
     /// A term has one leader, and replicas that have applied the same log have the same state.
     Agreement,

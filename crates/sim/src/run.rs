@@ -9,6 +9,7 @@ use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Reason, Status};
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
     bundle_waits::BundleWaits,
+    certificates,
     clients::Clients,
     disaster::Disaster,
     faults::{FaultKind, Faults},
@@ -260,6 +261,10 @@ impl Run {
             (chains.collect(), Options { threads: 1, window_ms: None, liar: plan.lying_group() });
         let verdict =
             sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
+        // A disaster goes on with the clients' calls, whose answers this would take.
+        if !world.plan.has_disaster {
+            certificates::check(&mut world, &chains);
+        }
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
         if world.plan.is_calm() {
