@@ -250,13 +250,24 @@ T7 and T8 are still undecided. They need an idle machine, and the machines that 
 | `81a320e` | 206978 | the first twenty-three, with the checks as they were before. `panics` was a debug build |
 | `81a320e` | 318743, five replicas | `disks`, `overrides`, `losses`, `backups`, `mixes`, `replacements`, `hosts`, `changes`, `fsyncs`, `aftershocks`, `pileups` |
 | `81a320e` | 302 and 305; 301 and 304 | `aftershocks`; `pileups`, while they were written |
+| `ab40b9a`, debug | 454270 | `pileups`, `aftershocks`, `losses`, `overrides`, `mixes`. All passed |
+| `a5bc1d7`, debug | 560672 | eighteen trials, six at a time. Safety was kept in all |
+| `0470c73`, debug | 640415 | `pileups`, `clocks`, `backups`, `storm`, `aftershocks`, `overrides`, `mixes`, `fsyncs` |
+| `cffefb0`, debug, with the fix of the instalment | 747042 | `backups`, `storm`, `losses`, `panics`. Safety was kept in all |
+
+The later builds missed these:
+
+- On `0470c73`, `fsyncs` broke `unknown_only_if_missed` 25 times. It is the new bug of `unknown_home` again, which is still open. `clocks` broke `expired_within_30_s` there and on `a5bc1d7`.
+- On `a5bc1d7`, ten trials missed bounds of time, at a load of 93 to 320. Swaps took up to 7 s, and 25 s where a story then stopped their groups. `limits` missed `cut_off_gateway_lets_go`, `outages` had 34 sends end as *outcome unknown* or refused, and `clocks` missed `normal_within_30_s` by waits of 3 s.
+  In the two records that were looked at, the ledgers were sealing 400 to 500 ms into their slots, and several networks were late at one moment. The rest were not traced. **A run on a quiet machine is still owed to these builds.**
+- On `cffefb0`, one single of `panics` took 2.00 s, and one wait in `storm` 2.11 s. The checker was at least 0.46 s late in those seconds.
 
 ### Checks that were added
 
 Each new check catches a planted lie. None was tried on a build with a deliberate bug.
 
 - `pileups` overrides a builder group with one ledger, and with all groups, while a link is open. It overrides in killed changes, restores backups across a step of the clocks, and cancels old bundles after a step back. It found nothing.
-  Its story of a restart after an instalment, and then an override on a backup, **does not reproduce the split above**: twelve tries on `81a320e` ended whole. The likely reason is that under this load most links have a chain, and then the group sends no instalment.
+  Its story of a restart after an instalment, and then an override on a backup, **does not reproduce the split above**: twelve tries on `81a320e` ended whole, of which the last four were shown to have had an instalment. The likely reason is that under this load most links have a chain, and then the group sends no instalment.
 - `aftershocks` strikes again while an overridden ledger gets its parts back. It found nothing that the documents forbid.
 - `losses` no longer takes a node's word that a part fails. A lost part must be back before the ledger takes anything new, unless the clients' record has a lost single that gave enough of what it lacks, or another such part would.
   A missing part must have failed at the end of every own section since. The statuses of bundles are now judged there too.
