@@ -44,3 +44,7 @@ Ledgers get no such time, since singles have none to spare.
 
 **An attempt in the simulator** sent bursts of 4,000 bundles just as the builder group came back, three times over (`no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_…` in `stories/random_faults.rs`). In four stories no single was refused or took over 2 s.
 The simulator does not count CPU time, so busy cores are still untried.
+
+**An independent attempt to break it** found that the second began anew whenever the gateway had not heard the leader for 350 ms, even if the same leader came back. An overloaded leader can be that silent in every slot, and was then never timed.
+On the gateway's test bench, with twice the load that the leader could save and a pause of 400 ms in each second, 12,100 bundles waited at once. With pauses of 300 ms it was 2,450. A leader that kept changing would have had the same effect.
+The second is now given only after a second or more without any leader. `a_leader_that_falls_silent_in_every_slot_of_an_overload_has_bundles_refused_in_time` shows it. A quick failover is timed as it was before the fix. The scenario was not run again.

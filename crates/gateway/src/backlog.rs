@@ -21,7 +21,7 @@ const PERIODS: usize = 10;
 const LEAST_PERIODS: u64 = 3;
 /// A busy leader may answer nothing for this long, while it cuts and seals.
 const LONGEST_PAUSE_MS: u64 = 350;
-/// A builder group's new leader meets all that piled up without it, while it takes office and has shown no pace.
+/// After an outage, a builder group's new leader meets all that piled up without it, while it takes office and has shown no pace.
 /// That is no overload, so waits for it count only once it has been timed for a whole second. Singles have no such time to spare.
 pub(crate) const TAKING_OFFICE_MS: u64 = PERIODS as u64 * PERIOD_MS;
 /// A queue that takes up a burst would stay full in an overload, and keep the machines too busy for
@@ -42,6 +42,10 @@ pub(crate) struct Backlog {
     periods: VecDeque<Period>,
     /// The group's leader, if it is heard, and since when waits for it count.
     leader: Option<(NodeId, u64)>,
+    /// When it last had one.
+    led_ms: Option<u64>,
+    /// When the grace ends that followed its last long spell without one.
+    grace_end_ms: u64,
     /// The most that the leader has lately answered, for a second.
     pace_per_s: u64,
     /// How much less than a burst a bundle may wait now.
@@ -86,9 +90,15 @@ impl Backlog {
     }
 
     pub(crate) fn advance(&mut self, leader: Option<NodeId>, grace_ms: u64, now_ms: u64) {
+        // Little piles up in a shorter gap. And a leader that is so busy as to fall silent in every slot would never be timed.
+        let was_long_without = self.led_ms.is_none_or(|led_ms| now_ms >= led_ms + grace_ms);
         if self.leader.map(|(known, _)| known) != leader {
-            self.leader = leader.map(|leader| (leader, now_ms + grace_ms));
+            if leader.is_some() && was_long_without {
+                self.grace_end_ms = now_ms + grace_ms;
+            }
+            self.leader = leader.map(|leader| (leader, now_ms.max(self.grace_end_ms)));
         }
+        self.led_ms = leader.map(|_| now_ms).or(self.led_ms);
         if now_ms >= self.period.start_ms + PERIOD_MS {
             self.periods
                 .push_front(mem::replace(&mut self.period, Period { start_ms: now_ms, ..Period::default() }));

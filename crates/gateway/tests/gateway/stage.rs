@@ -102,6 +102,8 @@ struct Leader {
     number: u16,
     stamp: Stamp,
     is_up: bool,
+    /// Whether it takes calls, but answers no ping.
+    is_held_up: bool,
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
@@ -157,6 +159,7 @@ impl Stage {
             number: 0,
             stamp: Stamp::default(),
             is_up: true,
+            is_held_up: false,
             cut_off: &[],
             height: 0,
             revision: network.revision,
@@ -293,6 +296,10 @@ impl Stage {
         self.leader(group).is_up = false;
     }
 
+    pub(crate) fn hold_up_pongs(&mut self, group: Name, is_held_up: bool) {
+        self.leader(group).is_held_up = is_held_up;
+    }
+
     pub(crate) fn cut_off(&mut self, group: Name, replicas: &'static [u16]) {
         self.leader(group).cut_off = replicas;
     }
@@ -311,6 +318,7 @@ impl Stage {
             number: (old.number + 1) % 3,
             stamp,
             is_up: true,
+            is_held_up: false,
             cut_off: old.cut_off,
             height: old.height,
             inbox: Vec::new(),
@@ -388,6 +396,7 @@ impl Stage {
                     request: Arc::unwrap_or_clone(request),
                 });
             }
+            Message::Ping { .. } if leader.is_held_up => {}
             Message::Ping { .. } => {
                 let (stamp, pulse) = (
                     leader.stamp,
