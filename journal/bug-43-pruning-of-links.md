@@ -37,7 +37,11 @@ Only the links of its last 10 s are kept for an honest ledger. So one with over 
 so it would take years to fill the room. Nothing is pruned sooner than before.
 
 `a_ledger_that_takes_links_and_never_shows_their_blocks_…` was an expected failure, and passes. Two more tests have a liar that is mended, and an honest ledger that is often down.
-The cost is that such a liar's own bundles wait or expire. If it has claimed heights in its bases that it will not reach, those links are never let go, and it stays slowed even once it is mended.
+The cost is that such a liar's own bundles wait or expire.
+
+An independent check found that a ledger which had claimed heights that it would not reach stayed slowed for good, even once it was mended, and that those links were never pruned. A ledger that is overridden on an old backup leaves such links too.
+Now, once a ledger has shown a later link as settled, its next list counts for the earlier ones whatever their heights. That list is made after they were decided, so it has each that the ledger has voted for and not settled.
+The test is `a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them`.
 
 ## What is left
 

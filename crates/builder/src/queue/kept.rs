@@ -36,7 +36,7 @@ pub(super) struct Kept(BTreeMap<u64, Run>);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Run {
     last: u64,
-    /// The highest of the ledger's blocks that they were offered to.
+    /// The highest of the ledger's blocks that they were offered to, unless its chain has since proved lower.
     height: u64,
     /// Of its record on the shelf, if it is one link.
     checksum: Option<u32>,
@@ -101,7 +101,13 @@ impl Queue {
         }
         let Head { kept, aside, .. } = &mut self.head;
         let Kept(runs) = kept.get_mut(&ledger).expect("it has runs");
-        runs.retain(|&first, run| !run.is_settled(first, self.setup.group, shown));
+        let settled = runs.extract_if(.., |&first, run| run.is_settled(first, self.setup.group, shown));
+        let (newest, _) = settled.last().expect("it is news");
+        // The ledger may never reach the heights of earlier links, if it has lied or has been overridden. But they were
+        // decided before that one was opened, so its next list has all of them that it has voted for and not settled.
+        for (_, run) in runs.range_mut(..newest) {
+            run.height = run.height.min(shown.height.saturating_add(1));
+        }
         change.compare(runs);
         let is_kept =
             |link: &Link| link.ledgers().any(|(it, _)| kept.get(&it).is_some_and(|it| it.has(link.number)));

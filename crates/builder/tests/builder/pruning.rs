@@ -150,6 +150,27 @@ fn a_ledger_that_has_hidden_its_blocks_takes_bundles_again_once_it_is_mended() {
     }
 }
 
+/// Every base is a million blocks too high. A ledger that is overridden on an old backup has been that high, too.
+#[test]
+fn a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    stage.ledger(c).lie = Box::new(|_, response| {
+        if let Response::Base { base, .. } = response {
+            base.height += 1_000_000;
+        }
+    });
+    keep_the_last_ledger_busy(&mut stage, 550);
+    let first = stage.ledger(c).certificates[0].link;
+
+    stage.ledger(c).lie = Box::new(|_, _| {});
+    keep_the_last_ledger_busy(&mut stage, 550);
+    assert!(!is_kept(&mut stage, first));
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
 #[test]
 fn a_busy_ledger_that_is_often_down_takes_bundles_as_soon_as_it_is_back() {
     let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
