@@ -176,6 +176,9 @@ The test is `a_replica_signs_the_instalments_of_a_link_that_a_restart_has_interr
 A ledger shows the certificates that it has settled. One that failed its check was dropped, as if that ledger had settled nothing. So one wrong byte, in either group's leader, voided the other parts of an applied bundle.
 Such an answer now counts as none, and the ledger is asked again. A liar gains nothing that silence did not give it. The test is `no_wrong_byte_in_a_certificate_that_a_ledger_shows_splits_its_bundle`, in `cargo test -p sb-sim lost_links`.
 
+An independent check found the same fault in three more places: where the inquiry reads the certificates of restored parts, and where the search for an overridden ledger's lost parts reads either kind.
+One wrong byte there left a purchase half applied, or applied and without a status. All four now use one check. The tests are the two `no_wrong_byte_in_the_certificate_of_…` in `cargo test -p sb-sim lost_parts`, which failed before.
+
 ## A team's own rules
 
 Before a builder's leader fails a bundle by a team's own rules, it now sends that part to the team's ledger, with the state on which it failed. The ledger's leader runs it on that state. The failure is logged only if both come to the same.

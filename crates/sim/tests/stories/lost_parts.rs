@@ -26,7 +26,7 @@ use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber
 
 use crate::{
     BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
-    random_overrides::Dice,
+    lost_links::lie_for, random_overrides::Dice,
 };
 
 const TIPS: Name = Name::new("payments-2");
@@ -1307,6 +1307,13 @@ fn override_the_rest_after_tickets(
     [tickets, cash, builder]: [NodeId; 3],
     deaf: Option<Name>,
 ) {
+    restore_tickets_apart_from(sale, [tickets, cash, builder], deaf);
+    sale.override_on(builder, 3000);
+    sale.override_on(cash, 3000);
+}
+
+/// The first half of that, which ends with the loss of the other replicas of `CASH`.
+fn restore_tickets_apart_from(sale: &mut Sale, [tickets, cash, builder]: [NodeId; 3], deaf: Option<Name>) {
     sale.kill_peers(tickets);
     sale.story.lose(move |_, from, to, message| {
         [from, to].iter().any(|it| [cash, builder].contains(it))
@@ -1316,8 +1323,6 @@ fn override_the_rest_after_tickets(
     assert!(sale.story.operate(tickets, Operation::Override));
     sale.story.wait_ms(8000);
     sale.kill_peers(cash);
-    sale.override_on(builder, 3000);
-    sale.override_on(cash, 3000);
 }
 
 /// `TICKETS` has had the purchases restored, and is all that has them when `CASH` loses them, with their links.
@@ -1357,6 +1362,54 @@ fn an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restore
         override_the_rest_after_tickets(&mut sale, behind, Some(FEES));
         assert_eq!(sale.missing_on(FEES), [].into(), "a fee is not paid");
         sale.log.0.lock().unwrap().retain(|line| line["level"] == "ERROR");
+        sale.assert_whole();
+    }
+}
+
+/// Overrides on `survivor`. For a while, one byte is wrong in each certificate that `shower` shows.
+fn override_while_garbled(sale: &mut Sale, survivor: NodeId, shower: Name) {
+    sale.kill_peers(survivor);
+    sale.story.heal();
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::Override));
+    lie_for(&mut sale.story, shower, 6000, |response| {
+        let certificate = match response {
+            Response::Section(section) => section.settled.as_mut(),
+            Response::Restored { certificate, .. } => certificate.as_deref_mut(),
+            _ => None,
+        };
+        certificate.into_iter().for_each(|it| it.parts[0].0.0[9] ^= 1);
+    });
+    sale.story.wait_ms(8000);
+}
+
+#[test]
+fn no_wrong_byte_in_the_certificate_of_a_lost_link_keeps_a_part_from_coming_back() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [tickets, builder] = sale.leave_behind([TICKETS, BUILDER]);
+    sale.sell(2);
+    sale.kill_peers(tickets);
+    sale.override_on(builder, 3000);
+    override_while_garbled(&mut sale, tickets, CASH);
+    sale.assert_whole();
+}
+
+/// Only `TICKETS` has the purchases, and only by the certificate that restored them. The builder group asks for that
+/// after its own override, and again after that of `CASH`.
+#[test]
+fn no_wrong_byte_in_the_certificate_of_a_restored_part_loses_its_bundle() {
+    for garbled_after in [BUILDER, CASH] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        sale.sell(2);
+        restore_tickets_apart_from(&mut sale, [tickets, cash, builder], None);
+        for survivor in [builder, cash] {
+            if survivor.group == garbled_after {
+                override_while_garbled(&mut sale, survivor, TICKETS);
+            } else {
+                sale.override_on(survivor, 3000);
+            }
+        }
         sale.assert_whole();
     }
 }

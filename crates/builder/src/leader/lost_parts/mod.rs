@@ -21,7 +21,7 @@ use sb_service::{Request, Response, Trouble};
 use sb_store::Found;
 
 use self::delivery::Delivery;
-use super::{Asked, Context, Ledgers};
+use super::{Asked, Context, Ledgers, inheritance::unless_garbled};
 use crate::{Link, QueueCommand};
 
 /// Links are read and certificates are made in line, so each ledger gets only one step in this time...
@@ -145,7 +145,7 @@ impl LostParts {
     ) {
         let search = self.searches.get_mut(&ledger).expect("it was asked");
         let size = search.delivery.as_ref().map_or(0, Delivery::size);
-        let is_of_use = match (response, &mut search.delivery) {
+        let is_of_use = match (unless_garbled(cx, from, response), &mut search.delivery) {
             // Or it has been overridden again, and then it will ask again.
             (Response::Done, _) if from == ledger => return drop(self.searches.remove(&ledger)),
             (response, Some(delivery)) => delivery.answered(cx, from, request, response),
@@ -157,13 +157,10 @@ impl LostParts {
     }
 }
 
-/// The certificate in an answer of `ledger` to [`Request::RestoredFrom`], if this group has signed it, and the next key.
-pub(super) fn restored(cx: &Context, ledger: Name, response: Response) -> (Option<Certificate>, u64) {
+/// The certificate in an answer to [`Request::RestoredFrom`], and the next key.
+pub(super) fn restored(response: Response) -> (Option<Certificate>, u64) {
     let Response::Restored { certificate, next } = response else { return (None, 0) };
-    let is_genuine = |it: &Certificate| {
-        (it.link.group, it.ledger) == (cx.group, ledger) && it.verify(cx.network).is_some()
-    };
-    (certificate.map(|it| *it).filter(is_genuine), next)
+    (certificate.map(|it| *it), next)
 }
 
 impl Search {
@@ -259,12 +256,12 @@ impl Search {
         self.stage = Stage::Asking(left);
     }
 
-    /// Takes one step back in another ledger's chain. Only this group's own signature shows what it has committed.
+    /// Takes one step back in another ledger's chain.
     fn shown(&mut self, cx: &Context, response: Response) -> bool {
         let Stage::Asking(left) = &mut self.stage else { return false };
         let (other, numbers, next) = left.last_mut().expect("it was asked");
         if let Next::Restored(key) = next {
-            let (certificate, next) = restored(cx, *other, response);
+            let (certificate, next) = restored(response);
             let found = certificate
                 .map(|it| ((it.link.number, Record::Restored(*other, it.digest(cx.network.name))), Some(it)));
             self.found.extend(found);
@@ -276,11 +273,7 @@ impl Search {
             Response::NoSectionFrom(from) => from,
             Response::Section(section) if section.link.number >= numbers.start => {
                 let link = section.link;
-                let is_genuine = |it: &Certificate| {
-                    (it.link, it.ledger, link.group) == (link, *other, cx.group)
-                        && it.verify(cx.network).is_some()
-                };
-                if let Some(settled) = section.settled.filter(is_genuine) {
+                if let Some(settled) = section.settled {
                     self.found.insert((link.number, Record::Settled(*other)), Some(settled));
                     self.heights.entry(link.number).or_default().insert(*other, link.height);
                 }
