@@ -45,3 +45,8 @@ No seed could see [an instalment that took back an earlier one](bug-new-an-insta
 Now a seed ends by asking each ledger for the certificate of each of its links. It must commit exactly the parts that landed, and must have disowned no earlier one. Only a lying builder group is excused.
 On the code before that bug's fix, the check found both faults in its story. `a_certificate_that_disagrees_with_its_block_is_found` plants two more.
 Seeds with a disaster are left out, and so are certificates that have been pruned.
+
+## False alarms
+
+None was seen. 1,640 fresh seeds from 990000000 passed, in debug builds. The first 1,044 ran on `81a320e` with these checks, but for that of certificates, and with the fix for small corrections of the clocks.
+They covered 20 modes of the simulator, and 100 had only wrong clocks and jumps. The other 596 ran with all the checks and later fixes: 340 in ten modes, and then 256 in nine modes on `cffefb0e`.
