@@ -10,8 +10,8 @@ use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, e
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route, Tidy,
-    Trouble, Verdicts, Witness,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, NoStatus, Pulse, Request, Response,
+    Route, Tidy, Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
@@ -331,21 +331,18 @@ impl<L: Leader> Lead<L> {
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
         let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
-        let asked: Vec<_> = ids.iter().map(|id| (is_own(id), cx.doubts(id))).collect();
+        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), is_own(id), cx.doubts(id))).collect();
         ids.retain(is_own);
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             // Only the disk may show that an id has a final status, which ends the doubt.
-            let told = asked.iter().map(|&(is_own, is_doubted)| {
-                is_own.then(|| statuses.next())?.filter(|it| !is_doubted || it.is_final())
+            let told = asked.iter().map(|&(is_home, is_own, is_doubted)| {
+                let status =
+                    is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
+                status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
             });
-            let told: Vec<_> = told.collect();
-            let are_all_doubted = asked.iter().zip(&told).all(|(it, status)| it.1 && status.is_none());
-            if !watch && !told.is_empty() && are_all_doubted {
-                return Response::Trouble(Trouble::InDoubt);
-            }
-            Response::Statuses(told)
+            Response::Statuses(told.collect())
         });
     }
 

@@ -6,7 +6,7 @@ use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_protocol::{
     Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
 };
-use sb_service::{CancelOutcome, Request, Response};
+use sb_service::{CancelOutcome, NoStatus, Request, Response};
 
 use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
 
@@ -42,7 +42,7 @@ fn reports(
             for (index, &place) in places.iter().enumerate() {
                 let status = match &heard {
                     Ok(Response::Statuses(statuses)) if statuses.len() == places.len() => {
-                        statuses[index].ok_or(ApiError::UnknownHome)
+                        statuses[index].map_err(error_of)
                     }
                     Ok(_) => Err(MISFIT),
                     Err(error) => Err(error.clone()),
@@ -53,6 +53,13 @@ fn reports(
         reply(wrap(items)?)
     };
     Plan::Ask(questions, Box::new(sequel))
+}
+
+pub(crate) fn error_of(why: NoStatus) -> ApiError {
+    match why {
+        NoStatus::NotItsHome => ApiError::UnknownHome,
+        NoStatus::InDoubt => ApiError::InDoubt,
+    }
 }
 
 pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Plan, ApiError> {

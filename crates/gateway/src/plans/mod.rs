@@ -4,7 +4,7 @@ mod bundles;
 mod chain;
 mod state;
 
-pub(crate) use bundles::status;
+pub(crate) use bundles::{error_of, status};
 use sb_client::{
     ApiError,
     api::{Reply, Request as Call},

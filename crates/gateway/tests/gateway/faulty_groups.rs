@@ -48,7 +48,7 @@ fn a_ledger_cannot_make_a_gateway_report_on_another_ledgers_single() {
     stage.pass(400);
     for asked in stage.all_asked(TICKETS) {
         let Request::Status { ids, .. } = &asked.request else { panic!("{:?}", asked.request) };
-        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED); ids.len()]));
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED); ids.len()]));
     }
     assert_eq!(stage.answer(&wait), None);
 }
@@ -64,7 +64,7 @@ fn a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_i
     stage.pass(200);
     let status = stage.call(GetStatus { id });
     for asked in stage.all_asked(BUILDER) {
-        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     }
     assert!(matches!(stage.answer(&status), Some(Err(_))), "it has passed on the lie");
 }
@@ -128,7 +128,7 @@ fn a_message_that_would_swell_in_memory_is_not_decoded() {
     let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
     let (status, asked) = (stage.call(GetStatus { id }), stage.asked(MONEY));
     stage.respond(&asked, Response::Staged(vec![false; 1 << 24]));
-    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     assert_eq!(stage.answer(&status), Some(Ok(Report { id, status: APPLIED })));
 }
 

@@ -72,7 +72,7 @@ fn outcomes_are_asked_for_again_after_a_lost_notice_or_a_new_leader() {
         stage.respond(&asked, Response::Trouble(Trouble::Unavailable));
         stage.pass(200);
         let asked = asked_to_watch(&mut stage, id);
-        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
         assert_eq!(stage.told(), [(feed, id, APPLIED)]);
     }
 }
@@ -111,7 +111,7 @@ fn a_notice_that_overtakes_its_acknowledgement_is_not_lost() {
     stage.notify(MONEY, vec![(id, APPLIED)]);
     stage.judge(&asked.answered_before_any_notice(), &Ok(PENDING));
     let asked = asked_to_watch(&mut stage, id);
-    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     assert_eq!(stage.told(), [(feed, id, APPLIED)]);
 }
 
@@ -126,7 +126,7 @@ fn a_watch_outlasts_a_long_outage() {
     stage.elect(MONEY);
     stage.pass(50);
     let asked = asked_to_watch(&mut stage, id);
-    stage.respond(&asked, Response::Statuses(vec![Some(Status::Unknown)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(Status::Unknown)]));
     assert_eq!(stage.told(), [(feed, id, Status::Unknown)]);
 }
 
@@ -137,10 +137,10 @@ fn an_unknown_read_before_the_save_is_not_told_to_whoever_has_the_acknowledgemen
     stage.call(WaitForOutcome { id, timeout_ms: None });
     let early = asked_to_watch(&mut stage, id);
     save(&mut stage, PENDING);
-    stage.respond(&early, Response::Statuses(vec![Some(Status::Unknown)]));
+    stage.respond(&early, Response::Statuses(vec![Ok(Status::Unknown)]));
     assert_eq!(stage.told(), []);
     let again = asked_to_watch(&mut stage, id);
-    stage.respond(&again, Response::Statuses(vec![Some(APPLIED)]));
+    stage.respond(&again, Response::Statuses(vec![Ok(APPLIED)]));
     assert_eq!(stage.told(), [(feed, id, APPLIED)]);
 }
 
@@ -151,7 +151,7 @@ fn a_wait_ends_with_the_outcome_or_else_with_a_fresh_status() {
     let hasty = stage.call(WaitForOutcome { id, timeout_ms: Some(300) });
     stage.pass(400);
     let (asked, status) = (stage.asked(MONEY), Status::Pending(WaitingFor::Hold));
-    stage.respond(&asked, Response::Statuses(vec![Some(status)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(status)]));
     assert_eq!(stage.answer(&hasty), Some(Ok(Report { id, status })));
 
     stage.notify(MONEY, vec![(id, APPLIED)]);

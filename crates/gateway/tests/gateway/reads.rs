@@ -64,7 +64,7 @@ fn a_down_group_makes_only_its_own_statuses_unavailable() {
     let ids = vec![id_of(&purchase(1)), id_of(&payment(1)), BundleId([9; 32])];
     let call = stage.call(GetStatuses { ids: ids.clone() });
     let asked = stage.asked(MONEY);
-    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     stage.pass(2100);
     let report = |index: usize, status| Item(Ok(Report { id: ids[index], status }));
     let expected =

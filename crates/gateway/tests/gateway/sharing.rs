@@ -115,7 +115,7 @@ fn a_wait_is_not_put_to_the_leader_behind_all_the_ids_of_another_client() {
             let Request::Status { ids, .. } = &asked.request else { panic!("{:?}", asked.request) };
             looked_up += ids.len();
             let status = |other| if other == &id { APPLIED } else { Status::Unknown };
-            stage.respond(&asked, Response::Statuses(ids.iter().map(status).map(Some).collect()));
+            stage.respond(&asked, Response::Statuses(ids.iter().map(status).map(Ok).collect()));
         }
     }
     assert!(looked_up < 50_000, "{looked_up}");

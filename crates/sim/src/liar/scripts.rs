@@ -94,7 +94,7 @@ impl Scripts {
                 self.notices_skipped += 1;
                 stamp.notices = stamp.notices.saturating_add(self.notices_skipped);
             }
-            (Response::Statuses(statuses), _) => statuses.fill(Some(Status::Applied { at: 1 })),
+            (Response::Statuses(statuses), _) => statuses.fill(Ok(Status::Applied { at: 1 })),
             _ => {}
         }
     }

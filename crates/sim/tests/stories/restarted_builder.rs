@@ -740,9 +740,7 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_c
     }
 }
 
-// Known issue: a leader's answer for several ids does not tell a doubt from an id that has another home.
 #[test]
-#[should_panic(expected = "the gateway has missed nothing")]
 fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
     let mut story = start();
     let landed = order(&mut story, 1, CASH);
