@@ -287,6 +287,9 @@ It is then pending, and can expire, be cancelled or fail for lack of funds. It i
 
 **Cost.** No format changed. If a ledger denies a part that it has applied while the other is silent, the bundle read as *unknown*. If it is then sent again, it can now read as failed until the other answers.
 
+An independent attempt found no such answer without a lie. It sent bundles again and cancelled them while a ledger was silent after an override (`an_override_after_random_restarts_…`).
+The lie must be that of one of the bundle's own ledgers, which [can fail or split it in any case](../docs/security.md#whom-each-party-must-trust). So the fix stays.
+
 **What is left.** Both have expected failures.
 
 - If its other ledgers are silent or were overridden, nobody who is up can tell whether it has landed.

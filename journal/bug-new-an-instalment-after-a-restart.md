@@ -15,3 +15,11 @@ is not yet cleared, so its next instalment calls them open. That decides all tha
 Two tests in `crates/ledger/tests/ledger/evidence.rs` demanded that such a certificate be taken. One now demands the same proof of the last certificate. That case of the other is now `a_certificate_that_leaves_a_settled_part_open_changes_nothing`.
 
 **Cost.** On that ledger, the rest of that link stays held until the ledger that is down is back.
+
+## An independent attempt to break it
+
+`stories/random_restarts.rs` restarts, pauses or steps the clocks of groups of one, three and five replicas, up to twelve times and mostly just after an instalment. Ledgers go down and come back in turn, with chains and a retention.
+Half of the stories end in an override on an early backup. In 290 stories every bundle ended whole once all were back, with a certificate that commits it, and none was disowned without an override.
+With the fix taken out, 6 of 32 fail, and three of those split a bundle.
+
+The two changed tests had demanded the bug itself. What replaces them also demands that the first certificate stays, through a restart, and that the whole one is then taken.

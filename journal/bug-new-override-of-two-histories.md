@@ -150,3 +150,7 @@ takes the lead, and a forgotten one cannot.
 **Test.** `a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing`, which fails without the fix.
 
 **Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
+
+An independent attempt found a second cost. A ledger that has logged the question, whose answer is lost, and which is then down for 128 leads, was never cleared and needed an override. But it took the certificates of new links.
+Now it takes none until that override, since no lead can check so old a mark: `a_ledger_that_was_asked_just_before_it_was_down_…` is the expected failure, and passes without the fix.
+To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. So the fix stays as it is: a split is worse than a wait.

@@ -11,14 +11,23 @@ A process cannot be copied, so the story is told twice from one seed. `Story::re
 before it writes anything. The rules for a restart do the rest. It keeps its floor, so it waits for no peer and no witness. All this only makes a leader doubt more.
 
 **Tests.** `cargo test -p sb-sim --test stories snapshots`. `a_link_that_snapshots_have_open_…` fails without the fix.
-The builder's own harness repeats no call, so it now waits for the election after it has moved the clock. No assertion changed.
-Two stories in `clock_steps` asked for a status at the very moment of such a step. They now allow *in doubt* for that one question.
+`a_step_of_the_builders_own_time_costs_no_slot` now moves the clock by a second at a time, so that its leader stays. No assertion changed.
+Two stories in `clock_steps` asked for a status at the very moment of such a step, and now hear *in doubt* for about 30 ms. They ask every 5 ms, and allow that only until the first other answer, and for half a second at most.
 
 **Cost.** No format changed.
 
 - A step forward of over 2 s on the clock of a builder's leader costs a failover.
 - Such a step or pause on half of the group costs what a restart does: the open link loses its slot, and the last bundles of a ledger that is down stay held.
 - Two more readings of the clocks for each message. That was not timed.
+
+## An independent attempt to break it
+
+A plain pause counts as a restart, and so does any turn that takes over 2 s. So a pause of half of the group now keeps the last bundles of a ledger that is down held:
+`a_pause_of_a_builder_group_leaves_nothing_held_…` is the expected failure. The fix stays, since a split is worse than that wait.
+
+It did not loop, or stop a group. All replicas leapt or slept five times in a row with every witness down, and elected a leader. One clock leapt to and fro every 20 or 350 ms, and bundles landed.
+They also did with such a clock and another replica down. Those stories are in `snapshots`. `the_seeds_that_ever_failed_…` and `service_is_normal_within_30_s_…` passed.
+On real processes, all three replicas were paused for 3 s six times, under 100 transactions a second. Each noticed just those six, each pause cost one election, and nothing was lost or failed.
 
 ## What is left
 

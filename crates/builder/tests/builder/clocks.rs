@@ -35,7 +35,7 @@ fn a_step_of_the_builders_own_time_costs_no_slot() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 9000);
     // Its time leans towards this for 20 s, and then steps from behind the ledgers' to ahead of it.
-    stage.jump_ms(14_000);
+    stage.creep_s(14);
     for _ in 0..70 {
         let id = stage.save([a, b]).unwrap();
         assert!(stage.waits_ms(id) < 1200);

@@ -2,7 +2,7 @@
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetReceipt, SendBundle},
+    api::{Cancel, GetReceipt, GetStatus, SendBundle},
 };
 use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, Status};
 use sb_replica::Operation;
@@ -171,10 +171,14 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
     override_on(&mut story, survivor);
     assert_eq!(story.balance(CASH, SHOP), Ok(1));
     behind.iter().for_each(|&id| story.move_clock(id, 700_000));
-    // That step counts as a restart of the group, which doubts the id until its ledgers have answered.
-    let status = story.ask(0, sb_client::api::GetStatus { id }).map(|it| it.status);
-    assert!(matches!(status, Ok(Status::Pruned) | Err(ApiError::InDoubt)), "it has landed: {status:?}");
-    story.wait_ms(1000);
+    // That step counts as a restart of the group, which doubts the id until its ledgers have answered, and no longer.
+    let (set_ms, mut has_answered) = (story.now_ms(), false);
+    while story.now_ms() < set_ms + 1000 {
+        let status = story.ask(0, GetStatus { id }).map(|it| it.status);
+        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + 500;
+        assert!(!has_answered || status == Ok(Status::Pruned), "it has landed: {status:?}");
+        story.wait_ms(5);
+    }
     for _ in 0..75 {
         assert_eq!(story.status(id), Status::Pruned, "it has landed");
         story.wait_ms(10_000);

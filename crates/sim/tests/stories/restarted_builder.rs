@@ -757,3 +757,48 @@ fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
     let items = story.ask(0, GetStatuses { ids: vec![id, landed] }).unwrap();
     assert_eq!(items[0].0, Err(ApiError::InDoubt), "the gateway has missed nothing");
 }
+
+#[test]
+fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
+    for (after_ms, groups) in
+        [0, 50, 600].into_iter().flat_map(|it| [(it, &[BUILDER][..]), (it, &[BUILDER, CASH])])
+    {
+        let mut story = start();
+        kill(&mut story, &[BUILDER]);
+        boot(&mut story, &[BUILDER]);
+        story.leader(BUILDER);
+        story.wait_ms(after_ms);
+        let id = order(&mut story, 1, CASH);
+        for &group in groups {
+            let leader = story.leader(group);
+            story.kill(leader);
+        }
+        story.wait_ms(2500);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+// Known issue: a ledger that has heard a restarted group's question, and is then down for 128 of its leads, needs an override.
+#[test]
+#[should_panic(expected = "its part stays open")]
+fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
+    let mut story = start();
+    kill(&mut story, &[BUILDER]);
+    story.lose(|_, from, _, message| {
+        from.group == CASH
+            && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    });
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(2000);
+    kill(&mut story, &[CASH]);
+    story.heal();
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(10_000);
+    let paid = has_part(&mut story, CASH, id);
+    override_the_leader(&mut story);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    assert_eq!(paid, Ok(true), "its part stays open");
+}

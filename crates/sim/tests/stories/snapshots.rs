@@ -109,3 +109,77 @@ fn a_step_of_all_clocks_of_a_builder_group_leaves_nothing_held() {
     story.wait_ms(3000);
     assert_eq!(story.tally(&ids), [("applied", 2)].into());
 }
+
+#[test]
+fn a_builder_group_that_sleeps_or_leaps_again_and_again_needs_no_witness_to_go_on() {
+    for (is_paused, gap_ms) in [(false, 30), (false, 400), (true, 30), (true, 400)] {
+        let (mut story, witnesses) = (start(), [CASH, FEES, TICKETS, NodeId::GATEWAYS]);
+        kill(&mut story, &witnesses);
+        for _ in 0..5 {
+            for id in story.members(BUILDER) {
+                if is_paused { story.stall_for(id, 1, 2500) } else { story.move_clock(id, 2100) }
+            }
+            story.wait_ms(gap_ms + if is_paused { 2500 } else { 0 });
+        }
+        story.wait_ms(2000);
+        let is_led = story.members(BUILDER).into_iter().all(|id| story.replica(id).unwrap().leader.is_some());
+        assert!(is_led, "{is_paused}, {gap_ms}");
+        for id in witnesses.map(|it| story.members(it)).concat() {
+            story.move_clock(id, if is_paused { 0 } else { 5 * 2100 });
+            story.boot(id);
+        }
+        story.wait_ms(5000);
+        let id = order(&mut story, 1, CASH);
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "{is_paused}, {gap_ms}");
+    }
+}
+
+#[test]
+fn a_clock_that_keeps_leaping_to_and_fro_holds_up_no_bundle() {
+    for (place, gap_ms) in [0, 1, 2].into_iter().flat_map(|it| [(it, 20), (it, 350)]) {
+        let mut story = start();
+        let replica = story.members(BUILDER)[place];
+        for number in 1..5 {
+            let id = order(&mut story, number, CASH);
+            for step in 0..3000 / gap_ms / 2 * 2 {
+                story.move_clock(replica, if step % 2 == 0 { 5000 } else { -5000 });
+                story.wait_ms(gap_ms);
+            }
+            assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "{place}, {gap_ms}, {number}");
+        }
+    }
+}
+
+/// One replica is down, so the group needs the one whose clock is wrong.
+#[test]
+fn a_clock_that_keeps_leaping_does_not_stop_a_group_that_needs_its_replica() {
+    for (place, gap_ms) in [0, 1].into_iter().flat_map(|it| [(it, 350), (it, 1000)]) {
+        let mut story = start();
+        let members = story.members(BUILDER);
+        story.kill(members[2]);
+        story.wait_ms(2000);
+        for number in 1..5 {
+            let id = order(&mut story, number, CASH);
+            for step in 0..6000 / gap_ms / 2 * 2 {
+                story.move_clock(members[place], if step % 2 == 0 { 5000 } else { -5000 });
+                story.wait_ms(gap_ms);
+            }
+            assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "{place}, {gap_ms}, {number}");
+        }
+    }
+}
+
+// Known issue: a pause of half of a builder group counts as its restart, and keeps the last bundles of a ledger that is down held.
+#[test]
+#[should_panic(expected = "its seat is still held")]
+fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
+    let mut story = start();
+    let id = order(&mut story, 1, CASH);
+    story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
+    story.wait_until_slot_age(100);
+    story.members(CASH).into_iter().for_each(|id| story.kill(id));
+    story.members(BUILDER).into_iter().for_each(|id| story.stall_for(id, 1, 2500));
+    story.wait_ms(30_000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "its seat is still held");
+}
