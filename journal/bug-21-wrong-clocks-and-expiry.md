@@ -72,7 +72,7 @@ So it acts the same in both, and one of them goes wrong. Where one side is a ref
 | --- | --- | --- |
 | All machines restart at once. A single is good. | All are off for a minute, and boot a minute behind. It has expired. | It lands late. The only other choice is to take nothing after any restart. |
 | All are off for 280 s. A new bundle has 20 s to live. | All boot 280 s ahead. It has 300 s. | It fails early. The only other choice is that nothing ever expires after an outage. |
-| A ledger is off for 30 s with the builder down, and the gateways go a minute ahead. | It is off for 90 s, and boots a minute behind. | A single lands late. **This one is a choice.** To believe the gateways alone would let one wrong clock stop every ledger of a network with one gateway. |
+| A ledger is off for 30 s with the builder down, and the gateways go a minute ahead. | It is off for 90 s, and boots a minute behind. | A single lands late. **This one is a choice.** [To believe the gateways alone](#believing-the-gateways-alone) stops the singles of healthy ledgers. |
 | A ledger boots an hour ahead. | All are off for an hour, and its witnesses boot an hour behind. | Good singles are refused. |
 | Its witnesses were founded ahead. | It was founded behind. | Good singles are refused. |
 | Of two voters one is slow, and no witness is heard. | The outage was shorter, and the other is fast. | [It may follow the wrong one](bug-29-two-voters.md). |
@@ -89,13 +89,26 @@ Two cases are not of that kind. The branch `clocks-attempts` has an attempt at e
 - **A group doubts the time of its founding for a day, and retires no id until then** (`DOUBT_FOUNDING`). A network or a ledger that was founded ahead then takes good singles later.
   But every new group kept its statuses beyond their retention, which failed two stories. By reading, it would not say *never* in its first day either, so no client could give a bundle up.
 
+## Believing the gateways alone
+
+A ledger that comes back behind does hear the gateways' right time. It wants a second source, and a builder group that was off too is none: it doubts its own step.
+The branch `believing-the-gateways` has two attempts to do without, chosen by `BELIEVE_GATEWAYS`. Each ran the 69 stories of `cargo test -p sb-sim --test stories -- clock two_voters`.
+
+| it refuses what has expired by most gateways | what that mended | what it broke |
+| --- | --- | --- |
+| while most witness groups are silent (`if-alone`) | The single is refused while the builder is down. It still lands late if the builder is back. | A builder outage stops a right ledger's singles while the gateways are a minute ahead: `a_builder_outage_costs_no_single_while_the_gateways_are_ahead`. |
+| always (`always`) | Both. | That story and five more. One wrong clock stops a network with one gateway, a glitch of 14 s costs refusals, and `no_clocks_but_its_own_cost_a_ledger_a_single` fails. |
+
+Neither was kept. The first only puts the late landing off, and both break promise 5.
+No rule keeps both promises. A ledger that is off for 90 s and boots a minute behind hears just what it hears after 30 s, if its witnesses have restarted a minute ahead. It must refuse the single in one, and land it in the other.
+
 ## What is left
 
 - **With most gateways' clocks wrong too, or out of reach, both wrong answers remain.** That is the case when most hosts are wrong and each runs one of everything.
   If all machines are off for a minute and boot a minute behind, every node sees exactly what it sees after an instant restart, when the single must land. So no design tells them apart
   without a clock from outside. Expected failures: `nothing_lands_after_its_expiry_though_all_clocks_are_behind` and `nothing_fails_as_expired_early_though_all_clocks_are_ahead`.
 - A ledger that comes back behind by less than its outage lands singles late, unless a builder group has run through that outage. So does one that is founded behind while no builder group is heard.
-  Expected failure: `nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down`.
+  Expected failure: `nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_while_the_builder_is_down`, and `…_after_an_outage_of_the_builder_too`.
 - **The two refusals under Cost remain.** In each, the ledger sees just what it sees when its own clocks have gone behind, and then taking the single would land it late. A refusal is the safe side.
   Expected failures: `a_ledger_that_has_had_an_outage_takes_good_singles_though_…` and `a_ledger_that_was_founded_ahead_with_the_gateways_…`.
 - **A network that was founded ahead refuses what expires in the seconds that it ran through**, even once every clock is right. Seed 910800046 showed it: founded 45 s ahead, it had

@@ -24,6 +24,7 @@ The cost: if the witness groups are wrong in the same way as one of the two cloc
 disagree or some have never been heard.
 Its singles go on, and its bundles wait until the witnesses are back or the clock is mended.
 It sees the same as after a shorter outage with the other clock fast, so no rule is right in both. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness`.
+For the drift it is `one_clock_of_two_that_drifts_away_does_not_stop_a_ledger_whose_witnesses_disagree`, in which the gateways are 5 s off. With right gateways the same story passes.
 
 **An independent attempt to break it** read what lying, stale and overflowing readings can do. They only choose between two clocks that are over 300 ms apart, so they cannot move a group whose clocks are right.
 

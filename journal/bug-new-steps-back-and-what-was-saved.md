@@ -46,8 +46,20 @@ an id that was never saved reads as *pruned* and not as *never*, until the true 
 
 **Cost.** One more field in a log command. If most gateways are ahead at the override, the ledger takes a builder group's word on lost links for that much longer. Only a lying group could misuse that.
 
-**What is left.** If most gateways are behind too, or cannot be heard, the link stays open. That belongs to the known issue of wrong clocks. To vouch for any slot would mend it, but then a ledger that was ever overridden would take a builder group's word on every later link.
-Expected failure: `a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it`.
+### With the gateways behind too
+
+That left the link open if most gateways were as slow, or could not be heard. The ledger then waited for its lost parts for good, since they come only once the link is finished.
+
+**Fix.** The ledger now vouches in two more cases, which need no clock.
+
+- It still awaits that builder group's lost parts. It has then taken no link since its override, so any vote that it lacks was lost.
+- Each part in question has landed on it, or has been taken to be restored. A builder group could already get its word on those, for any link.
+
+The second is for a builder group that is overridden only after it has delivered. Tests: `a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it`,
+which was expected to fail, and `a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_had_restored`. Both fail without the fix.
+`an_overridden_ledger_vouches_for_no_part_of_a_later_slot_that_it_lacks` still holds once the ledger serves again.
+
+**Cost.** A lying builder group can get that ledger's word for as long as it puts off its delivery, and not only for the slots up to the override. The ledger serves nothing meanwhile, and `status` names that group. No format changes.
 
 ## Is a refusal as *expired* a wrong answer?
 

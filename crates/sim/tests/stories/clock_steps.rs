@@ -4,7 +4,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetReceipt, GetStatus, SendBundle},
 };
-use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, Status};
+use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, Status, Step};
 use sb_replica::Operation;
 use sb_service::{Message, Response};
 use sb_sim::Story;
@@ -12,6 +12,7 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS,
     clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
+    is_certificate,
     lost_links::{ending, kill_all_but, override_on, purchase, send_a_chain, start},
 };
 
@@ -224,10 +225,40 @@ fn a_ledger_that_is_overridden_on_a_slow_clock_splits_no_bundle_that_does_not_to
     assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true));
 }
 
-// Known issue: a ledger that is overridden while its clock and the gateways' are behind does not vouch for its last links.
 #[test]
-#[should_panic(expected = "a part stays open")]
 fn a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it() {
     let (mut story, id) = override_on_a_slow_clock(&[NodeId::GATEWAYS]);
     assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true), "a part stays open");
+    assert_eq!(story.balance(CASH, Story::user(100).address()), Ok(1), "its own lost part is missing");
+}
+
+/// The ledger has its part back, and serves again, before the builder group loses the link.
+#[test]
+fn a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_had_restored() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    let (leader, mut lost) = (story.leader(CASH), story.members(CASH));
+    let behind = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
+    let keep_open_on_fees = |story: &mut Story, cut_off: Vec<NodeId>| {
+        story.lose(move |_, from, to, message| {
+            cut_off.contains(&from) || cut_off.contains(&to) || to.group == FEES && is_certificate(message)
+        })
+    };
+    keep_open_on_fees(&mut story, vec![survivor, behind]);
+    let mut bundle = purchase(&mut story, 1, 60).bundle;
+    bundle.steps.push(Step::transfer(FEES, Story::user(1).address(), SHOP, 1));
+    let id = story.send(&Story::user(1).sign(bundle)).unwrap();
+    story.wait_ms(1000);
+    lost.into_iter().for_each(|id| story.kill(id));
+    keep_open_on_fees(&mut story, vec![survivor]);
+    reboot(&mut story, &[behind], 0, -HOUR_MS);
+    set_clocks(&mut story, &[NodeId::GATEWAYS], -HOUR_MS);
+    story.wait_ms(3000);
+    assert!(story.operate(behind, Operation::Override));
+    story.wait_ms(5000);
+    story.move_clock(behind, HOUR_MS);
+    set_clocks(&mut story, &[NodeId::GATEWAYS], HOUR_MS);
+    story.wait_ms(30_000);
+    assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a restored part");
+    override_on(&mut story, survivor);
+    assert_eq!(ending(&mut story, id, [CASH, FEES, TICKETS]), ([true; 3], true), "a part stays open");
 }

@@ -582,3 +582,31 @@ fn right_ledgers_take_bundles_though_the_builder_group_is_off_together_with_a_th
 fn right_ledgers_take_bundles_though_the_builder_group_is_ahead_with_a_third_ledger_and_the_gateways() {
     assert_bundle_of_right_ledgers_lands(&[BUILDER, TICKETS, NodeId::GATEWAYS], 1000);
 }
+
+/// Nothing is wrong with the ledger, and it has had no outage.
+#[test]
+fn a_builder_outage_costs_no_single_while_the_gateways_are_ahead() {
+    let mut story = three_ledgers();
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, 60_000));
+    assert_good_singles_land(&mut story);
+    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    story.wait_ms(5000);
+    assert_good_singles_land(&mut story);
+}
+
+/// The builder group comes back too, with right clocks, and doubts their step.
+// Known issue: a ledger that comes back behind lands a single late, if no witness group can show how long it was off.
+#[test]
+#[should_panic(expected = "it has landed after its expiry")]
+fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_after_an_outage_of_the_builder_too() {
+    let mut story = three_ledgers();
+    let single = pay_on(&mut story, &[CASH], 60);
+    let (builders, replicas) = (story.members(BUILDER), story.members(CASH));
+    builders.iter().for_each(|&id| story.kill(id));
+    reboot(&mut story, &replicas, 90_000, -60_000);
+    builders.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(8000);
+    let Ok(id) = story.send(&single) else { return };
+    story.wait_ms(2000);
+    assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
+}
