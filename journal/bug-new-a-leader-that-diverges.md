@@ -205,13 +205,27 @@ This was tried for wrong reads, on the branch `reads-through-the-log`. A ledger 
 - Each bundle that fails takes two more round trips, in an ordinary slot too.
 - It is only half of a fix. The builder's leader still has the only copy of the answer until it logs the failure, so the expected failure stays. Each value would need a checksum of the ledger's too.
 
+## The inquiry through the log
+
+This was tried on the branch `inquiry-through-the-log`. A ledger puts a checksum on each section that it shows. The builder's leader logs a lost link's sections in one entry.
+Every replica checks them, works out what is committed, and signs the certificates. The leader only attaches those signatures.
+
+`no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle` passes there, and so did 71 other stories of `lost_links`, `two_histories` and `clock_steps`. It was not kept.
+
+- **One wrong byte still splits a bundle.** The leader asks for the next section at a wrong height, and so passes over the one in which a payment was settled. All that it logs is true, and all replicas void the ticket.
+  `no_wrong_byte_in_where_a_search_goes_on_splits_a_bundle` fails with the attempt and without it. A void rests on what a ledger does *not* have, and no logged answer says that.
+- By reading, the entry also takes the leader's word on which bundles the log had failed. Those are on disk, which no command can read.
+- It changes the wire and the log, and one entry holds all ledgers' sections of a link. That was not run with large links.
+
+A fix is not impossible. Each answer would have to name its question under the checksum, and the replicas would have to keep each ledger's search themselves. That is a rewrite of `inheritance.rs`, and was not tried.
+
 ## What is left
 
 - **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. [A majority would have to serve each read.](#reads-through-the-log)
   Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
 - **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone shows its open parts, and vouches for them.
-  The whole inquiry would have to move into the replicated state, with every answer in the log. That was not tried.
-  Expected failure: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle`.
+  The whole inquiry would have to move into the replicated state, with every answer in the log. [Moving only its conclusions](#the-inquiry-through-the-log) was not enough.
+  Expected failures: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle` and `no_wrong_byte_in_where_a_search_goes_on_splits_a_bundle`.
 - **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
   [Waiting there](#offers-where-nodes-are-far-apart) kept all bundles from landing.
 - A leader can refuse a good transaction. Nothing is saved then.
