@@ -196,6 +196,16 @@ While the two leaders differ on a bundle it neither lands nor fails, until anoth
 `a_builders_leader_with_another_rule_fails_no_good_bundle` shows one that does. Such a program now refuses to start, and says that the rules need a kind of their own. The simulator still replaces them, to stand for another release.
 The test is `a_program_that_replaces_the_rules_of_a_built_in_kind_starts_no_node`, in `cargo test -p parking`.
 
+## An independent attempt to break those five
+
+It found the garbled certificates above, and [links that were never let go](bug-43-pruning-of-links.md#a-ledger-that-lied-filled-the-room). The rest held.
+
+- `cargo test -p sb-sim random_pruning` keeps links for 2 s, loses certificates and offers, restarts the builder group while a ledger is down, and has emptied replicas catch up and lead. One ledger is of a team's own kind.
+  In 40 stories no replica diverged, no bundle was split or left waiting, and all old links were pruned in the end. If ledgers list no link as open, three of its first four stories split a bundle.
+- `thousands_that_fail_by_a_teams_own_rule_do_so_through_a_failover_of_its_ledger` passes.
+- The tests of the instalment and of the built-in kinds fail with their fixes taken out.
+- The changed tests are as strict as they were. The model's fingerprint leaves out which links are kept. That hides nothing, since the model has no retention and never lets go of a link. So it does not check pruning either.
+
 ## Reads through the log
 
 This was tried for wrong reads, on the branch `reads-through-the-log`. A ledger logs the keys of each `Look`, every replica reads them, and they compare what they find. A builder fails no bundle on a base, and looks again first.

@@ -10,7 +10,7 @@ use sb_execution::{
 use sb_host::Point;
 use sb_protocol::{Failure, Genesis, Name, Network, NodeId, Payment, Reason, Status, Step, action::kind};
 use sb_replica::Standing;
-use sb_service::{Message, Response};
+use sb_service::{Message, Request, Response};
 use sb_sim::Story;
 
 use crate::{
@@ -180,6 +180,26 @@ fn a_bundle_that_fails_by_a_teams_own_rule_does_so_within_two_slots() {
         assert_eq!(status, Status::Failed(Failure::at(2, VOUCHERS, Reason::InsufficientFunds)));
         assert!(waited_ms < 3000, "{delay_ms} ms each way: {waited_ms} ms, of which 990 are before its slot");
     }
+}
+
+/// They take several calls to the team's ledger, whose leader dies before it has answered one.
+#[test]
+fn thousands_that_fail_by_a_teams_own_rule_do_so_through_a_failover_of_its_ledger() {
+    let (mut story, alice) = (start_with_vouchers(1), Story::user(1));
+    let payments: Vec<_> = (0..3000).map(|_| story.sign(&alice, 60, pay_with_vouchers(101))).collect();
+    let (leader, is_asked) = (story.leader(VOUCHERS), Rc::new(Cell::new(false)));
+    let noted = is_asked.clone();
+    story.lose(move |_, _, to, message| {
+        let is_rerun =
+            matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Rerun(_)));
+        noted.set(noted.get() || is_rerun);
+        is_rerun && to == leader
+    });
+    let ids = story.send_all(&payments);
+    story.wait_for("a call to run them again", |_| is_asked.get());
+    story.kill(leader);
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&ids), [("insufficient_funds", 3000)].into());
 }
 
 /// A single brings Alice what her purchase needs, but not on the odd leader, whose base is sent unconfirmed.
