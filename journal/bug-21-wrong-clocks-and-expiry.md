@@ -53,6 +53,11 @@ Test: `a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_o
 **Cost.** A right group refuses good transactions while most gateways are ahead, if most of its witness groups were founded ahead, have been so for a day, or lie. That used to take an outage of its own too.
 Expected failure: `a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead`. The simulator's excuse for such refusals no longer asks for an outage.
 
+**An independent check** met that cost in `no_liar_closes_the_way_back_from_wrong_clocks`, seed 8, once another change had redrawn it. The gateways were 8 s ahead, the builder group lied about its time, and a right ledger refused a good single.
+The fix stays, since the bug was worse and needs no liar. A ledger whose clocks stand still through an outage sees no step either, and took expired singles though all its witnesses were right
+(`a_ledger_whose_clocks_stood_still_in_its_outage_…`). One whose machines are suspended sees just what the liar's victim sees. Expected failure: `…though_the_builder_group_lies_that_the_gateways_are_right`.
+The simulator now excuses such a refusal, but only after the only builder group has told that ledger a time that is ahead, and only as far as most gateways' clocks are ahead then.
+
 ## A tie about the slots
 
 **How it showed.** A builder group and one ledger of three were a second ahead, and the two right ledgers got no bundles ([seed 965500073](five-seeds.md#a-sixth-seed-965500073)).

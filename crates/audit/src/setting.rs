@@ -38,7 +38,7 @@ pub struct Allowances {
     /// seconds that they then ran through for good, and so refuse what expires in them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founded_ahead: Vec<WrongTime>,
-    /// The periods in which a group that has had an outage heard a time that was ahead from all its kinds of witness.
+    /// The periods in which a group heard a time that was ahead from all its kinds of witness.
     /// It may then refuse what has expired by that time.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub witnesses_ahead: Vec<WrongTime>,

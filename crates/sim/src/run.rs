@@ -18,7 +18,7 @@ use crate::{
     operator::Operator,
     world::{EPOCH_MS, World},
     wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
-    wrong_times::wrong_times,
+    wrong_times::{misled_by_the_liar, wrong_times},
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
@@ -251,7 +251,7 @@ impl Run {
             wrong_times: wrong_times(&world),
             overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
             founded_ahead: clocks.founded_ahead(&world),
-            witnesses_ahead: clocks.witnesses_ahead(&world),
+            witnesses_ahead: [clocks.witnesses_ahead(&world), misled_by_the_liar(&world)].concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };

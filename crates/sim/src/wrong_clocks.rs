@@ -24,7 +24,7 @@ const LEAST_OUTAGE_MS: u64 = 9000;
 /// That gauge shows an outage this long after the group's return at most.
 const GAUGE_LAG_MS: u64 = 2000;
 /// A group goes by a gateway's last word on the time for this long.
-const HEARD_FOR_MS: u64 = 3000;
+pub(crate) const HEARD_FOR_MS: u64 = 3000;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;

@@ -10,11 +10,41 @@ use sb_protocol::Name;
 use crate::{
     Change,
     world::{EPOCH_MS, World},
-    wrong_clocks::NORMAL_WITHIN_MS,
+    wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS},
 };
 
 pub(crate) fn wrong_times(world: &World) -> Vec<WrongTime> {
     world.network.groups().flat_map(|group| of_group(world, group)).collect()
+}
+
+/// When a group's only witness group has lied that the time is ahead, and most gateways' clocks bore that out.
+/// The group then refuses what has expired by those clocks: a known issue.
+pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
+    let (Some(liar), Some(lying)) = (&world.liar, world.plan.lying_group()) else { return Vec::new() };
+    let is_only_witness = |group| {
+        let builders = &world.plan.network.builders;
+        world.network.ledger(group).is_some() && builders.iter().all(|it| it.name == lying)
+    };
+    let clocks = world.clock_moves.iter().filter(|(id, _)| id.is_gateway()).map(|(_, moves)| moves);
+    let changes_ms = Vec::from_iter(BTreeSet::from_iter(clocks.clone().flatten().map(|&(at_ms, _)| at_ms)));
+    let mut found = Vec::new();
+    for (at, &from_ms) in changes_ms.iter().enumerate() {
+        let error_ms =
+            |moves: &Vec<(u64, i64)>| moves.iter().filter(|it| it.0 <= from_ms).map(|it| it.1).sum();
+        let mut errors_ms: Vec<i64> = clocks.clone().map(error_ms).collect();
+        errors_ms.sort_unstable();
+        let Some(ahead_ms @ 1..) = errors_ms.into_iter().nth_back(world.network.gateways.len() / 2) else {
+            continue;
+        };
+        let until_ms = changes_ms.get(at + 1).map_or(u64::MAX, |next_ms| EPOCH_MS + next_ms + HEARD_FOR_MS);
+        for (&group, &told_ms) in liar.told_ahead_ms.iter().filter(|(group, _)| is_only_witness(**group)) {
+            let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms;
+            if !during_ms.is_empty() && liar.was_lying_after(from_ms.saturating_sub(HEARD_FOR_MS)) {
+                found.push(WrongTime { group, during_ms, ahead_ms });
+            }
+        }
+    }
+    found
 }
 
 fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
@@ -70,7 +100,7 @@ mod tests {
     use sb_protocol::{NodeId, action::kind::PAYMENTS};
 
     use super::*;
-    use crate::{FaultKind, Plan, Story, world::Conditions};
+    use crate::{FaultKind, Focus, Plan, Story, liar::LiarRole, world::Conditions};
 
     const LEDGER: Name = Name::new("payments-0");
     const BUILDER: Name = Name::new("builder-0");
@@ -98,6 +128,26 @@ mod tests {
     fn one_wrong_clock_of_three_excuses_nothing() {
         assert_eq!(wrong_times(&after_episode(1)), []);
         assert_eq!(excused_until_ms(&after_episode(2)), Some(35_000));
+    }
+
+    #[test]
+    fn a_liar_excuses_a_refusal_only_once_it_has_told_a_time_that_most_gateways_bear_out() {
+        let excuses = |wrong_gateways: usize, told_ms: Option<u64>| {
+            let focus = Focus { liar: Some(LiarRole::Builder), ..Focus::default() };
+            let mut plans = (0..).map(|seed| Plan::draw(seed, &focus));
+            let plan = plans.find(|it| it.network.builders.len() == 1 && it.network.gateways.len() == 3);
+            let mut world = World::new(plan.unwrap().into());
+            let ledger = world.network.ledgers[0].name;
+            world.liar.as_mut().unwrap().told_ahead_ms.extend(told_ms.map(|it| (ledger, it)));
+            for (at_ms, by_ms) in [(1000, HOUR_MS), (5000, -HOUR_MS)] {
+                world.now_ms = at_ms;
+                let wrong = world.members(NodeId::GATEWAYS).into_iter().take(wrong_gateways);
+                wrong.for_each(|id| world.move_clock(id, by_ms));
+            }
+            Vec::from_iter(misled_by_the_liar(&world).into_iter().map(|it| it.during_ms))
+        };
+        assert_eq!(excuses(2, Some(2000)), vec![EPOCH_MS + 2000..EPOCH_MS + 8000; 1]);
+        assert_eq!([excuses(1, Some(2000)), excuses(2, None), excuses(2, Some(9000))].concat(), []);
     }
 
     #[test]

@@ -20,13 +20,16 @@ mod scripts;
 use std::{collections::BTreeMap, sync::Arc};
 
 use sb_host::{Bytes, Channel};
-use sb_protocol::{Network, NodeId, SignedBundle, wire};
+use sb_protocol::{Name, Network, NodeId, SignedBundle, wire};
 use sb_service::{Message, Request, SignedMark};
 
 pub(crate) use self::plan::LiarPlan;
 pub use self::plan::{LiarRole, Lie};
 use self::{field::Field, forger::Forger, scripts::Scripts};
-use crate::{dice::Dice, world::World};
+use crate::{
+    dice::Dice,
+    world::{EPOCH_MS, World},
+};
 
 const LONGEST_SPELL_MS: u64 = 9000;
 /// A lie that makes its hearer ask again would otherwise be told in every millisecond.
@@ -86,6 +89,8 @@ pub(crate) struct Liar {
     outbox: BTreeMap<u64, Vec<Letter>>,
     /// What a lying gateway has sent as it lied, and when.
     passed_on: Vec<(u64, Bytes)>,
+    /// When it first told each group that it believes a time that is ahead.
+    pub(crate) told_ahead_ms: BTreeMap<Name, u64>,
     /// The last that its group's calls have truly carried. A ledger takes no call of an earlier epoch, and no certificate of an earlier term.
     mark: Option<SignedMark>,
     forger: Forger,
@@ -106,6 +111,7 @@ impl Liar {
             examples: BTreeMap::new(),
             outbox: BTreeMap::new(),
             passed_on: Vec::new(),
+            told_ahead_ms: BTreeMap::new(),
             mark: None,
             forger: Forger::default(),
             scripts: Scripts::new(plan.group),
@@ -151,6 +157,12 @@ impl Liar {
     fn note_lie(&mut self, now_ms: u64, letter: &Letter) {
         if self.plan.role == LiarRole::Gateway && letter.bytes.len() <= MAX_STUDIED_BYTES {
             self.passed_on.push((now_ms, letter.bytes.clone()));
+        }
+        if letter.bytes.len() <= MAX_STUDIED_BYTES
+            && let Ok(Message::Time(reading)) = wire::decode(&letter.bytes)
+            && reading.believed_ms > EPOCH_MS + now_ms
+        {
+            self.told_ahead_ms.entry(letter.to.group).or_insert(now_ms);
         }
     }
 

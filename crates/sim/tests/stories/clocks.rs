@@ -2,6 +2,7 @@
 
 use sb_client::api::{GetHead, Simulate};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
+use sb_service::{Message, TimeReading};
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
@@ -316,6 +317,35 @@ fn a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one()
     story.wait_ms(30_000);
     assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
     assert_good_singles_land(&mut story);
+}
+
+/// As machines do that keep no time while they are off. The ledger sees no step, and so has nothing to doubt.
+#[test]
+fn a_ledger_whose_clocks_stood_still_in_its_outage_takes_no_expired_single_and_every_good_one() {
+    let mut story = three_ledgers();
+    let single = pay_on(&mut story, &[CASH], 30);
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 90_000, -90_000);
+    story.wait_ms(3000);
+    assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
+    assert_good_singles_land(&mut story);
+}
+
+// Known issue: a lying builder group gets a ledger's good singles refused, while most gateways' clocks are ahead.
+// The ledger sees here what it would see if its own machines had stood still for an hour.
+#[test]
+#[should_panic(expected = "a good single is refused")]
+fn a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_are_right() {
+    let mut story = three_ledgers();
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, HOUR_MS));
+    story.wait_ms(1000);
+    let (liar, leader) = (story.leader(BUILDER), story.leader(CASH));
+    story.members(BUILDER).into_iter().filter(|&id| id != liar).for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    story.forge(liar, leader, &Message::Time(TimeReading { time_ms: u64::MAX, believed_ms: u64::MAX }));
+    story.wait_ms(10);
+    let single = pay_on(&mut story, &[CASH], 60);
+    assert!(story.send(&single).is_ok(), "a good single is refused");
 }
 
 /// The ledger is off for 90 s, and so is the builder group. The gateways run on, with right clocks.
