@@ -31,12 +31,16 @@ The other findings are [with the witnesses' time](bug-21-wrong-clocks-and-expiry
 
 **How it showed.** All clocks were an hour behind, and were set right. What was acknowledged in the last second before the groups stepped then stayed pending, since it could neither land nor fail.
 
-**Fix.** A clock that is set takes 20 s to step, so the step can be foreseen. In its last 5 s a leader refuses what has expired by its own wall clock and by most gateways, if most voters' clocks are leaning.
+**Fix.** A clock that is set takes 20 s to step, so the step can be foreseen. In its last 5 s a leader refuses what has expired by most gateways, and by the time that most voters' clocks will then show.
 What it saved before that lands before the step, unless something else holds it up. The fix only refuses, and only what would be refused 5 s later anyway.
 
 **Tests.** `a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired`, which failed before, and `a_glitch_of_all_clocks_costs_no_refusal`.
 
 **Cost.** When most clocks and the gateways' go wrongly ahead, good transactions are refused after 15 s, and not after 20 s.
+
+**An independent check** broke the first version, which went by the leader's own wall clock whenever most voters' clocks were leaning. With the leader and the gateways an hour ahead, a correction
+of 2 s to the other two clocks got good singles refused. Each replica now tells its peers the step that it foresees, in one more field of its pong.
+Test: `a_leader_that_is_ahead_with_the_gateways_foresees_no_step_to_its_own_time`.
 
 ## What is left
 

@@ -36,6 +36,16 @@ Tests: `a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_cloc
 **Cost.** Four bytes in that answer and in a ledger's checkpoint: the formats are at version 7. If two ledgers once took transactions while they were far ahead, and have pruned a link in question at an override,
 an id that was never saved reads as *pruned* and not as *never*, until the true time gets there. Two lying ledgers can cause the same.
 
+### It was then told as failed
+
+**How it showed.** An independent check sent that bundle again, while the survivor and the gateways were 100 s behind. The group saved it anew, and failed it as `seat_taken` or `expired`. It had landed.
+
+**Fix.** A bundle ends as *pruned*, and never as failed, if all its ledgers may have pruned it. That rule was there already for the bundles that the survivor had.
+To refuse such a bundle would be simpler, but ledgers that had once been far ahead would then get no bundles at all. The group's own time now counts only as far as most gateways bear it out, so a survivor that is ahead hides no failure.
+Tests: `a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_…` and `new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock`.
+
+**Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. The same holds if the survivor and most gateways were ahead at such an override. Bundles that land are told as ever.
+
 ## A ledger that was overridden on a slow clock kept a bundle half applied
 
 **How it showed.** A ledger and the builder group both lost a link. The ledger's survivor was an hour behind. A bundle on two other ledgers stayed applied on one and open on the other, even after that clock was put right.
@@ -71,3 +81,10 @@ A group that is ahead refuses good transactions as expired, and the same signed 
 - Its status stays a bare *unknown*, and not *never*.
 
 `a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead` checks the gateway and the status, and passed at once. No code changed. The API's advice now covers a bundle that somebody else holds too.
+
+## Steps at random
+
+    STORY_SEEDS=0..150 cargo test -p sb-sim --test stories random_clocks
+
+An independent check stepped the clocks of random groups by up to an hour either way, five times in each story, with and without restarts and pruning. Meanwhile the same transactions were sent again, cancelled and asked about.
+In 150 stories no outcome changed, nothing landed twice or after a failure or *never*, and no replica diverged. Good transactions landed 30 s after the clocks were put right.

@@ -60,7 +60,7 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
-    /// The time that the group is about to step to, as far as most gateways bear it out, or 0.
+    /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
     pub(crate) fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
         foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)

@@ -5,7 +5,7 @@
 //! changing one. So for those, the leader has the team's own ledger run the part again, and its word is then taken.
 
 use sb_execution::{View, failure_on};
-use sb_protocol::{BundleId, Failure, Name, Network, Reason, Status, action::kind};
+use sb_protocol::{BundleId, Failure, Name, Network, Reason, action::kind};
 use sb_service::{Change, Core};
 use serde::{Deserialize, Serialize};
 
@@ -30,10 +30,8 @@ pub(crate) fn is_replayed(network: &Network, ledger: Name) -> bool {
 impl Queue {
     pub(super) fn fail(&mut self, change: &mut Change, part: Stopped) {
         let id = part.id;
-        if let Some(failure) = self.failure_of(change, part)
-            && self.take_to_fail(change, &id, failure)
-        {
-            change.finish(id, Status::Failed(failure));
+        if let Some(failure) = self.failure_of(change, part) {
+            self.try_to_fail(change, &id, failure);
         }
     }
 

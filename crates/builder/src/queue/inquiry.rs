@@ -105,6 +105,13 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
+    /// The status of a `bundle` that ends in this `failure`. If all its ledgers may have pruned it, it may have landed
+    /// in a lost link. That holds for one that was saved since, too: a group that is behind takes it again.
+    pub(super) fn status_after(&self, bundle: &CheckedBundle, failure: Failure) -> Status {
+        let is_pruned = bundle.bundle.steps.iter().all(|step| self.may_have_pruned(&step.ledger, &bundle.id));
+        if is_pruned { Status::Pruned } else { Status::Failed(failure) }
+    }
+
     /// Whether one of its ledgers is still to say what became of it.
     fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
         !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
@@ -222,10 +229,9 @@ impl Queue {
 
         // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
-            let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));
             let failure =
                 inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
-            (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
+            (bundle.id, inquiry.status_after(bundle, failure))
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
         let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));

@@ -201,8 +201,8 @@ impl Core for Queue {
         self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
     }
 
-    fn withdraw(&mut self, id: &BundleId, change: &Change) -> bool {
-        self.take_to_fail(change, id, Failure::whole(Reason::Cancelled))
+    fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
+        self.try_to_fail(change, id, Failure::whole(Reason::Cancelled));
     }
 
     fn doubts(
@@ -241,10 +241,8 @@ impl Core for Queue {
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
         let expired = expired.filter(|pending| !self.may_have_landed(change, &pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
-            let (pending, failure) =
-                (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
-            self.head.tail.note_end(pending, Some(failure));
-            change.finish(id, Status::Failed(failure));
+            let pending = self.take(&id).expect("it is in the line");
+            self.end_unapplied(change, pending, Failure::whole(Reason::Expired));
         }
         self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
@@ -281,12 +279,7 @@ impl Core for Queue {
                 return QueueEvent::Certified { ledger, certificate };
             }
             QueueCommand::SentAgain(ids) => {
-                let failure = Failure::whole(Reason::Overridden);
-                for id in ids {
-                    if self.take_to_fail(change, &id, failure) {
-                        change.finish(id, Status::Failed(failure));
-                    }
-                }
+                ids.iter().for_each(|id| self.try_to_fail(change, id, Failure::whole(Reason::Overridden)));
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
             QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
@@ -319,11 +312,21 @@ impl Queue {
             || self.head.resumption.doubts(bundle)
     }
 
-    /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
-    fn take_to_fail(&mut self, change: &Change, id: &BundleId, failure: Failure) -> bool {
+    /// Fails a pending bundle, unless its fate is not this log's alone to say.
+    fn try_to_fail(&mut self, change: &mut Change, id: &BundleId, failure: Failure) {
         let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(change, bundle));
-        let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
-        taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
+        if !self.is_linked(id)
+            && !is_doubted
+            && let Some(pending) = self.take(id)
+        {
+            self.end_unapplied(change, pending, failure);
+        }
+    }
+
+    /// Gives its final status to a bundle that has been taken out of the line.
+    fn end_unapplied(&mut self, change: &mut Change, pending: Pending, failure: Failure) {
+        change.finish(pending.bundle.id, self.head.inquiry.status_after(&pending.bundle, failure));
+        self.head.tail.note_end(pending, Some(failure));
     }
 
     /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
@@ -436,9 +439,7 @@ impl Queue {
             {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                let failure = Failure::at(step, ledger, reason);
-                self.head.tail.note_end(pending, Some(failure));
-                change.finish(id, Status::Failed(failure));
+                self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
             }
             Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
                 self.push(Pending { linked: false, was_missed: false, ..pending })

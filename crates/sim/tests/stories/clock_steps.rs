@@ -4,7 +4,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetReceipt, GetStatus, SendBundle},
 };
-use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, Status, Step};
+use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step};
 use sb_replica::Operation;
 use sb_service::{Message, Response};
 use sb_sim::Story;
@@ -261,4 +261,76 @@ fn a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_ha
     assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a restored part");
     override_on(&mut story, survivor);
     assert_eq!(ending(&mut story, id, [CASH, FEES, TICKETS]), ([true; 3], true), "a part stays open");
+}
+
+/// The other two are on their way to a small correction, which is no step to the leader's time.
+#[test]
+fn a_leader_that_is_ahead_with_the_gateways_foresees_no_step_to_its_own_time() {
+    let mut story = three_ledgers();
+    let mut others = story.members(CASH);
+    let fast = others.remove(0);
+    reboot(&mut story, &[fast], 0, HOUR_MS);
+    set_clocks(&mut story, &[NodeId::GATEWAYS], HOUR_MS);
+    story.wait_ms(25_000);
+    story.make_leader(fast);
+    others.into_iter().for_each(|id| story.move_clock(id, 2000));
+    for second in 0..25 {
+        story.wait_ms(1000);
+        let single = pay_on(&mut story, &[CASH], 60);
+        assert_eq!(story.send(&single).err(), None, "after {second} s");
+    }
+}
+
+/// The builder group is overridden on a replica that never had `signed`, which has landed and been pruned. From just
+/// before that, the clocks of `groups` are `by_ms` off. Returns the story after the override.
+fn override_after_pruning(
+    sign: fn(&mut Story) -> SignedBundle,
+    groups: &[Name],
+    by_ms: i64,
+) -> (Story, SignedBundle, BundleId) {
+    let (mut story, survivor) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    story.lose(move |_, from, to, _| [from, to].contains(&survivor));
+    let signed = sign(&mut story);
+    let id = story.send(&signed).unwrap();
+    story.wait_ms(30_000);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    set_clocks(&mut story, groups, by_ms);
+    story.wait_ms(25_000);
+    override_on(&mut story, survivor);
+    (story, signed, id)
+}
+
+/// The group is so far behind that it saves the bundle anew. The purchase then finds its own seat taken, or expires.
+#[test]
+fn a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_after_an_override_on_slow_clocks() {
+    let signers: [fn(&mut Story) -> SignedBundle; 2] =
+        [|it| purchase(it, 1, 5), |it| pay_on(it, &[CASH, FEES], 5)];
+    for (sign, groups) in
+        signers.into_iter().flat_map(|it| [(it, &ALL[..]), (it, &[BUILDER, NodeId::GATEWAYS])])
+    {
+        let (mut story, signed, id) = override_after_pruning(sign, groups, -100_000);
+        let _saved_or_refused = story.send(&signed);
+        for _ in 0..60 {
+            let status = story.status(id);
+            assert!(
+                matches!(status, Status::Pending(_) | Status::Pruned),
+                "it has landed, and is {status:?}"
+            );
+            story.wait_ms(1000);
+        }
+        assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)));
+    }
+}
+
+#[test]
+fn new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock() {
+    for by_ms in [HOUR_MS, -HOUR_MS] {
+        let (mut story, ..) = override_after_pruning(|it| purchase(it, 1, 5), &[BUILDER], by_ms);
+        set_clocks(&mut story, &[BUILDER], -by_ms);
+        story.wait_ms(30_000);
+        let purchases = [1, 2].map(|seat| purchase(&mut story, seat, 60));
+        let ids = story.send_all(&purchases);
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("seat_taken", 1)].into(), "{by_ms} ms off");
+    }
 }
