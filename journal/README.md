@@ -72,6 +72,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [An id in doubt was said to have an unknown home](bug-new-a-doubt-called-an-unknown-home.md)
 - new: [A faulty builder group crowded the others out of a limited block](bug-new-a-faulty-builder-group-and-the-others.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
+- new: [One garbled call shut a builder group out of a ledger for good](bug-new-an-unsigned-epoch.md)
 - new: [Killed commands left ports and keys to the wrong owner](bug-new-what-killed-commands-left.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 

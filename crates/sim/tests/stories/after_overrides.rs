@@ -207,9 +207,14 @@ fn a_part_that_lands_after_its_bundle_was_dropped_reads_as_included() {
 
 /// Tells each ledger that the group is in epoch 5.
 fn claim_an_epoch(story: &mut Story, thief: NodeId, key: &GroupKey) {
+    let request = Request::SectionBefore { height: u64::MAX, numbers: 0..0, retired: Vec::new() };
+    claim_an_epoch_with(story, thief, key, request);
+}
+
+fn claim_an_epoch_with(story: &mut Story, thief: NodeId, key: &GroupKey, request: Request) {
     let progress = Progress { epoch: 5, position: Position { term: 1, index: 1 } };
     let mark = SignedMark::new(key, &Story::network(&THREE_LEDGERS), BUILDER, Mark { progress, lead: 1 });
-    let request = Arc::new(Request::SectionBefore { height: u64::MAX, numbers: 0..0, retired: Vec::new() });
+    let request = Arc::new(request);
     for to in [CASH, FEES, TICKETS].map(|ledger| story.leader(ledger)) {
         story.forge(thief, to, &Message::Call { serial: 1, request: request.clone(), mark: Some(mark) });
     }
@@ -220,6 +225,20 @@ fn claim_an_epoch(story: &mut Story, thief: NodeId, key: &GroupKey) {
 fn an_epoch_that_the_group_has_not_signed_shuts_nobody_out() {
     let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
     claim_an_epoch(&mut story, thief, &GroupKey::from_secret([7; 32]));
+    assert_other_ledgers_serve(&mut story);
+}
+
+#[test]
+fn an_unsigned_epoch_in_a_question_for_restored_parts_leaves_no_link_open() {
+    let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
+    let id = buy(&mut story, 1);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_ms(1000);
+    let request = Request::RestoredFrom { key: u64::MAX, numbers: 0..0, retired: Vec::new() };
+    claim_an_epoch_with(&mut story, thief, &GroupKey::from_secret([7; 32]), request);
+    story.heal();
+    story.wait_ms(3000);
+    assert_applied(&mut story, id);
     assert_other_ledgers_serve(&mut story);
 }
 
