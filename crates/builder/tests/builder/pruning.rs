@@ -183,3 +183,46 @@ fn a_busy_ledger_that_is_often_down_takes_bundles_as_soon_as_it_is_back() {
         assert!(stage.waits_ms(id) < 1000);
     }
 }
+
+/// An overridden ledger is cleared only after all the others, so an honest one can take many links before that.
+#[test]
+fn a_busy_ledger_that_is_cleared_late_goes_on_taking_bundles() {
+    for phase_ms in [0, 1700, 3400] {
+        let ([down, b, c], mut stage) = (LEDGERS, with_short_slots());
+        stage.ledger(down).is_up = false;
+        stage.ledger(c).lie = Box::new(|_, response| {
+            if let Response::Marks { is_recovering, .. } = response {
+                *is_recovering = true;
+            }
+        });
+        stage.replace_builder();
+        stage.wait_ms(phase_ms);
+        keep_the_last_ledger_busy(&mut stage, 200);
+
+        stage.ledger(down).elect();
+        for _ in 0..10 {
+            let id = stage.save([c, b]).unwrap();
+            let waited_ms = stage.waits_ms(id);
+            assert!(waited_ms < 1000, "it has waited for {waited_ms} ms");
+        }
+    }
+}
+
+/// The links of its lost blocks are kept until it has as many blocks again.
+#[test]
+fn a_busy_ledger_that_has_lost_many_blocks_goes_on_taking_bundles() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    for lost in [10_000, 20_000] {
+        keep_the_last_ledger_busy(&mut stage, 73);
+        stage.ledger(c).pulse_lie = Box::new(move |pulse| pulse.height -= lost);
+        stage.ledger(c).lie = Box::new(move |_, response| {
+            if let Response::Base { base, .. } = response {
+                base.height -= lost;
+            }
+        });
+    }
+    for _ in 0..100 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
