@@ -63,5 +63,6 @@ And each further address can leave one answer unread beyond the gateway's 1 GiB.
 A stranger with about 70 addresses, or one who shares a client's address behind a proxy, can still have long messages refused. The expected failures are `strangers_at_70_addresses_…`
 and `a_stranger_behind_the_same_proxy_…`, in `sb-node`.
 
-No design cures that. A message cannot be judged until it has come, so its first bytes are the same from a stranger as from a client, and behind a proxy so is its address.
+No design keeps every stranger out. A message cannot be judged until it has come, so its first bytes are the same from a stranger as from a client, and behind a proxy so is its address.
 With a bound on memory, enough such senders fill it, and the gateway must then refuse or drop one that may be honest. Other bounds would only change the number 70.
+But the strangers of the expected failures keep their room by sending next to nothing. A gateway that dropped the message that has stalled longest would have room for a prompt one. That has not been tried.

@@ -27,8 +27,9 @@ An independent reading of that refusal found nothing new: it comes before the sa
 By reading, none is needed for bundles all of whose ledgers are down. Nor for those whose lender is still being saved as a slot's screening begins, which the refusal overlooks. Nothing is lost, and no single is touched. A share for each account is no cure, since keys are free, and one for each
 address would refuse a shop's own servers.
 
-No design cures it. A backlog must have a bound, and nobody pays for a bundle that waits. A stranger who spreads 50,000 units of money over as many keys sends exactly what 50,000 honest buyers would.
+No design keeps every stranger out. A backlog must have a bound, and nobody pays for a bundle that waits. A stranger who spreads 50,000 units of money over as many keys sends exactly what 50,000 honest buyers would.
 So a builder that takes the buyers takes the stranger too, and is then full. Running the backlog as a whole, and not each bundle alone, would only raise the price to that, and the stranger keeps the money.
+But that would cure the expected failure, in which one key has the money for one bundle. It has not been tried.
 
 **An attempt in the simulator** had an empty key send 18,000 heavy bundles for a ledger that was down, while the builder group restarted three times (`no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_…` in `stories/random_faults.rs`).
 In four stories a bundle of two healthy ledgers was taken after each flood, and landed within 2.5 s. That flood is about half of one backlog's bound.
@@ -41,5 +42,6 @@ and the other bundles that waited for their funds failed.
 **Fix.** A bundle that has a part on the silent ledger does not count against that bound. It would wait even with the funds, and the backlog's own bound covers it. It still gets five reprieves at most.
 
 **Test.** `many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader` was an expected failure. Its lender had no money either, and rightly failed once it was run, so the test now gives it some.
+An independent reading found that it looked after 3 s, before the reprieves run out. It now looks after 10 s, and passes.
 
 **Cost.** More bundles without funds can wait up to five slots for their failure, if their own ledger misses its reads.

@@ -31,6 +31,8 @@ for 150 ms has its gateways fail their calls; and a gateway that is 50 ms furthe
 fails what waits for a group once it has lost calls for 500 ms and had no answer at all (`CallEvent::CallsLost`). Later calls are tried as ever, so that something still gets through when every gateway's link is bad.
 `a_client_leaves_a_gateway_whose_machine_is_heard_for_30_ms_in_every_150` was an expected failure, and passes as it was written. Of 55 rhythms and phases, 13 took a single past 2 s before, and 5 do now.
 The cost is that a send over such a link ends as *outcome unknown* sooner. With 50 to 90% of all gateways' messages lost, the waits were as long as before, within the spread of eight seeds.
+An independent attempt to break that failed. A single that is saved, and whose answers are all lost, ends as *outcome unknown* (`a_single_whose_answers_are_all_lost_…`).
+No call fails at 80 ms each way, or on disks that take 600 ms (`a_far_ledger_with_slow_disks_…`).
 
 **What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
 
