@@ -43,10 +43,10 @@ An independent check found that a ledger which had claimed heights that it would
 Now, once a ledger has shown a later link as settled, its next list counts for the earlier ones whatever their heights. That list is made after they were decided, so it has each that the ledger has voted for and not settled.
 The test is `a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them`.
 
-**An independent attempt to break that** found an honest ledger that was slowed. An overridden ledger is cleared only after all the others, so while another is down it takes links and can show none settled.
+Another independent check found an honest ledger that was slowed. An overridden ledger is cleared only after all the others, so while another is down it takes links and can show none settled.
 Once it was cleared it counted as down until the next release, up to 5 s later. It is now asked as soon as it is cleared, which costs one more round of calls
 (`a_busy_ledger_that_is_cleared_late_…`, in which a bundle had waited 3.8 s). One that loses many blocks, twice, is not slowed (`a_busy_ledger_that_has_lost_many_blocks_…`).
-By reading, it would be if it lost them before it was cleared, with over 64 links kept, until it has as many blocks again.
+By reading, it would be if it lost them before it was cleared, with over 64 links kept, until its next turn or until it has as many blocks again.
 
 ## What is left
 
