@@ -82,16 +82,17 @@ A later reading found that the audit and the independent check believe `too_busy
 
 ## A single that would fail anyway was told `held`
 
-**How it showed.** Alice gives away two seats. An open part holds the first, and she does not own the second. She was told `held`, and not `not_owned`. So was a single that fits under the cap in no fate,
-and one that asks for more than any fate of a long chain leaves.
+**How it showed.** A single that fits under the cap in no fate was told `held`, and not `state_full`.
+So was one that asks for more than any fate of a long chain leaves.
 
 **Cause.** A run stopped at the first key that depends. One fate in which the single fails was taken as a witness, with no second fate in which it ends otherwise.
 
 **Fix.** Just before a single fails as `held`, `Fates::try_failure` asks whether it fails alike in every fate. If so, it gets that failure. If there is no time to tell, it is `too_busy`.
 This comes last and has its own steps, so it changes only the reason: the same singles land, in the same blocks.
 
-**Tests**, in `false_held.rs`: `a_single_that_wants_a_held_seat_and_a_lost_one_…`, `a_single_that_fits_in_no_fate_…` and `a_single_that_no_fate_of_a_long_chain_pays_for_…`.
+**Tests**, in `false_held.rs`: `a_single_that_fits_in_no_fate_…` and `a_single_that_no_fate_of_a_long_chain_pays_for_…`.
 `every_fate.rs` now refuses a `held` for a single that fails alike in every fate. It failed in history 35 without the fix, and passes 6,200 histories with it.
+An independent check passed 600 more, from 900,000 on, and `scripts/deliberate-bugs singles-ignore-holds` still catches its bug. It found that `a_single_that_wants_a_held_seat_and_a_lost_one_…` passes without the fix too, since the rules for seats already look past a held one.
 
 **Cost.** A cut in which a single is held lists the open parts once more, and may take as many steps again. Near the cap, or beside a long chain, some that were `held` are now `too_busy`.
 No format changes, but a replica that replays a log from before the fix can give such a failed single the new reason. So replicas from before and after it cannot be mixed.

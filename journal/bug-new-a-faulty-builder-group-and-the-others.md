@@ -12,6 +12,8 @@ A first version let the later offer's own order pick its share in every slot. Le
 
 **Cost.** In a full block, a share whose parts are then vetoed stays empty. A limit that is smaller than the number of offers has no shares, and still goes to each group in turn.
 
+An independent reading found no bundle that can never fit: a share counts parts and not their weight, and the first of a group's line has room on all its ledgers in some slot of every two rounds. Replicas cannot differ, since the vetoes are in the logged seal.
+
 ## What is left
 
 **A faulty group keeps what it holds.** A ledger that has voted for a part cannot tell a silent group from one that has committed the bundle on the other ledgers. If it released the hold, it could split that bundle.
