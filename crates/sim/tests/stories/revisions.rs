@@ -168,3 +168,21 @@ fn no_builder_group_saves_what_is_its_own_only_by_a_group_that_is_merely_announc
     story.wait_ms(2000);
     assert!(matches!(story.status(id), Status::Applied { .. }));
 }
+
+#[test]
+fn an_id_whose_share_is_only_announced_has_an_unknown_home_and_is_not_in_doubt() {
+    let mut network = Story::network(&CASH_AND_TICKETS);
+    let mut story = Story::start(0, network.clone(), genesis(2, 100));
+    network.builders.push(Story::builder(1, 1));
+    story.announce(Some(Story::builder(1, 1)));
+
+    let alice = Story::user(1);
+    let [moves, stays] = [false, true].map(|stays| {
+        let id = || story.sign(&alice, 300, buy_seats(alice.address(), CASH, 1, 1)).bundle.id(&network);
+        std::iter::repeat_with(id).flatten().find(|id| (network.home(id) == Some(BUILDER)) == stays).unwrap()
+    });
+    assert_eq!(story.ask(0, api::GetStatus { id: moves }), Err(ApiError::UnknownHome));
+    let items = story.ask(0, api::GetStatuses { ids: vec![moves, stays] }).unwrap();
+    let statuses: Vec<_> = items.into_iter().map(|item| item.0.map(|report| report.status)).collect();
+    assert_eq!(statuses, [Err(ApiError::UnknownHome), Ok(Status::Unknown)]);
+}
