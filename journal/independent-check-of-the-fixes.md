@@ -257,7 +257,7 @@ T7 and T8 are still undecided. They need an idle machine, and the machines that 
 
 The later builds missed these:
 
-- On `0470c73`, `fsyncs` broke `unknown_only_if_missed` 25 times. It is the new bug of `unknown_home` again, which is still open. `clocks` broke `expired_within_30_s` there and on `a5bc1d7`.
+- On `0470c73`, `fsyncs` broke `unknown_only_if_missed` 25 times. It is the new bug of `unknown_home` again, which [has since been fixed](bug-new-a-doubt-called-an-unknown-home.md). `clocks` broke `expired_within_30_s` there and on `a5bc1d7`.
 - On `a5bc1d7`, ten trials missed bounds of time, at a load of 93 to 320. Swaps took up to 7 s, and 25 s where a story then stopped their groups. `limits` missed `cut_off_gateway_lets_go`, `outages` had 34 sends end as *outcome unknown* or refused, and `clocks` missed `normal_within_30_s` by waits of 3 s.
   In the two records that were looked at, the ledgers were sealing 400 to 500 ms into their slots, and several networks were late at one moment. The rest were not traced. **A run on a quiet machine is still owed to these builds.**
 - On `cffefb0`, one single of `panics` took 2.00 s, and one wait in `storm` 2.11 s. The checker was at least 0.46 s late in those seconds.
@@ -284,3 +284,18 @@ Each new check catches a planted lie. None was tried on a build with a deliberat
 - `late_only_for_what_was_lost` twice called honest parts late. It took singles that the survivor had waiting for new work. And it judged a part after a lost single had been sent again, in the very block that then took the part. Both are mended, and the saved records pass.
   The first showed a small thing: in the cut in which the last lost parts have their first turn, one that has failed is not tried again before the waiting singles.
 - `pileups` repeated an override that had succeeded, and counted the refusal. In another run a frozen ledger woke early, because the shell that had started the run ended, so bundles landed before they were cancelled.
+
+### A second reading of the sixth check's changes
+
+| check | finding |
+| --- | --- |
+| `late_only_for_what_was_lost` | **The first alarm was true.** The parts would have succeeded, and saved singles ran before them. [The ledger has since been fixed](bug-new-a-ledgers-lost-parts.md), but the loosened check would have missed that bug's return: it did not catch an old single that was planted ahead of the restored parts. The second alarm came only from the first loosening. Both are undone, so any single is new work, and that lie is now one of the check's. |
+| `whole_if_it_can_be` | Stricter, but it no longer tried the part on the ledger's very last state. It does again. |
+| `unknown_only_if_missed` | It excused `unknown_home` in arrays and on subscriptions during an override. A doubt now has its own error there, so the excuse is gone. |
+| `too_busy` | Stricter. It lost its test for a single, but `was_held` has the same one. That it accepts a true `too_busy` is still untested. |
+| `receipts_are_answered`, `whole_bundles_have_receipts`, `parts_were_restored`, `only_what_was_lost_is_restored` | Each is at least as strict as the one that it replaces. |
+| `pileups`, `aftershocks` | They weaken nothing. `aftershocks` is judged like `losses`, so not by the first table. |
+| `killed_commands.py` | It would have passed with no bundle applied, and now demands one. It lets a command that has succeeded leave its group one voter short, since another may be under way; `finish` must then leave none short. This change was not run. |
+
+The mended checks ran on a debug build of `91ff222`, at a load of 140 to 221: `losses` (seed 206978), `aftershocks` and `fsyncs` (318743, five replicas), `overrides` (454270), and `fsyncs`, `backups` and `pileups` (640415).
+Safety was kept in all, and every planted lie was caught. In the second `fsyncs`, two singles took up to 2.26 s while the checker was 0.84 s late.

@@ -69,7 +69,6 @@ async def restored_machine(nemesis, _clients, group, dice):
     await override_when_allowed(network, survivor)
     await network.recovered([survivor])
     await asyncio.sleep(1)
-    in_doubt = {"in_doubt_until": time.time()} if group.startswith("builder") else {}
     await disks.copy_disks([survivor])
     files = {path: path.read_bytes() for node in (survivor, gateway) for path in [node.config.with_name("network.toml")]}
     await grow_back(network, survivor)
@@ -88,7 +87,7 @@ async def restored_machine(nemesis, _clients, group, dice):
     await network.change("finish")
     note_the_power_cut(nemesis, began)
     nemesis.faults.append({"what": "one machine restored to just after an override", "group": group, "nodes": ids(network.groups[group]), "start": began,
-                           "end": time.time(), "stop": stop, "told": [], "returned": ids(without(network.groups[group], [survivor]))} | in_doubt)
+                           "end": time.time(), "stop": stop, "told": [], "returned": ids(without(network.groups[group], [survivor]))})
 
 
 async def harm(nemesis, clients, options):

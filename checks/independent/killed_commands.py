@@ -233,7 +233,7 @@ class Load:
         demand(within(LIMIT_S, lambda: not any(thread.is_alive() for thread in self.threads)), "a bundle has no outcome")
         applied = list(self.outcomes.values()).count(200)
         balances = [int(self.call("sb_getBalance", ledger=ledger, account=PAYEE)["value"]) for ledger in LEDGERS]
-        demand(balances == [applied] * 2, f"{applied} bundles were applied, and the ledgers have {balances}")
+        demand(applied and balances == [applied] * 2, f"{applied} bundles were applied, and the ledgers have {balances}")
         demand(all(self.call("sb_getStatus", id=id)["status"] == status for id, status in self.outcomes.items()), "a status has changed")
         return f"{applied} of {len(self.outcomes)} bundles were applied, on both ledgers"
 

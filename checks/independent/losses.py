@@ -85,14 +85,12 @@ def loss_of(history, id, ledger):
 
 
 def first_new_work(history, fault):
-    """The position and height at which the ledger first takes something new after this override. Every lost part has had its turn by then.
-
-    A single from before the loss is not new: the survivor may have had it waiting, and it then came before those parts."""
+    """The position and height at which the ledger first takes a single or a link after this override. Every lost part has had its turn by then."""
     replay = history.replays[fault["group"]]
     for block in history.chains[fault["group"]]:
         header = block["seal"]["header"]
         for place, part in enumerate(parts_of(block) if history.began(header) > fault["gone"] else []):
-            if place >= len(block["own"]) or len(ledgers_of(part["bundle"])) == 1 and history.first_sent(part["id"]) > fault["gone"]:
+            if place >= len(block["own"]) or len(ledgers_of(part["bundle"])) == 1:
                 return replay.positions[header["height"] - 1, True] + place, header["height"]
     return max(replay.positions.values()), len(history.chains[fault["group"]])
 
@@ -137,28 +135,25 @@ def late_only_for_what_was_lost(history):
     for fault in overrides_of_ledgers(history):
         ledger, (position, height) = fault["group"], first_new_work(history, fault)
         replay, chain = history.replays[ledger], history.chains[ledger]
-        turn, back = position, {part["id"]: part for part in [part for block in chain[:height] for part in parts_of(block)][:position]}
-        for part in reversed(back.values()):  # Lost singles that were sent again come between a part's two tries in one block.
-            if len(ledgers_of(part["bundle"])) > 1 or turn == replay.positions[height - 1, True]:
-                break
-            turn -= 1
+        back = set([part["id"] for block in chain[:height] for part in parts_of(block)][:position])
         late = {id: loss for id, other in absent if other == ledger and id not in back and (loss := loss_of(history, id, ledger)) and loss["gone"] <= fault["gone"]}
         givers, lost = lost_singles(history, fault) + [id for id, loss in late.items() if loss is not fault], Counter()
         unexplained = {id for id, loss in late.items() if loss is fault}
         while givers:
             for id in givers:
                 lost += gifts(history, id, ledger)
-            unexplained -= set(givers := [id for id in unexplained if is_made_good(history, id, replay, turn, lost)])
+            unexplained -= set(givers := [id for id in unexplained if is_made_good(history, id, replay, position, lost)])
         for id in sorted(unexplained):
             yield f"{id} was not back when {ledger} took new work in block {height}, and needs nothing that was lost: {replay.run(history.bundles[id]['bundle'], position)[1]}"
 
 
 def whole_if_it_can_be(history):
-    """A part may be missing only after an override, if a node has named it, and if it has failed at the end of every own section since."""
+    """A part may be missing only after an override, if a node has named it, and if it has failed at the end of every own section since, and on the last state."""
     for id, ledger in missing_parts(history):
         replay, fault = history.replays[ledger], loss_of(history, id, ledger)
         heights = range(first_new_work(history, fault)[1], len(history.chains[ledger]) + 1) if fault else []
         could = [height for height in heights if not replay.run(history.bundles[id]["bundle"], replay.positions[height, False])[1]]
+        could += ["next"] * (not replay.run(history.bundles[id]["bundle"], max(replay.positions.values()))[1])
         if not fault or could or id not in history.named:
             yield f"{id} has no part on {ledger}, could have landed in the blocks {could[:5]}, and is in {history.landed(id)}"
 
@@ -220,6 +215,14 @@ def a_part_fails_though_nothing_that_it_needs_was_lost(history):
         step["amount"] = 10**9
 
 
+def an_old_single_overtakes_a_lost_part(history):
+    """A single from before the loss, which has landed nowhere, goes ahead of the parts that a block restores."""
+    id, ledger = next(part for part in restored_parts(history) if part[0] not in history.named)
+    single = next(single for single in lost_singles(history, loss_of(history, id, ledger)) if not history.landed(single))
+    block = history.chains[ledger][history.replays[ledger].places[id][0].height - 1]
+    block["own"].insert(0, {"id": single} | {key: history.bundles[single][key] for key in ("bundle", "signatures")})
+
+
 def a_part_is_restored_with_no_override(history):
     _, ledger = restored_parts(history)[0]
     history.faults[:] = [fault for fault in history.faults if fault["group"] != ledger]
@@ -243,7 +246,6 @@ def a_receipt_is_denied(history): a_receipt_gets_no_answer(history)["error"] = {
 def a_receipt_stays_unavailable(history): a_receipt_gets_no_answer(history)["error"] = {"code": 2002}
 
 
-
 def a_ledger_restores_nothing(history):
     for block in history.chains[overrides_of_ledgers(history)[0]["group"]]:
         block["own"] = [part for part in block["own"] if len(ledgers_of(part["bundle"])) == 1]
@@ -254,6 +256,6 @@ SAFETY, TIMING = [whole_if_it_can_be, late_only_for_what_was_lost, only_what_was
                   receipts_are_answered, parts_were_restored], []
 LIES = [(whole_if_it_can_be, a_restored_part_is_dropped), (whole_if_it_can_be, a_part_is_dropped_and_named), (late_only_for_what_was_lost, a_part_is_dropped_and_named),
         (late_only_for_what_was_lost, a_part_fails_though_nothing_that_it_needs_was_lost), (only_what_was_lost_is_restored, a_part_is_restored_with_no_override),
-        (bundles_keep_their_word, a_restored_bundle_was_told_as_failed), (bundles_keep_their_word, a_failed_bundle_is_forgotten),
+        (late_only_for_what_was_lost, an_old_single_overtakes_a_lost_part), (bundles_keep_their_word, a_restored_bundle_was_told_as_failed), (bundles_keep_their_word, a_failed_bundle_is_forgotten),
         (whole_bundles_have_receipts, a_receipt_is_denied), (receipts_are_answered, a_receipt_stays_unavailable), (receipts_are_answered, a_receipt_gets_no_answer),
         (parts_were_restored, a_ledger_restores_nothing), (promises.no_reverts, mutations.no_reverts), (promises.once, mutations.once), (promises.receipts, mutations.receipts)]

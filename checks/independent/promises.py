@@ -307,9 +307,7 @@ def only_what_was_signed(history):
 
 
 def homes_called_unknown(history):
-    """Each id that got 2007 from a read or a cancellation, in an array or on a subscription too, with the gateway and the times.
-
-    An override leaves ids in doubt, which only a call for one id can say."""
+    """Each id that got 2007 from a read or a cancellation, in an array or on a subscription too, with the gateway and the times."""
     def is_unknown(answer): return isinstance(answer.get("error"), dict) and answer["error"].get("code") == 2007
 
     for call in (call for call in history.calls if "bundle" not in call):
@@ -320,10 +318,7 @@ def homes_called_unknown(history):
             items = zip(call["params"]["ids"], call.get("result", []))
         elif call["method"] == "sb_outcomes":
             start, items = call["end"] - CANNOT_TELL_S, [(item["id"], item) for item in call.get("result", [])]
-        for id in (id for id, item in items if is_unknown(item)):
-            if not any(fault["group"] == history.home(id) and fault["start"] < call["end"]
-                       and start < (fault["end"] if "refusals" in fault else fault.get("in_doubt_until", 0)) for fault in history.faults):
-                yield id, call["gateway"], start, call["end"]
+        yield from ((id, call["gateway"], start, call["end"]) for id, item in items if is_unknown(item))
 
 
 def unknown_only_if_missed(history):
