@@ -1,0 +1,92 @@
+//! A builder group has lost every disk, and is overridden on an empty one.
+
+use sb_client::api::GetStatus;
+use sb_protocol::{BundleId, NodeId, Status};
+use sb_replica::Operation;
+use sb_service::Message;
+use sb_sim::Story;
+
+use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis};
+
+const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };
+
+fn buy(story: &mut Story, seat: u32) -> BundleId {
+    let buyer = Story::user(1);
+    let purchase = story.sign(&buyer, 120, buy_seats(buyer.address(), CASH, seat, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(3000);
+    id
+}
+
+fn lose_every_disk(story: &mut Story) {
+    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    story.wait_ms(100);
+    story.wipe(SURVIVOR);
+}
+
+fn override_on_nothing(story: &mut Story) {
+    story.boot(SURVIVOR);
+    story.wait_ms(3000);
+    story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
+    assert!(story.operate(SURVIVOR, Operation::Blank));
+    story.wait_ms(100);
+    assert!(story.operate(SURVIVOR, Operation::Override));
+}
+
+/// The group has been overridden before. No witness tells it so before its next override, which takes the same epoch.
+fn use_an_epoch_again(silence: impl Fn(&mut Story), end_silence: impl Fn(&mut Story)) {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
+    lose_every_disk(&mut story);
+    override_on_nothing(&mut story);
+    story.wait_ms(5000);
+    let id = buy(&mut story, 1);
+    let told = story.status(id);
+    assert!(matches!(told, Status::Applied { .. }));
+    lose_every_disk(&mut story);
+    silence(&mut story);
+    override_on_nothing(&mut story);
+    story.leader(BUILDER);
+    end_silence(&mut story);
+    let end_ms = story.now_ms() + 20_000;
+    while story.replica(SURVIVOR).unwrap().stoppage.is_none() {
+        let report = story.ask(0, GetStatus { id });
+        assert!(report.as_ref().ok().is_none_or(|it| it.status == told), "{report:?}");
+        story.wait_ms(1);
+        assert!(story.now_ms() < end_ms, "the group must stop");
+    }
+    assert!(story.operate(SURVIVOR, Operation::Override));
+    story.wait_ms(5000);
+    assert_eq!(story.status(id), told);
+    let next = buy(&mut story, 2);
+    assert!(matches!(story.status(next), at @ Status::Applied { .. } if at != told));
+}
+
+#[test]
+fn a_group_that_uses_an_epoch_again_tells_nothing_before_its_witnesses_stop_it() {
+    use_an_epoch_again(
+        |story| {
+            let until_ms = story.now_ms() + 6000;
+            story.lose(move |now_ms, _, _, message| {
+                now_ms < until_ms && matches!(message, Some(Message::Testimony(_)))
+            })
+        },
+        |_| {},
+    );
+}
+
+/// Every other node is down at the override. The ledgers come back at any moment between two of the group's marks.
+#[test]
+fn a_group_that_uses_an_epoch_again_tells_nothing_when_the_ledgers_come_back() {
+    let gateways: Vec<_> = Story::network(&THREE_LEDGERS).gateways.into_iter().map(NodeId::gateway).collect();
+    let replicas = |story: &Story| [CASH, FEES, TICKETS].map(|it| story.members(it)).concat();
+    for after_ms in (0..500).step_by(50) {
+        let stop = |story: &mut Story| {
+            [replicas(story), gateways.clone()].concat().into_iter().for_each(|id| story.kill(id));
+        };
+        use_an_epoch_again(stop, |story| {
+            [replicas(story), gateways.clone()].concat().into_iter().for_each(|id| story.boot(id));
+            story.wait_ms(3000 + after_ms);
+            replicas(story).into_iter().for_each(|id| assert!(story.operate(id, Operation::Vouch)));
+        });
+    }
+}
