@@ -56,7 +56,7 @@ Each has a story in `lost_parts.rs` that fails without it.
 | An owed part landed even in a full block, since a rival could take its seat before the next. | It waits, and that block takes no bundles. | `an_owed_part_lands_in_a_block_of_the_ledgers_own_size` |
 | The last lost part brought what an owed one needed, and a single that the survivor had saved spent it. An independent check saw that order on real processes. | The owed parts are tried once more before those singles. | `an_owed_part_gets_what_the_last_lost_part_brings_...` |
 | A bundle's link was lost, and then all its parts. Its receipt was called *pruned*, though nothing was. | It is *not found*, unless a ledger says that it has pruned the id. | `the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned` |
-| A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes the last 32 such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
+| A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
 | A builder group lost every disk, and had no backup. It could not be overridden, so an overridden ledger **waited for good**. | `admin override` gives an empty replica of a builder group the opening state, and overrides that. It is the oldest backup there can be, and the group learns the rest from the ledgers. `admin vouch` would be wrong: the parts must still be delivered. An empty ledger is refused as before. | `a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden`, and on real processes `a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot` |
 
 With these, the random story passed seeds 8 to 69. The simulator passed 105 fresh seeds with overrides, among them disasters, pruning and lying builder groups.
@@ -126,6 +126,25 @@ overridden, whether or not it was lost. And `losses` does not ask that a missing
 began only after the override. They also came back one in each block, through eight restarts of the ledger or the builder group. Those three stories are in `lost_parts.rs`.
 It also read the simulator's excuse for a waiting ledger, which is wider than it must be. After any override of a builder group, or while one has an uncleared ledger, any unhealthy ledger excuses the wait,
 even one that is not needed. A wait that never ends still fails the run.
+
+## An attempt to break the later fixes
+
+An independent check found four bugs. Each story failed first.
+
+| what went wrong | the fix | the story |
+| --- | --- | --- |
+| A builder group that had been overridden before was overridden on an empty disk, while all its witnesses were down. It took the same epoch again, so its inquiry passed over that epoch's links. When the ledgers came back, an applied bundle **read as unknown** until a mark stopped the group. A backup from before the first override has the same gap. | A ledger answers no inquiry while it holds a mark of that epoch, or a later one, that the caller has yet to check. So the stop comes first. | both in `empty_builder.rs` |
+| `RestoredFrom` shuts out earlier epochs as `SectionBefore` does, but its mark's signature was not checked. One forged call **shut the builder group out**. | It is checked for both. | `an_epoch_that_the_group_has_not_signed_shuts_nobody_out` |
+| Only 32 breaks were kept. After 40 missed slots, the other history's buyers **had no ticket**, and the search was called complete. | Each link names the last break before it, so there is no bound. | `lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since` |
+| The same happened if the builder group had lost the other history's links, and had made one since. | The other ledgers also show the lost links that lie at a break. | `lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links` |
+
+**The cost.** After a change of a builder group's leader, its inquiry can wait for one more retry, of 200 ms. A link has three more numbers for each ledger, and an overridden ledger is asked one question for each break that is kept.
+
+The last fix costs most. If a ledger missed a slot around an override of a builder group, or that was on an empty disk, **every later override of that ledger** needs all other ledgers, and reads the lost links again.
+With three ledgers and 300 lost links, that took 23.6 s in the simulator, and 0.1 s without the fix. It grows with the links that are kept, so a day with a link in each slot would take about two hours.
+Before, only a ledger that had had no link since paid that. So the simulator again excuses a waiting ledger by any unhealthy ledger, once a builder group has been overridden.
+
+**What held.** The two random stories of overrides were told with the builder group's survivor on an empty disk, and passed 60 and 80 seeds. In the second, about half of the seeds override a builder group.
 
 ## Earlier attempts
 

@@ -1,11 +1,8 @@
 //! What is checked while the run goes on, by looking inside the nodes.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-use sb_protocol::{BundleId, Name, NodeId, Status};
+use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{ReplicaStatus, Standing};
 
 use crate::{
@@ -40,8 +37,6 @@ pub(crate) struct Monitor {
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
     /// When each overridden ledger was last seen to wait for its lost parts, while a group that it needs was not healthy.
     kept_waiting_ms: BTreeMap<Name, u64>,
-    /// When each ledger was last seen to have no open link, and not to be recovering.
-    settled_ms: BTreeMap<Name, u64>,
 }
 
 impl Monitor {
@@ -60,7 +55,7 @@ impl Monitor {
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
-            world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name, clients));
+            world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         }
     }
 
@@ -120,38 +115,23 @@ impl Monitor {
     }
 
     /// Once the groups that it needs are healthy, its wait excuses nothing.
-    fn note_recovery(&mut self, world: &World, ledger: Name, clients: &Clients) {
-        let Some(role) = world.leader(ledger).and_then(|id| world.node(id).role()) else { return };
-        if !role.is_recovering() {
-            if role.status().is_some_and(|status| status.pulse.open.is_empty()) {
-                self.settled_ms.insert(ledger, world.now_ms);
-            }
+    fn note_recovery(&mut self, world: &World, ledger: Name) {
+        let role = world.leader(ledger).and_then(|id| world.node(id).role());
+        if !role.is_some_and(|role| role.is_recovering()) {
             return;
         }
-        let landed = clients.transactions.iter().filter_map(|(id, it)| {
-            let has_landed = matches!(it.outcome, Some(Status::Applied { .. }))
-                && it.signed.bundle.part(ledger).next().is_some();
-            Some((world.network.home(id).filter(|_| has_landed)?, it.sent_ms..it.answered_ms?))
-        });
         let is_ailing = |group| {
             !self.has_had_majority(world, group, world.now_ms) || world.plan.lying_group() == Some(group)
         };
-        if self.needed_by(world, ledger, &Vec::from_iter(landed)).into_iter().any(is_ailing) {
+        if Self::needed_by(world, ledger).into_iter().any(is_ailing) {
             self.kept_waiting_ms.insert(ledger, world.now_ms);
         }
     }
 
     /// The groups that an overridden `ledger` waits for: each builder group, and each ledger that one of those has not
-    /// cleared since a restart. One that was overridden too asks every ledger, unless this one has kept a later part.
-    /// `landed` has the home of each of its applied bundles, and the time from its sending to its outcome.
-    fn needed_by(&self, world: &World, ledger: Name, landed: &[(Name, Range<u64>)]) -> Vec<Name> {
-        let settled_ms = self.settled_ms.get(&ledger).copied().unwrap_or(0);
-        let may_lack_links = |&(group, at_ms): &(Name, u64)| {
-            let is_kept_since =
-                |(home, ms): &(Name, Range<u64>)| *home == group && at_ms < ms.start && ms.end < settled_ms;
-            world.network.builder(group).is_some() && !landed.iter().any(is_kept_since)
-        };
-        let needs_all = world.overrides.iter().any(may_lack_links);
+    /// cleared since a restart. One that was overridden too may ask every ledger.
+    fn needed_by(world: &World, ledger: Name) -> Vec<Name> {
+        let needs_all = world.overrides.iter().any(|&(group, _)| world.network.builder(group).is_some());
         let builders =
             world.network.builders.iter().filter_map(|it| world.node(world.leader(it.name)?).role());
         let is_needed = |&group: &Name| {
@@ -244,22 +224,18 @@ mod tests {
     fn an_overridden_ledger_is_excused_only_by_the_ledgers_that_a_builder_group_must_hear() {
         let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);
         let [ledger, down, up, builder] = Vec::from_iter(network.groups()).try_into().unwrap();
-        let (mut story, mut monitor) = (Story::start(0, network, Story::genesis(1, 1)), Monitor::default());
+        let mut story = Story::start(0, network, Story::genesis(1, 1));
         story.wait_ms(3000);
-        assert_eq!(monitor.needed_by(&story.world, ledger, &[]), [builder]);
+        assert_eq!(Monitor::needed_by(&story.world, ledger), [builder]);
 
         story.members(down).into_iter().for_each(|id| story.kill(id));
         story.members(builder).into_iter().for_each(|id| story.kill(id));
         story.members(builder).into_iter().for_each(|id| story.boot(id));
         story.wait_ms(3000);
-        assert_eq!(monitor.needed_by(&story.world, ledger, &[]), [down, builder]);
+        assert_eq!(Monitor::needed_by(&story.world, ledger), [down, builder]);
 
         story.world.overrides.push((builder, 1000));
-        monitor.settled_ms.insert(ledger, 3000);
-        for (landed_ms, is_needed) in [(1500..2500, false), (500..2500, true), (1500..3500, true)] {
-            let needed = monitor.needed_by(&story.world, ledger, &[(builder, landed_ms)]);
-            assert_eq!(needed.contains(&up), is_needed);
-        }
+        assert!(Monitor::needed_by(&story.world, ledger).contains(&up));
     }
 
     #[test]

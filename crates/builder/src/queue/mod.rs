@@ -33,7 +33,7 @@ use self::{
 };
 use crate::{
     CheckedVote, Link,
-    link::{Fate, Trail},
+    link::{Break, Fate},
 };
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
@@ -146,7 +146,7 @@ struct Head {
     /// The number of each ledger's last link.
     last_links: BTreeMap<Name, u64>,
     /// By ledger.
-    trails: BTreeMap<Name, Trail>,
+    last_breaks: BTreeMap<Name, Break>,
     /// The start and the end of the numbers of the links that each override has left in question.
     once_in_question: BTreeMap<u64, u64>,
 }
@@ -361,7 +361,7 @@ impl Queue {
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             link.follow(&mut self.head.last_links);
-            link.extend_trails(&mut self.head.trails);
+            link.note_breaks(&mut self.head.last_breaks);
             self.keep_for_its_ledgers(change, &link);
             self.await_its_ledgers(&link);
             self.head.open.insert(number, link);
@@ -526,11 +526,6 @@ impl Queue {
     /// The number of the last link of `ledger`, or 0.
     pub(crate) fn last_link_of(&self, ledger: Name) -> u64 {
         self.head.last_links.get(&ledger).copied().unwrap_or(0)
-    }
-
-    /// The last link of `ledger` below `number` that may have been the last of another history.
-    pub(crate) fn break_before(&self, ledger: Name, number: u64) -> Option<u64> {
-        self.head.trails.get(&ledger)?.breaks.range(..number).next_back().copied()
     }
 
     /// The numbers of the links that overrides may have lost.

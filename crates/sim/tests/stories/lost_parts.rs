@@ -181,6 +181,23 @@ impl Sale {
         self.story.boot(survivor);
         self.override_on(survivor, 3000);
     }
+
+    /// `TICKETS` goes on from these `backups`, and hears no witness until the story is healed.
+    fn go_on_unnoticed(&mut self, backups: &[sb_host::MemoryDisk]) {
+        let (members, story) = (self.story.members(TICKETS), &mut self.story);
+        members.iter().for_each(|&id| story.kill(id));
+        story.wait_ms(100);
+        story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+        members.iter().zip(backups).for_each(|(&id, disk)| drop(story.swap_disk(id, disk)));
+        members.iter().for_each(|&id| story.boot(id));
+        story.wait_ms(1000);
+        members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+        story.wait_ms(3000);
+    }
+
+    fn back_up_tickets(&self) -> Vec<sb_host::MemoryDisk> {
+        self.story.members(TICKETS).into_iter().map(|id| self.story.back_up(id)).collect()
+    }
 }
 
 /// How often each bundle is in the chain of `ledger`.
@@ -1062,18 +1079,10 @@ fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
 #[test]
 fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let members = sale.story.members(TICKETS);
-    let backups: Vec<_> = members.iter().map(|&id| sale.story.back_up(id)).collect();
+    let backups = sale.back_up_tickets();
     sale.sell(2);
     sale.sell(1);
-    members.iter().for_each(|&id| sale.story.kill(id));
-    sale.story.wait_ms(100);
-    sale.story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
-    members.iter().zip(&backups).for_each(|(&id, disk)| drop(sale.story.swap_disk(id, disk)));
-    members.iter().for_each(|&id| sale.story.boot(id));
-    sale.story.wait_ms(1000);
-    members.iter().for_each(|&id| assert!(sale.story.operate(id, Operation::Vouch)));
-    sale.story.wait_ms(3000);
+    sale.go_on_unnoticed(&backups);
     sale.sell(1);
     let survivor = sale.story.leader(TICKETS);
     sale.story.heal();
@@ -1082,6 +1091,44 @@ fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
     assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
     sale.assert_whole();
     assert_eq!(sale.lists(), [true]);
+}
+
+#[test]
+fn lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let backups = sale.back_up_tickets();
+    sale.sell(2);
+    sale.go_on_unnoticed(&backups);
+    for _ in 0..40 {
+        sale.sell(1);
+        let until_ms = sale.story.now_ms() + 2500;
+        sale.story.lose(move |now_ms, from, to, message| {
+            matches!(message, Some(Message::Testimony(_)))
+                || now_ms < until_ms && [from.group, to.group].contains(&TICKETS)
+        });
+        sale.story.wait_ms(5000);
+    }
+    let survivor = sale.story.leader(TICKETS);
+    sale.override_on(survivor, 3000);
+    assert_eq!((sale.missing_on(TICKETS), sale.lists()), ([].into(), vec![true]));
+    sale.assert_whole();
+}
+
+#[test]
+fn lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let backups = sale.back_up_tickets();
+    let [builder] = sale.leave_behind([BUILDER]);
+    sale.sell(2);
+    sale.kill_peers(builder);
+    sale.go_on_unnoticed(&backups);
+    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.wait_ms(5000);
+    sale.sell(1);
+    let survivor = sale.story.leader(TICKETS);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
+    sale.assert_whole();
 }
 
 /// The ledger has never been overridden, or has its parts back.

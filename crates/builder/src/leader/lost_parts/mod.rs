@@ -7,7 +7,7 @@
 //! all that it has found, and makes one [`Delivery`] after another.
 //!
 //! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
-//! each of the latest breaks in its blocks.
+//! each break in its blocks. If this group has lost links at such a break, the other ledgers show those too.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
@@ -22,7 +22,7 @@ use sb_store::Found;
 
 use self::delivery::Delivery;
 use super::{Asked, Context, Ledgers, inheritance::unless_garbled};
-use crate::{Link, QueueCommand};
+use crate::{Link, QueueCommand, link::Break};
 
 /// Links are read and certificates are made in line, so each ledger gets only one step in this time...
 const STEP_MS: u64 = 10;
@@ -67,6 +67,8 @@ struct Search {
     stage: Stage,
     /// The link that the ledger has had all along, from which on its losses lie, once one has been found.
     floor: Option<u64>,
+    /// Those that it has come to, latest first.
+    breaks: Vec<Break>,
     /// That of the link at hand. While searching, it is only asked what is lost.
     delivery: Option<Delivery>,
     /// What is yet to be delivered, by the link's number.
@@ -100,6 +102,7 @@ impl LostParts {
                 epoch,
                 stage: Stage::Confirming(ticket),
                 floor: None,
+                breaks: Vec::new(),
                 delivery: None,
                 found: BTreeMap::new(),
                 heights: BTreeMap::new(),
@@ -188,6 +191,8 @@ impl Search {
             Stage::Searching(number) if cx.core().undecided().is_some_and(|link| link.number == number) => {}
             Stage::Searching(number) => {
                 let link = self.read(cx, number)?;
+                self.breaks.extend(link.as_ref().and_then(|it| it.last_break_on(self.ledger)));
+                self.breaks.dedup_by_key(|it| it.after);
                 let before =
                     link.map_or_else(|| cx.core().aside_before(number), |it| it.before_on(self.ledger));
                 self.stage = Stage::Searching(before);
@@ -243,16 +248,19 @@ impl Search {
     fn end_search(&mut self, cx: &Context, number: u64) {
         let floor = self.floor.filter(|_| !self.is_among_losses()).unwrap_or(number);
         self.floor = Some(floor);
-        if let Some(before) = cx.core().break_before(self.ledger, number) {
-            return self.stage = Stage::Searching(before);
+        if let Some(last) = self.breaks.last().filter(|it| (1..number).contains(&it.before)) {
+            return self.stage = Stage::Searching(last.before);
         }
         let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
-        let lost = cx.core().once_in_question().filter(|numbers| floor < numbers.end);
+        let is_at_break = |numbers: &Range<u64>| {
+            self.breaks.iter().any(|it| it.before < numbers.end && numbers.start < it.after)
+        };
+        let lost = cx.core().once_in_question().filter(|numbers| floor < numbers.end || is_at_break(numbers));
         let left: Vec<_> = lost
             .flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))))
             .collect();
         // A bundle that all its ledgers have lost too is on no record.
-        self.has_gaps |= !left.is_empty();
+        self.has_gaps |= cx.core().once_in_question().any(|numbers| floor < numbers.end);
         self.stage = Stage::Asking(left);
     }
 
