@@ -129,12 +129,11 @@ even one that is not needed. A wait that never ends still fails the run.
 
 ## An attempt to break the later fixes
 
-An independent check found four bugs. Each story failed first.
+An independent check found three bugs, besides [an unsigned epoch](bug-new-an-unsigned-epoch.md). Each story failed first.
 
 | what went wrong | the fix | the story |
 | --- | --- | --- |
-| A builder group that had been overridden before was overridden on an empty disk, while all its witnesses were down. It took the same epoch again, so its inquiry passed over that epoch's links. When the ledgers came back, an applied bundle **read as unknown** until a mark stopped the group. A backup from before the first override has the same gap. | A ledger answers no inquiry while it holds a mark of that epoch, or a later one, that the caller has yet to check. So the stop comes first. | both in `empty_builder.rs` |
-| `RestoredFrom` shuts out earlier epochs as `SectionBefore` does, but its mark's signature was not checked. One forged call **shut the builder group out**. | It is checked for both. | `an_epoch_that_the_group_has_not_signed_shuts_nobody_out` |
+| A builder group that had been overridden before was overridden on an empty disk, while all its witnesses were down. It took the same epoch again, so its inquiry passed over that epoch's links. When the ledgers came back, an applied bundle **read as unknown** until a mark stopped the group. A backup from before the first override has the same gap. | A ledger answers no inquiry while it holds a mark of that epoch, or a later one, that the caller has yet to check. So the stop comes first. | `a_group_that_uses_an_epoch_again_...`, in `empty_builder.rs` |
 | Only 32 breaks were kept. After 40 missed slots, the other history's buyers **had no ticket**, and the search was called complete. | Each link names the last break before it, so there is no bound. | `lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since` |
 | The same happened if the builder group had lost the other history's links, and had made one since. | The other ledgers also show the lost links that lie at a break. | `lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links` |
 
@@ -145,6 +144,8 @@ With three ledgers and 300 lost links, that took 23.6 s in the simulator, and 0.
 Before, only a ledger that had had no link since paid that. So the simulator again excuses a waiting ledger by any unhealthy ledger, once a builder group has been overridden.
 
 **What held.** The two random stories of overrides were told with the builder group's survivor on an empty disk, and passed 60 and 80 seeds. In the second, about half of the seeds override a builder group.
+The opening state alone never leads, even if it is vouched for or restarted. A group that began on it finished a link that was older than the retention, after a restart and under a new replica. Both are in `empty_builder.rs`.
+Before these fixes, the independent check's `losses` and `overrides` trials passed once each. In `losses`, 594 parts were restored, and 87 stayed owed. The changed tests of the later fixes were read, and are as strict as before.
 
 ## Earlier attempts
 

@@ -1,12 +1,12 @@
 //! A builder group has lost every disk, and is overridden on an empty one.
 
-use sb_client::api::GetStatus;
-use sb_protocol::{BundleId, NodeId, Status};
+use sb_client::api::{GetPart, GetStatus};
+use sb_protocol::{BundleId, Network, NodeId, PartStatus, Status};
 use sb_replica::Operation;
 use sb_service::Message;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis};
+use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate};
 
 const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };
 
@@ -88,5 +88,60 @@ fn a_group_that_uses_an_epoch_again_tells_nothing_when_the_ledgers_come_back() {
             story.wait_ms(3000 + after_ms);
             replicas(story).into_iter().for_each(|id| assert!(story.operate(id, Operation::Vouch)));
         });
+    }
+}
+
+/// The operator's command is killed before the override itself.
+#[test]
+fn the_opening_state_alone_founds_no_group() {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
+    lose_every_disk(&mut story);
+    story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+    story.boot(SURVIVOR);
+    story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
+    story.wait_ms(3000);
+    assert!(story.operate(SURVIVOR, Operation::Blank));
+    for _ in 0..2 {
+        story.wait_ms(1000);
+        assert!(story.operate(SURVIVOR, Operation::Vouch));
+        story.wait_ms(10_000);
+        assert_eq!(story.replica(SURVIVOR).unwrap().leader, None);
+        story.kill(SURVIVOR);
+        story.wait_ms(100);
+        story.boot(SURVIVOR);
+    }
+}
+
+/// `TICKETS` is down with its part open for longer than the retention, before the override and after it.
+#[test]
+fn a_group_that_has_begun_on_nothing_finishes_an_old_link_and_can_restart_and_grow() {
+    let network = Network { retention_s: Some(1), ..Story::network(&THREE_LEDGERS) };
+    let mut story = Story::start(0, network, genesis(2, 100));
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    let id = buy(&mut story, 1);
+    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    story.heal();
+    story.wait_ms(150_000);
+    lose_every_disk(&mut story);
+    override_on_nothing(&mut story);
+    story.wait_ms(30_000);
+    story.kill(SURVIVOR);
+    story.wait_ms(100);
+    story.boot(SURVIVOR);
+    let second = NodeId { number: 3, ..SURVIVOR };
+    story.revise(|network| network.builders[0].members.push(second.number));
+    story.wait_ms(3000);
+    assert!(story.operate(SURVIVOR, Operation::AddMember(second.number)));
+    story.wait_ms(5000);
+    story.make_leader(second);
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(100);
+    story.members(TICKETS).into_iter().for_each(|id| story.publish(id));
+    story.wait_ms(5000);
+    let part = story.ask(0, GetPart { ledger: TICKETS, id });
+    assert!(matches!(part, Ok(PartStatus::Included { .. } | PartStatus::Pruned)), "{part:?}");
+    for (seat, outcome) in [(1, "seat_taken"), (2, "applied")] {
+        let id = buy(&mut story, seat);
+        assert_eq!(story.tally(&[id]), [(outcome, 1)].into());
     }
 }
