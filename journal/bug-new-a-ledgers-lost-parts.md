@@ -147,6 +147,23 @@ Before, only a ledger that had had no link since paid that. So the simulator aga
 The opening state alone never leads, even if it is vouched for or restarted. A group that began on it finished a link that was older than the retention, after a restart and under a new replica. Both are in `empty_builder.rs`.
 Before these fixes, the independent check's `losses` and `overrides` trials passed once each. In `losses`, 594 parts were restored, and 87 stayed owed. The changed tests of the later fixes were read, and are as strict as before.
 
+### An attempt to break those three
+
+An independent check took the first and the last fix out, and their stories failed. It found one case that the search still misses.
+
+**Two changes of disks.** A ledger goes to old disks and then back to newer ones, both unnoticed. If the newer ones are ahead by just as many blocks as the ledger misses slots, the slot less the height stays the same.
+No link then names a break there. An override passes over the history between, so its buyers **have no ticket, and the search is called complete**. One of ten timings showed it.
+No fix was tried: a builder group's log has only the heights at its own links, so the ledger would have to show which links its chain has.
+Expected failure: `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed`.
+
+**What held.** Lost links are shown after 24 pauses of the builder group's leader, with or without marks getting through: `lost_links_are_shown_after_many_changes_of_the_builders_leader`.
+No part lands twice when they are read again, before or after they are pruned: `no_part_lands_twice_when_old_lost_links_are_read_again`.
+With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more.
+
+**The simulator's excuse** was read again. A builder group's override excuses no more than it did before it was narrowed, and an uncleared ledger now excuses only by its own trouble.
+The narrow rule would be wrong now: after an override on an empty disk, a ledger that had kept a later part waited for a third ledger that was down.
+After an override on a follower, with no break, it did not wait. There the excuse is wider than it must be.
+
 ## Earlier attempts
 
 **A list.** At first the builder groups only logged the ids. An independent check ran three stories against that, and each broke it.

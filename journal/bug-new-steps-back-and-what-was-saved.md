@@ -71,6 +71,10 @@ which was expected to fail, and `a_ledger_that_was_overridden_on_slow_clocks_vou
 
 **Cost.** A lying builder group can get that ledger's word for as long as it puts off its delivery, and not only for the slots up to the override. The ledger serves nothing meanwhile, and `status` names that group. No format changes.
 
+**An independent attempt to break it** found nothing. An honest builder group goes without a lost part only if its bundle has landed somewhere, or one that comes after it has.
+An expired or cancelled bundle that is still open on another ledger lands nowhere: `a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts`.
+The random story in `lost_parts.rs` was told with the survivor and the gateways an hour behind at the override, and passed seeds 100 to 159. In 24 of them the builder group was overridden too.
+
 ## Is a refusal as *expired* a wrong answer?
 
 A group that is ahead refuses good transactions as expired, and the same signed transaction can land once its clocks are right. But no client is told that the refusal is final.

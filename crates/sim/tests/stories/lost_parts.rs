@@ -10,7 +10,7 @@ use std::{
 
 use sb_client::{
     ApiError,
-    api::{GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
+    api::{Cancel, GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
@@ -25,8 +25,11 @@ use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
 use crate::{
-    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
-    lost_links::lie_for, random_overrides::Dice,
+    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    clocks::{HOUR_MS, reboot},
+    genesis, is_certificate,
+    lost_links::{is_vote, lie_for},
+    random_overrides::Dice,
 };
 
 const TIPS: Name = Name::new("payments-2");
@@ -193,6 +196,21 @@ impl Sale {
         story.wait_ms(1000);
         members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
         story.wait_ms(3000);
+    }
+
+    fn override_builder_on_nothing(&mut self) -> NodeId {
+        let (builder, story) = (NodeId { group: BUILDER, number: 0 }, &mut self.story);
+        story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+        story.wait_ms(100);
+        story.wipe(builder);
+        story.boot(builder);
+        story.wait_ms(3000);
+        story.revise(|network| network.builders[0].members = vec![0]);
+        assert!(story.operate(builder, Operation::Blank));
+        story.wait_ms(100);
+        assert!(story.operate(builder, Operation::Override));
+        story.wait_ms(5000);
+        builder
     }
 
     fn back_up_tickets(&self) -> Vec<sb_host::MemoryDisk> {
@@ -1458,6 +1476,122 @@ fn no_wrong_byte_in_the_certificate_of_a_restored_part_loses_its_bundle() {
             }
         }
         sale.assert_whole();
+    }
+}
+
+/// The purchase has expired or is cancelled, and is still open on `TICKETS`. `CASH` has lost its vote, is overridden
+/// on slow clocks, and would vouch for anything when the builder group, which has lost the link, asks.
+#[test]
+fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
+    for (lifetime_s, is_cancelled) in [(3, false), (60, true)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind @ [cash, builder] = sale.leave_behind([CASH, BUILDER]);
+        let (story, buyer) = (&mut sale.story, Story::user(1));
+        story.lose(move |_, from, to, message| {
+            behind.contains(&from)
+                || behind.contains(&to)
+                || to.group == TICKETS && is_certificate(message)
+                || from.group == CASH && is_vote(message)
+        });
+        let mut steps = buy_seats(buyer.address(), FEES, 100, 1);
+        steps.push(Step::transfer(CASH, buyer.address(), SHOP, 1));
+        let purchase = story.sign(&buyer, lifetime_s, steps);
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(1500);
+        if is_cancelled {
+            story.ask(0, Cancel { cancellation: buyer.cancel(sale.network.name, id) }).unwrap();
+        }
+        story.wait_ms(6000);
+        let part = story.ask(0, GetPart { ledger: TICKETS, id });
+        assert_eq!(part, Err(ApiError::InDoubt), "the story needs an open part");
+        behind.into_iter().for_each(|id| sale.kill_peers(id));
+        let story = &mut sale.story;
+        story.heal();
+        let gateways = story.members(NodeId::GATEWAYS);
+        reboot(story, &[cash], 0, -HOUR_MS);
+        gateways.iter().for_each(|&id| story.move_clock(id, -HOUR_MS));
+        story.wait_ms(3000);
+        for id in [cash, builder] {
+            assert!(story.operate(id, Operation::Override));
+            story.wait_ms(5000);
+        }
+        gateways.iter().chain([&cash]).for_each(|&id| story.move_clock(id, HOUR_MS));
+        story.wait_ms(30_000);
+        for ledger in [CASH, FEES, TICKETS] {
+            assert_eq!(story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Absent), "{ledger}");
+        }
+        sale.sell(1);
+    }
+}
+
+/// The ledger holds the marks of many leads when it is asked for the lost links.
+#[test]
+fn lost_links_are_shown_after_many_changes_of_the_builders_leader() {
+    for is_cut in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let first = sale.override_builder_on_nothing();
+        sale.story.revise(|network| network.builders[0].members.extend([3, 4]));
+        for number in [3, 4] {
+            sale.story.wait_ms(3000);
+            assert!(sale.story.operate(first, Operation::AddMember(number)));
+        }
+        sale.story.wait_ms(5000);
+        sale.sell(1);
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        sale.kill_peers(survivor);
+        sale.story.lose(move |_, _, _, message| is_cut && matches!(message, Some(Message::Testimony(_))));
+        for turn in 0..24 {
+            if turn == 12 {
+                assert!(sale.story.operate(survivor, Operation::Override));
+            }
+            let leader = sale.story.leader(BUILDER);
+            sale.story.pause(leader, 700);
+            sale.story.wait_ms(1200);
+        }
+        sale.heal();
+        sale.assert_whole();
+        sale.sell(1);
+    }
+}
+
+/// The lost links are read again at each override of the ledger, which may have pruned its parts of them.
+#[test]
+fn no_part_lands_twice_when_old_lost_links_are_read_again() {
+    for wait_ms in [0, 20_000, 50_000, 70_000, 130_000] {
+        let mut sale = Sale::start(Network { retention_s: Some(30), ..Story::network(&THREE_LEDGERS) });
+        sale.sell(2);
+        sale.override_builder_on_nothing();
+        sale.story.wait_ms(wait_ms);
+        sale.sell(1);
+        let [survivor] = sale.leave_behind([CASH]);
+        sale.sell(1);
+        let balance = sale.story.balance(CASH, SHOP).unwrap();
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.story.balance(CASH, SHOP), Ok(balance), "{wait_ms}");
+        sale.sell(1);
+    }
+}
+
+/// The ledger goes to old disks and back to newer ones, both unnoticed. For one of the waits, the newer ones are ahead by
+/// just as many blocks as it misses slots, so its chain shows no break there.
+// Known issue: after two changes of disks that were not noticed, an override can miss the parts of the history between.
+#[test]
+#[should_panic(expected = "a ticket of the history between is missing")]
+fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
+    for wait_s in 0..10 {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let old = sale.back_up_tickets();
+        sale.sell(1);
+        sale.story.wait_ms(1000 * wait_s);
+        let newer = sale.back_up_tickets();
+        sale.go_on_unnoticed(&old);
+        sale.sell(1);
+        sale.go_on_unnoticed(&newer);
+        sale.sell(1);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
     }
 }
 
