@@ -48,3 +48,7 @@ The simulator does not count CPU time, so busy cores are still untried.
 **An independent attempt to break it** found that the second began anew whenever the gateway had not heard the leader for 350 ms, even if the same leader came back. An overloaded leader can be that silent in every slot, and was then never timed.
 On the gateway's test bench, with twice the load that the leader could save and a pause of 400 ms in each second, 12,100 bundles waited at once. With pauses of 300 ms it was 2,450. A leader that kept changing would have had the same effect.
 The second is now given only after a second or more without any leader. `a_leader_that_falls_silent_in_every_slot_of_an_overload_has_bundles_refused_in_time` shows it. A quick failover is timed as it was before the fix. The scenario was not run again.
+
+**A second attempt** measured the two edges of that rule on the same bench, with those tests' numbers changed.
+A burst of 16,000 met a new leader that answered nothing for 500 ms. After an outage of 1.4 s none was refused. After one of 0.1 to 1.2 s, 11,899 were, so that is what timing a quick failover costs.
+An overloaded leader that is silent for 1.5 s at a time still gets the second each time. If it was so in every 2 s, 13,250 bundles waited at once; with 1.2 s in every 2 s it was 6,300.

@@ -46,14 +46,30 @@ The test is `a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_
 Another independent check found an honest ledger that was slowed. An overridden ledger is cleared only after all the others, so while another is down it takes links and can show none settled.
 Once it was cleared it counted as down until the next release, up to 5 s later. It is now asked as soon as it is cleared, which costs one more round of calls
 (`a_busy_ledger_that_is_cleared_late_…`, in which a bundle had waited 3.8 s). One that loses many blocks, twice, is not slowed (`a_busy_ledger_that_has_lost_many_blocks_…`).
-By reading, it would be if it lost them before it was cleared, with over 64 links kept, until its next turn or until it has as many blocks again.
+It is slowed if it loses them before it is cleared: see the last section.
+
+## An attempt to break the letting go of unreached heights
+
+In one history of a ledger the rule changes nothing, since heights rise with the links. So the attacks were overrides.
+
+- A ledger is overridden on a replica that is 200 s behind, with a retention of 40 s. Its certificates and restored parts are held up, the builder group restarts or loses its leader, and one link stays open while later ones settle.
+  In 24 stories no ticket was missing, and the last lost link was pruned in the end (`STORY_SEEDS=0..24 cargo test -p sb-sim --test stories the_links_of_lost_blocks`). Without the rule it was still kept, in 4 of 4.
+  With a retention of 4 s and purchases that were 200 s old, tickets were missing with the rule and without it. That is the known case of parts that the others have pruned.
+- A link whose height has been lowered is kept while it is listed as open, also across a restart (`an_open_link_is_kept_though_…`).
+- **The rule widens that known case.** A ledger is overridden on a replica that is far behind, and gets a lost ticket back. It is then overridden again, on a disk of the history that was given up, which has that ticket open.
+  If the purchase is older than the retention by then, its link is pruned, and the ticket is missing. Without the rule the same story ends whole, since the link was kept until the new history had as many blocks.
+  That only put the loss off: if the first survivor was 0 or 5 s further behind and not 200 s, the ticket is missing without the rule too. So the rule stays. No fix was tried.
+  Expected failure: `a_second_override_on_the_history_that_was_given_up_…`.
 
 ## What is left
 
 - After a restart of the builder group, a ledger that is not cleared can show no link settled, so it is not slowed. A liar can keep that up by never showing its marks.
   Slowing it would also stop an honest ledger whose marks the group cannot check. Expected failure: `a_ledger_that_never_shows_its_marks_after_a_restart_…`.
+- An honest ledger that takes over 64 links while it is not cleared (100 at slots of 200 ms), and loses their blocks before it is cleared, is slowed. No list of its reaches their heights, and it gets no later link until its next turn.
+  With 200 links, that turn can be 10,000 slots away. Its bundles wait or expire meanwhile. It ends sooner if the ledger has as many blocks again. No fix was tried.
+  Expected failure, on the builder's test bench: `a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_…`. Two tests beside it pass: one turn ends it, and a loss of 100 blocks does not slow it.
 - By reading, 64 links of about 15,000 bundles fill the room too, and so do about ten liars.
 
-No link is lost in either case.
+No link is lost in these cases.
 
 A later attempt ran a retention of 3 s beside a ledger that lost its offers, votes or certificates at random (`a_ledger_that_is_faulty_in_ever_new_ways_…` in `stories/random_faults.rs`). In 200 stories no hold stayed and no bundle was split.

@@ -178,6 +178,7 @@ Such an answer now counts as none, and the ledger is asked again. A liar gains n
 
 An independent check found the same fault in three more places: where the inquiry reads the certificates of restored parts, and where the search for an overridden ledger's lost parts reads either kind.
 One wrong byte there left a purchase half applied, or applied and without a status. All four now use one check. The tests are the two `no_wrong_byte_in_the_certificate_of_…` in `cargo test -p sb-sim lost_parts`, which failed before.
+Another check ran those two with seven other changes to the certificate: its link's number, height, slot or group, its ledger, a decision, and no parts at all. All passed. It did not garble the rest of the answer, or leave the certificate out.
 
 ## A team's own rules
 

@@ -13,3 +13,6 @@ The liar had changed the epoch in one such call to 2^64 - 1. The ledger logged i
 **Test.** `cargo test -p sb-sim --test stories unsigned_epoch`. Before the fix, its buyer had paid and never got the ticket.
 
 **Cost.** One check of a signature for each such question, and they are asked only after an override.
+
+**An independent attempt to break it** sent an unsigned epoch with seven other kinds of call while a link was open, and the link settled (`an_unsigned_epoch_in_any_other_call_…`). By reading, only those two questions shut an epoch out.
+A ledger also notes the unchecked epoch of a call that stages bundles. That was tried only with no bundles, and with no override.

@@ -226,3 +226,77 @@ fn a_busy_ledger_that_has_lost_many_blocks_goes_on_taking_bundles() {
         assert!(stage.waits_ms(id) < 1000);
     }
 }
+
+/// The last ledger takes about so many `links` while it is not cleared, loses so many blocks, and is then cleared.
+fn cleared_after_losing(links: usize, lost: u64) -> Stage {
+    let ([down, _, c], mut stage) = (LEDGERS, with_short_slots());
+    let recover = |lost: u64| {
+        move |_: &Request, response: &mut Response| match response {
+            Response::Marks { is_recovering, .. } => *is_recovering = true,
+            Response::Base { base, .. } => base.height -= lost,
+            _ => {}
+        }
+    };
+    stage.ledger(down).is_up = false;
+    stage.ledger(c).lie = Box::new(recover(0));
+    stage.replace_builder();
+    keep_the_last_ledger_busy(&mut stage, links);
+    stage.ledger(c).lie = Box::new(recover(lost));
+    stage.ledger(c).pulse_lie = Box::new(move |pulse| pulse.height -= lost);
+    stage.ledger(down).elect();
+    stage.wait_ms(LONG_MS);
+    stage
+}
+
+fn assert_the_last_ledger_is_not_slowed(stage: &mut Stage) {
+    let [_, b, c] = LEDGERS;
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000, "an honest ledger is slowed");
+    }
+}
+
+// Known issue: a ledger that loses many blocks before it is cleared is slowed.
+#[test]
+#[should_panic(expected = "an honest ledger is slowed")]
+fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_taking_bundles() {
+    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 50_000));
+}
+
+/// Its turn comes within 200 s, long before it has as many blocks again.
+#[test]
+fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_is_slowed_only_until_its_next_turn() {
+    let ([_, b, c], mut stage) = (LEDGERS, cleared_after_losing(130, 50_000));
+    let id = stage.save([c, b]).unwrap();
+    assert!(stage.waits_ms(id) > 1000, "the test needs a ledger that is slowed");
+    stage.wait_ms(200_000 + LONG_MS);
+    assert_the_last_ledger_is_not_slowed(&mut stage);
+}
+
+#[test]
+fn a_busy_ledger_that_loses_few_blocks_before_it_is_cleared_goes_on_taking_bundles() {
+    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 100));
+}
+
+/// Its height has been lowered by a later link, and the ledger's list still keeps it.
+#[test]
+fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(b).lie = Box::new(|_, response| {
+        if let Response::Base { base, .. } = response {
+            base.height += 1_000_000;
+        }
+    });
+    let next = |stage: &mut Stage| {
+        link(stage);
+        stage.ledger(b).certificates.last().unwrap().link
+    };
+    let (settled, open) = (next(&mut stage), next(&mut stage));
+    stage.ledger(b).lie = Box::new(|_, _| {});
+    let later = next(&mut stage);
+    stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![open]);
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(2 * LONG_MS);
+    assert_eq!([settled, open, later].map(|link| is_kept(&mut stage, link)), [false, true, false]);
+}

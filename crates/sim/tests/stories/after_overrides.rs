@@ -243,6 +243,29 @@ fn an_unsigned_epoch_in_a_question_for_restored_parts_leaves_no_link_open() {
 }
 
 #[test]
+fn an_unsigned_epoch_in_any_other_call_leaves_no_link_open() {
+    let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
+    let id = buy(&mut story, 1);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_ms(1000);
+    for request in [
+        Request::Marks,
+        Request::Stage { bundles: Vec::new(), forget: Vec::new() },
+        Request::Recall(vec![id]),
+        Request::Bodies(vec![id]),
+        Request::Pass { slot: 0 },
+        Request::Release { needed: vec![0..1, 1..u64::MAX] },
+        Request::Delivered { epoch: 5 },
+    ] {
+        claim_an_epoch_with(&mut story, thief, &GroupKey::from_secret([7; 32]), request);
+    }
+    story.heal();
+    story.wait_ms(3000);
+    assert_applied(&mut story, id);
+    assert_other_ledgers_serve(&mut story);
+}
+
+#[test]
 fn an_override_gets_past_an_epoch_that_a_thief_has_signed() {
     let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
     let id = buy(&mut story, 1);

@@ -10,7 +10,7 @@ use std::{
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
+    api::{Cancel, GetBlock, GetCertificate, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
@@ -663,6 +663,96 @@ fn lost_parts_come_back_after_the_retention() {
     let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
     let owner = lose_tickets_for_longer_than_the_retention().story.ask(0, seat).unwrap();
     assert!(owner.value.is_some(), "paid for, with no ticket");
+}
+
+/// `TICKETS` loses blocks whose links it has not shown as settled, and stays below their heights. Before its
+/// override and after it, one certificate is kept from it for longer than the retention, while later links settle.
+#[test]
+fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() {
+    crate::tell_all(0..2, |seed| {
+        let mut dice = Dice(seed);
+        let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+        let members = sale.story.members(TICKETS);
+        let survivor = members.into_iter().find(|&id| id != sale.story.leader(TICKETS)).unwrap();
+        // The survivor may have the first of these links open.
+        let seen = dice.below(2);
+        for sold in 0..6 {
+            sale.story.lose(move |_, from, to, message| {
+                sold >= seen && [from, to].contains(&survivor)
+                    || to.group == TICKETS && (sold < seen || sold == 5) && is_certificate(message)
+                    || to.group == TICKETS && matches!(request(message), Some(Request::Release { .. }))
+            });
+            if sold == seen {
+                sale.story.wait_ms(200_000);
+            }
+            sale.sell(1);
+        }
+        let Status::Applied { at: lost } = sale.story.status(sale.ids[7]) else { panic!("it has landed") };
+        sale.kill_peers(survivor);
+        sale.story.lose(|_, _, to, message| {
+            to.group == TICKETS
+                && matches!(request(message), Some(Request::Restore { .. } | Request::Settle(_)))
+        });
+        sale.story.wait_ms(3000);
+        assert!(sale.story.operate(survivor, Operation::Override));
+        sale.story.wait_ms(3000);
+        let members = sale.story.members(BUILDER);
+        let restarted = dice.pick(&[0, 1, 3]);
+        let leader = sale.story.leader(BUILDER);
+        let restarted: Vec<_> =
+            members.into_iter().filter(|&id| restarted == 3 || restarted == 1 && id == leader).collect();
+        restarted.iter().for_each(|&id| sale.story.kill(id));
+        restarted.iter().for_each(|&id| sale.story.boot(id));
+        sale.story.wait_ms(dice.below(8000));
+        sale.heal();
+
+        let mut first = None;
+        sale.story.lose(move |_, _, to, message| match request(message) {
+            Some(Request::Settle(it)) if to.group == TICKETS => *first.get_or_insert(it.link) == it.link,
+            _ => false,
+        });
+        for _ in 0..3 {
+            sale.sell(1);
+            sale.story.wait_ms(20_000);
+        }
+        sale.heal();
+        for seat in 1..=sale.ids.len() as u32 {
+            let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
+            assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
+        }
+        sale.story.wait_ms(15_000);
+        let kept = sale.story.ask(0, GetCertificate { group: BUILDER, link: lost, ledger: TICKETS });
+        assert_eq!(kept.err(), Some(ApiError::Pruned));
+    });
+}
+
+/// The first override is on a replica that is far behind. The second is on a disk of the history that the first gave
+/// up, which has a purchase open. That purchase was restored in between, and is now older than the retention.
+// Known issue: an overridden ledger cannot get back what all other groups have pruned.
+#[test]
+#[should_panic(expected = "seat 3 is paid for, with no ticket")]
+fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
+    let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.wait_ms(200_000);
+    sale.story.lose(move |_, from, to, message| {
+        [from, to].contains(&survivor) || to.group == TICKETS && is_certificate(message)
+    });
+    sale.sell(1);
+    let leader = sale.story.leader(TICKETS);
+    let given_up = sale.story.back_up(leader);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(20_000);
+    sale.sell(1);
+    sale.story.wait_ms(22_000);
+    sale.story.kill(survivor);
+    sale.story.swap_disk(leader, &given_up);
+    sale.story.boot(leader);
+    sale.override_on(leader, 3000);
+    for seat in [4, 3] {
+        let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
+        assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
+    }
 }
 
 const SHOW: Name = Name::new("show");
