@@ -33,3 +33,21 @@ It was later run: [the medley](medley.md) adds builder groups after steps of the
 ## What it cost
 
 One field in the checkpoint. After clocks that were ahead, the new group's share begins that much later, and the command says when. It is refused while that is over a day.
+
+## Still open: clocks that were far ahead keep a new builder group out
+
+**How it showed.** `superbuilder sim --seed 996000026 --wrong-clocks --changes add-ledger,replace-machine,add-builder,raise-retention,replace-in-outage --liar nobody`
+ends at `bbc6b44d` with "still waiting for the new builder group's turn". No other check fails.
+
+**The cause.** It is the cost above. At 16.5 s the clocks of every machine, and of some wallets, go a year ahead. At 23.4 s the simulator's operator adds a builder group.
+It reads the gauge, so the share begins after what was saved under those clocks. The simulator then waits for the true time to get there.
+The old groups keep all bundles meanwhile. Nothing is lost, and no answer is wrong.
+
+It is not new. At `81a320e` these options pass, but the same seed fails in the same way with `--changes add-ledger,add-ledger,add-builder`.
+
+By reading, the real command would have refused twice: a node's time is over a minute from the operator's, and the share would be put off by over a day. The simulator's operator makes neither check, so such seeds still fail.
+The refusal is no cure, though: one bundle saved a year ahead means that no builder group can be added for a year. And if the operator's own clock is as wrong, neither check refuses, and the share is confirmed for a year later.
+
+**No fix was tried.** A share is every expiry from one second on, so an earlier start would move saved ids to a second home, which is the bug above. A fix needs shares that leave out the expiries that were saved ahead. That changes the network file and every lookup of a home.
+
+**Test.** An expected failure: `cargo test -p sb-sim --test admitted a_builder_group_can_be_added`.
