@@ -69,6 +69,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
 - new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
+- new: [A single that expired only by its ledger's witnesses stayed pending](bug-new-a-single-between-two-times.md)
 - new: [An id in doubt was said to have an unknown home](bug-new-a-doubt-called-an-unknown-home.md)
 - new: [A faulty builder group crowded the others out of a limited block](bug-new-a-faulty-builder-group-and-the-others.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)

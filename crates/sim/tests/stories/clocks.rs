@@ -550,6 +550,30 @@ fn a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
     assert_good_singles_land(&mut founded_ahead(&[BUILDER, NodeId::GATEWAYS]));
 }
 
+// Known issue: a single that expires by such witnesses' time between its saving and its cut stays pending.
+// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
+#[test]
+#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
+fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead() {
+    for by_ms in [0, 14_000] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        for age_ms in (50..1000).step_by(100) {
+            story.wait_until_slot_age(age_ms);
+            let singles = Vec::from_iter((8..20).map(|lifetime_s| pay_on(&mut story, &[CASH], lifetime_s)));
+            let ids = Vec::from_iter(singles.iter().filter_map(|single| story.send(single).ok()));
+            assert!(!ids.is_empty(), "the ledger serves");
+            story.wait_ms(2000);
+            assert!(
+                ids.into_iter().all(|id| story.status(id).is_final()),
+                "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
+            );
+        }
+    }
+}
+
 // Known issue: a group whose own clocks are ahead refuses good transactions.
 #[test]
 #[should_panic(expected = "good singles are refused")]
