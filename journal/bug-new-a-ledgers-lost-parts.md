@@ -64,6 +64,19 @@ With these, the random story passed seeds 8 to 69. The simulator passed 105 fres
 **The cost.** Both formats are at version 7. Each break costs an overridden ledger one more question. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
 A single can wait a slot while owed parts fill a block. A receipt for a bundle whose link and all of whose parts were lost reads through all the kept certificates.
 
+## A ledger that has voted against its own policy
+
+**How it showed.** At `bbc6b44d`, `superbuilder sim --seed 995000063` failed: "still waiting for marketplace-0/0 to have the outcomes of 1 transactions".
+
+**The cause.** That ledger is the seed's liar, and voted at random. A bundle that its policy denies was committed in that time, and landed on its other ledger. Then the liar was overridden.
+Its builder group delivered the part as lost, and the ledger logged "its policy denies a lost part, so it waits". The simulator's operator never lifts a policy, so the recovery never ended,
+and a single from before the override stayed pending beyond its expiry. This is the wait that `118066b9` chose, but it needs no change of the policy: a false vote is enough.
+
+**It is open, and no fix was tried.** The ledger has lost its vote, so it cannot tell this case from an honest bundle and a changed policy. To drop the part would split that bundle, and to run it would undo `118066b9`.
+The simulator's check is unchanged, so other seeds with a lying ledger, a deny list and an override can fail in the same way. Look for that line in the log.
+
+**The test** is an expected failure: `an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies`.
+
 ## What is left
 
 Each has an expected failure.

@@ -1321,6 +1321,60 @@ fn a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped() {
     sale.assert_whole();
 }
 
+// Known issue: an overridden ledger waits while its policy denies a lost part, even if only its own false vote let that land.
+#[test]
+#[should_panic(expected = "the ledger still waits")]
+fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (buyer, name) = (Story::user(1), sale.network.name);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    let story = &mut sale.story;
+    let policy = StandardPolicy { deny: [buyer.address()].into(), ..StandardPolicy::default() };
+    let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 3, 1));
+    let id = story.send(&purchase).unwrap();
+    story.members(TICKETS).into_iter().for_each(|it| story.change_policy(it, policy.clone()));
+
+    // The ledger vetoes the part, and tells the builder group that it has accepted it.
+    let lies = Arc::new(Mutex::new(Vec::new()));
+    let (told, mut offers) = (lies.clone(), BTreeMap::new());
+    story.lose(move |_, from, to, message| {
+        match message {
+            _ if [from, to].contains(&survivor) => return true,
+            Some(Message::Call { serial, request, .. }) if to.group == TICKETS => {
+                if let Request::Offer { number, base, .. } = &**request {
+                    offers.insert((from, *serial), LinkAt::on(base, BUILDER, *number));
+                }
+            }
+            Some(&Message::Answer { serial, stamp, .. }) if from.group == TICKETS => {
+                let Some(link) = offers.remove(&(to, serial)) else { return false };
+                let shares = vec![Share { peer: CASH, accepted: root([id]) }];
+                let vote = Vote::sign(&Story::key(TICKETS), (name, TICKETS, link), Vec::new(), shares);
+                told.lock().unwrap().push((
+                    from,
+                    to,
+                    Message::Answer { serial, stamp, response: Response::Vote(vote) },
+                ));
+                return true;
+            }
+            _ => {}
+        }
+        false
+    });
+    for _ in 0..2000 {
+        story.wait_ms(1);
+        let told = std::mem::take(&mut *lies.lock().unwrap());
+        told.into_iter().for_each(|(from, to, message)| story.forge(from, to, &message));
+    }
+    let paid = story.ask(0, GetPart { ledger: CASH, id }).unwrap();
+    assert_ne!(paid, PartStatus::Absent, "the lie has had no effect");
+
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.named(), [id.to_string()].into());
+    sale.story.wait_ms(30_000);
+    let seat = sale.story.ask(0, GetPart { ledger: TICKETS, id });
+    assert_ne!(seat, Err(ApiError::InDoubt), "the ledger still waits");
+}
+
 /// A call to restore `purchase` on `TICKETS`, by a builder group that has the word of `CASH` that it has landed.
 fn forged_restore(network: &Network, epoch: u64, purchase: SignedBundle) -> Request {
     forged_restore_with_vote_at(LinkAt::LANDED, network, epoch, purchase)
