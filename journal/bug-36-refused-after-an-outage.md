@@ -52,3 +52,7 @@ The second is now given only after a second or more without any leader. `a_leade
 **A second attempt** measured the two edges of that rule on the same bench, with those tests' numbers changed.
 A burst of 16,000 met a new leader that answered nothing for 500 ms. After an outage of 1.4 s none was refused. After one of 0.1 to 1.2 s, 11,899 were, so that is what timing a quick failover costs.
 An overloaded leader that is silent for 1.5 s at a time still gets the second each time. If it was so in every 2 s, 13,250 bundles waited at once; with 1.2 s in every 2 s it was 6,300.
+
+**The last rerun**, at `bbc6b44`. On 32 cores the scenario met every bound in three runs of three. Under `taskset -c 0-6`, as when the bug first showed, no single was refused and the longest took 1,399 ms.
+But 16,885, 18,121 and 15,061 bundles were refused, and blocks were up to 1,745 ms apart, against a bound of 1,500. Those refusals were not traced; the ordinary load alone needs about four of the seven cores.
+The refusals after a short failover are the expected failure `a_burst_of_bundles_is_not_refused_after_a_short_failover`.

@@ -21,7 +21,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X12 | Wrong clocks give refusals, early `expired`, late landings and long waits | **open** | One group's wrong clocks give no wrong outcome while it hears gateways that are right, but for the cases in [21](bug-21-wrong-clocks-and-expiry.md); see also [41](bug-41-expired-stays-pending.md). If all clocks are wrong alike, no design can tell. | Issue 8: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`; and issues 18 to 20. Issue 17: `a_ledger_that_boots_an_hour_ahead_takes_good_singles`, `a_ledger_whose_clocks_are_600_ms_off_takes_bundles` |
 | X13 | What expired during an outage stays pending | **open** | After one group's outage: [41](bug-41-expired-stays-pending.md), `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back` | Issue 20: `what_expired_during_an_outage_of_the_whole_network_fails_within_30_s` |
 | X14 | A leader cut from its callers, a silent ledger or a far one delays bundles | **open** | The far ledger: [29](bug-29-bundles-that-only-expired.md). A slow one: [38](bug-38-a-slow-ledger.md). | Issue 15: `bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way`, `bundles_land_through_two_relays_at_80_ms_each_way`. Issue 27: `a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it` |
-| X15 | Bundles are refused after a builder outage | **fixed** | [36](bug-36-refused-after-an-outage.md): `a_burst_of_bundles_is_not_refused_while_a_new_leader_takes_office`. `builder-outage.toml` allows no refusal, and met that in three runs of three. | |
+| X15 | Bundles are refused after a builder outage | **open** | [36](bug-36-refused-after-an-outage.md): `builder-outage.toml` allows no refusal, and met that in three runs of three on 32 cores. | On seven cores it still refuses bundles. Issue 26: `a_burst_of_bundles_is_not_refused_after_a_short_failover` |
 | X16 | A chained bundle fails for funds through others' faults; groups do not chain on each other | **open** | A ledger that is silent for up to five slots: [38](bug-38-a-slow-ledger.md), `a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_three` | Issue 23: `a_chain_outlasts_a_ledger_that_is_late_for_four_slots`. Issue 24: `a_bundle_spends_in_one_slot_what_another_groups_bundle_brings` |
 | X17 | A replica that missed `replace-host` stays out, and the command succeeds all the same | **fixed** | [25](bug-25-missed-replacement.md), [22](bug-22-revoked-before-removed.md) and [18](bug-18-done-with-work-undone.md): `a_replica_that_missed_replace_host_rejoins…`, `a_replaced_machine_that_comes_back…`, `replace_host_fails_if_it_leaves…` | Only a revoked machine that *lies* about addresses can still keep one out until `finish`. |
 | X18 | A subscriber is not told when its gateway has lost some groups | **fixed** | [42](bug-42-silent-and-stale-gateways.md): `a_subscriber_is_told_…` | |

@@ -52,3 +52,11 @@ With all of that, 300 seeds from 312,000,000 passed, and 100 from 313,000,000 wi
 - **A staircase of small steps is kept out of the seeds**, because four of 100 then [make blocks too fast](small-steps.md). That is promise 6, and is not mended either.
 - The sample of format 4 was made again under the same number. That is right only if no disk from before heights has to be refused by name.
 - A lying ledger's height is not bounded in a base, so it can pass 2^53 in the votes of a certificate that a client fetches.
+
+## A deaf host that could still hear
+
+`what_an_old_builder_group_saved_unawares_stays_its_own` failed once on a busy machine: no bundle of the new group's share was applied. It needs an old builder group that has not heard of the new one, so it makes that group's network files unreadable,
+kills the command, and mends the files. A call that was already on its way could then still be taken, and a group that has heard rightly refuses such bundles.
+
+Mending the files 600 ms before the kill gives the same failure, with the old group at revision 2. Without that, the failure did not come back in 58 runs under load, so the cause is likely and not proved.
+The files now stay unreadable until such a bundle is applied, and the test also asserts that the old group has not heard. What it demands is unchanged.
