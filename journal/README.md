@@ -63,6 +63,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
 - new: [A builder group on snapshots of running machines split its open link](bug-new-snapshots.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
+- new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)

@@ -60,3 +60,4 @@ kills the command, and mends the files. A call that was already on its way could
 
 Mending the files 600 ms before the kill gives the same failure, with the old group at revision 2. Without that, the failure did not come back in 58 runs under load, so the cause is likely and not proved.
 The files now stay unreadable until such a bundle is applied, and the test also asserts that the old group has not heard. What it demands is unchanged.
+An independent reading, with no run, found it as strict as before: every wait, limit and check is kept, the other callers of `interrupt` do what they did, and the new assertion only adds to it, though it passes over a replica that does not answer.
