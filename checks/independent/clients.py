@@ -242,7 +242,10 @@ class Clients:
             return id
 
         async def send_behind(forgeries, ids):
-            call = await connection.call("sb_sendBundles", bundles=forgeries + [self.signed(id) for id in ids])
+            try:
+                call = await connection.call("sb_sendBundles", bundles=forgeries + [self.signed(id) for id in ids])
+            except asyncio.CancelledError:
+                call = connection.calls[-1]  # The trial has ended without its answer. It was sent all the same.
             answers = call["result"][len(forgeries):] if "result" in call else [call] * len(ids) * bool(call)
             for id, answer in zip(ids, answers):
                 self.record["calls"].append({key: call[key] for key in ("method", "gateway", "start", "end")} | {"bundle": id}
