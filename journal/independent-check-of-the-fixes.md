@@ -299,3 +299,21 @@ Each new check catches a planted lie. None was tried on a build with a deliberat
 
 The mended checks ran on a debug build of `91ff222`, at a load of 140 to 221: `losses` (seed 206978), `aftershocks` and `fsyncs` (318743, five replicas), `overrides` (454270), and `fsyncs`, `backups` and `pileups` (640415).
 Safety was kept in all, and every planted lie was caught. In the second `fsyncs`, two singles took up to 2.26 s while the checker was 0.84 s late.
+
+## The seventh check
+
+On a release build of `bbc6b44`, which has the last change to the nodes: `checks/independent/run BINARY --seed 190902 --at-once 5`. Twenty of the 25 trials passed.
+
+- **`storm` broke `only_what_was_signed` ten times, by an error of the check.** The trial ended while one call of its flood was unanswered, and that call was left out of the record, so its ten bundles seemed never to have been sent.
+  Such a call is now recorded as unanswered. A second reading confirmed that from the record. By reading, `Clients.send` and `send_in_order` have the same gap.
+- **The first five trials missed time bounds**: `storm`, `limits`, `disks`, `clocks` and `wallets`. Builds and other tests ran beside them, at a load average of up to 254, and the checker itself was 1 to 2 s late. So they decide nothing about time.
+  `clocks` also missed `expired_within_30_s`, which is known issue 20.
+
+The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.** Each is traced and has an expected failure, and none is fixed.
+
+| seed | what | known issue |
+| --- | --- | --- |
+| 996800081 | [A lying builder's false commit outlives its override](bug-new-a-false-commit-outlives-an-override.md) | 7 |
+| 995000063 | [An overridden ledger waits for a part that its policy denies](bug-new-a-ledgers-lost-parts.md#a-ledger-that-has-voted-against-its-own-policy), a cost of the check on restored parts | 9 |
+| 996000041, 996100015 | [A single can neither land nor fail](bug-new-a-single-between-two-times.md), a cost of the fix for ledgers that were founded behind | 18 |
+| 996000026 | [Clocks that were far ahead keep a new builder group out](bug-07-second-home.md) | 18 |

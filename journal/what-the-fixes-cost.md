@@ -119,6 +119,18 @@ After the mends, two scenarios ran three more times, on a host that was as busy 
 
 Some runs take about 50 s longer than others. One that was watched spent them waiting for its last outcomes. By reading, the driver asks after a send that had no answer until that has expired.
 
+## At format 7
+
+`bc5612f` and `17f7007` alternately, on the same kind of machine. All six runs met every bound. `on-sale` and `federation` were not timed again.
+
+| `tidewell` | `bc5612f` | `17f7007` |
+| --- | --- | --- |
+| bundles' p99 (bound 1,100) | 1,022 / 1,022 / 1,019 | 1,035 / 1,025 / 1,029 |
+| CPU, µs a transaction | 510 / 518 / 472 | 606 / 505 / 529 |
+| seconds that the vCPUs waited for the host | 2 / 24 / 2 | 34 / 3 / 5 |
+
+That is about 7 ms for all the fixes together. `builder-outage` has [its own runs](bug-36-refused-after-an-outage.md#a-new-leaders-first-second).
+
 ## The commands
 
 In a checkout of each commit, and then in each in turn, three times:
