@@ -61,11 +61,21 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
+- new: [A builder group on snapshots of running machines split its open link](bug-new-snapshots.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
+- new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
+- new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)
+- new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
+- new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
+- new: [A single that expired only by its ledger's witnesses stayed pending](bug-new-a-single-between-two-times.md)
+- new: [An id in doubt was said to have an unknown home](bug-new-a-doubt-called-an-unknown-home.md)
+- new: [A faulty builder group crowded the others out of a limited block](bug-new-a-faulty-builder-group-and-the-others.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
+- new: [One garbled call shut a builder group out of a ledger for good](bug-new-an-unsigned-epoch.md)
+- new: [Killed commands left ports and keys to the wrong owner](bug-new-what-killed-commands-left.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
 ## Designs, measurements and reviews
@@ -101,6 +111,7 @@ Each is true of the code at the time that it was written.
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
 - [An independent check of the promises](independent-check.md)
 - [Instruments for the next bottleneck](instruments.md)
+- [Kind checks that were made strict](kind-checks-made-strict.md)
 - [Linking: what ties the ledgers' blocks together](linking.md)
 - [The live page, when a ledger's slots go back](live-page-and-slots-that-go-back.md)
 - [The live page, and the SDK's transport](live-page.md)

@@ -24,6 +24,7 @@ The cost: if the witness groups are wrong in the same way as one of the two cloc
 disagree or some have never been heard.
 Its singles go on, and its bundles wait until the witnesses are back or the clock is mended.
 It sees the same as after a shorter outage with the other clock fast, so no rule is right in both. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_no_witness`.
+For the drift it is `one_clock_of_two_that_drifts_away_does_not_stop_a_ledger_whose_witnesses_disagree`, in which the gateways are 5 s off. With right gateways the same story passes.
 
 **An independent attempt to break it** read what lying, stale and overflowing readings can do. They only choose between two clocks that are over 300 ms apart, so they cannot move a group whose clocks are right.
 
@@ -34,3 +35,6 @@ ahead or lying, made a ledger restart on its fast clock, which it had not done b
 The cost named above is real, and had no test. Where the only builder group is as fast as that clock, the ledger refuses good singles that it took before the fix. It sees the same when the other clock and the gateways are slow,
 which one machine can cause. Expected failure: `one_fast_clock_of_two_does_not_stop_a_ledger_whose_only_builder_group_is_as_fast`.
 What held: every group had two voters, and one machine booted a minute ahead after a power cut. In 24 orders of booting, no good bundle was refused.
+
+A later attempt restarted two voters with one clock 20 s off, beside two or three builder groups of which one was down or as wrong. Of 16 cases 14 held. With one of two groups down, the ledger keeps to a slow clock,
+so half of the witnesses are enough for the known issue. Expected failure: `one_slow_clock_of_two_does_not_stop_a_ledger_that_hears_one_builder_group_of_two`.

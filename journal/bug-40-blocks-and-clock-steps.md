@@ -15,6 +15,16 @@ Merely delaying the cut was tried first. A block that is cut late takes no bundl
 
 **An independent attempt to break it** read the budget against clocks that lean at the full 5%, short slots, a paused leader and a new one. None of them loses a slot, and no other group's time enters into it.
 
+## Too fast while the lead keeps moving: open
+
+An independent attempt ran the staircase with a hand-over every 7 s, or every 20 s on average. Each new leader had two spare cuts again, and 13 stories of 16 broke the bound, with up to 245 blocks in 205 s.
+Expected failure: `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving`.
+
+**Tried, and failed.** A new leader began with no spare cuts (`may_cut_ms` in `Slot::new` set to the start of the present slot, or one gap later if that is cut). Ten of the 16 still failed, with up to 235 blocks.
+It still cuts at once a slot that its predecessor had let go by.
+
+The budget would have to go into the log. That was not built. A new leader cannot tell a step from an outage by the log alone, so it would sometimes let a slot go by after a failover, and a single would pass its 2 s.
+
 ## Twice in a slot: open
 
 After a step back of 5 s, four slot numbers have two blocks each. The blocks are still half a slot to one and a half apart, and have heights of their own.
@@ -28,3 +38,7 @@ A slot is the time divided by its length, and ledgers take bundles only while th
 | Never step back, and lean at 5% | That was the first design. Three hours took [60 to make up](way-back.md), with no bundles and good singles refused. |
 | Add an offset to the numbers, shared by all ledgers | That was the second. It let [one ledger renumber all others](no-shared-numbers.md). |
 | Let the numbers come again | Kept. Nothing is stored or signed under a slot's number alone. |
+
+No design avoids all four, for a large step. A ledger that was an hour ahead has used the numbers of the next hour. When the others get there, it either cuts under those numbers again,
+or cuts nothing under them. In the second case it has no block in common with the others, or no block at all, for as long as it was ahead. Numbers of its own that never repeat already exist: the heights.
+A step of a few seconds could be absorbed by longer slots. That was not tried, since it would leave the issue as it is for any larger one.

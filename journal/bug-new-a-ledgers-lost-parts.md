@@ -39,28 +39,76 @@ In the simulator, seed 507049 of `--changes override,override,add-builder,overri
 - **An overridden ledger serves only once every builder group has answered**, even if it has lost nothing. That takes about a slot when all are up. A builder group that is down or lies keeps it waiting, with no way past.
   So does another ledger that has a lost bundle, and any ledger if a builder group was overridden too, or has restarted and not heard from it since. The simulator's check of promise 5 excuses that wait only while such a group is not healthy.
 - A block restores no more parts than it may have singles, so a ledger with small blocks waits longer.
-- A restored part lands after its expiry, and without the policy. [A lying builder group can misuse that](../docs/security.md) while the ledger waits.
+- A restored part may land after its expiry.
 - A checker of receipts from before this refuses those with a restored part. The audit takes such a part only from a ledger that its setting says was overridden.
 - Three requests, three log commands, and a number for each ledger in a link: both formats are at version 6. A builder group delivers at most 256 units of weight in each call. Large losses were not timed.
 
+## Later fixes
+
+Each has a story in `lost_parts.rs` that fails without it.
+
+| what went wrong | the fix | the story |
+| --- | --- | --- |
+| A lying builder group showed another ledger's vote from a link that had been void. The ledger ran that part, long after its expiry, and nobody had paid. | A vote is not enough. One other ledger of the bundle must sign that it has **landed** there. That ledger has checked the expiry, and every vote. | `a_builder_group_cannot_have_a_part_restored_that_has_landed_nowhere` |
+| The ledger ran a part that its policy denies. A liar can get such a bundle landed elsewhere, since an overridden ledger vouches for any lost vote. | The policy is asked. To drop the part would split an honest bundle whenever the policy has changed since, so the ledger waits, and names the bundle. | `a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped` |
+| A part had been restored. Then its other ledger and its builder group lost the link. Nothing led to the bundle any more: it was **half applied, and not logged**. | A ledger keeps the certificates by which it restores parts. An overridden builder group asks for them, both for statuses and for lost parts. They also serve for receipts. | `a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored` |
+| In that case a third ledger that had its part open was told to **void** it. | The same certificates count as proof of the commit. | `an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored` |
+| An owed part landed even in a full block, since a rival could take its seat before the next. | It waits, and that block takes no bundles. | `an_owed_part_lands_in_a_block_of_the_ledgers_own_size` |
+| The last lost part brought what an owed one needed, and a single that the survivor had saved spent it. An independent check saw that order on real processes. | The owed parts are tried once more before those singles. | `an_owed_part_gets_what_the_last_lost_part_brings_...` |
+| A bundle's link was lost, and then all its parts. Its receipt was called *pruned*, though nothing was. | It is *not found*, unless a ledger says that it has pruned the id. | `the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned` |
+| A ledger went on from old disks unnoticed, and the override kept that history. The search ended in it and was called complete. The other history's buyers **had no ticket, and were not named**. | Such a ledger has fewer blocks than slots between two links. A builder group notes such breaks, and searches back from each. The parts come after all that the kept history did, so they may be owed. | `lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories` |
+| A builder group lost every disk, and had no backup. It could not be overridden, so an overridden ledger **waited for good**. | `admin override` gives an empty replica of a builder group the opening state, and overrides that. It is the oldest backup there can be, and the group learns the rest from the ledgers. `admin vouch` would be wrong: the parts must still be delivered. An empty ledger is refused as before. | `a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden`, and on real processes `a_builder_group_that_has_lost_every_disk_can_be_overridden_and_a_ledger_cannot` |
+
+With these, the random story passed seeds 8 to 69. The simulator passed 105 fresh seeds with overrides, among them disasters, pruning and lying builder groups.
+
+**The cost.** Both formats are at version 7. Each break costs an overridden ledger one more question. Each delivery takes one more call, and so does each ledger's search after an override of a builder group. A ledger whose policy has come to deny a lost part serves nothing until that is lifted.
+A single can wait a slot while owed parts fill a block. A receipt for a bundle whose link and all of whose parts were lost reads through all the kept certificates.
+
+## A ledger that has voted against its own policy
+
+**How it showed.** At `bbc6b44d`, `superbuilder sim --seed 995000063` failed: "still waiting for marketplace-0/0 to have the outcomes of 1 transactions".
+
+**The cause.** That ledger is the seed's liar, and voted at random. A bundle that its policy denies was committed in that time, and landed on its other ledger. Then the liar was overridden.
+Its builder group delivered the part as lost, and the ledger logged "its policy denies a lost part, so it waits". The simulator's operator never lifts a policy, so the recovery never ended,
+and a single from before the override stayed pending beyond its expiry. This is the wait that `118066b9` chose, but it needs no change of the policy: a false vote is enough.
+
+**It is open, and no fix was tried.** The ledger has lost its vote, so it cannot tell this case from an honest bundle and a changed policy. To drop the part would split that bundle, and to run it would undo `118066b9`.
+The simulator's check is unchanged, so other seeds with a lying ledger, a deny list and an override can fail in the same way. Look for that line in the log.
+
+**The test** is an expected failure: `an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies`.
+
 ## What is left
 
-Each has an expected failure. In the first three, the bundle still reads as applied.
+Each has an expected failure.
 
-- **A part that needs a lost single.** Nothing but the ledger ever holds a single. Its part could land only by making money or a seat up, which promise 3 forbids.
-  To prevent it, each single would have to be saved outside its ledger before it is final, and promise 5 forbids that wait. A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
+**A part that needs a lost single.** No survivor holds enough to bring the single back, or to do without it.
+
+| who | what it has of a single |
+| --- | --- |
+| a gateway | The body, in memory, until it is acknowledged. Blocks only pass through it. |
+| a builder group | Nothing. It has no copy of a ledger, and is sent no blocks. It reads a few keys in each slot, unsigned, and logs them only for a bundle that fails. A link has ids and votes. |
+| the other ledgers | Nothing. They have the bundle's steps, and never had this ledger's effects. |
+| a witness | A mark, which is a place in the log. |
+| the client | The signed single, which it can send again until it expires. That mends the bundle. |
+
+So take two runs in which the lost single gave the buyer money, from Ann in one and from Bob in the other. Or it made the event with 10 seats in one, and 1,000 in the other. Every disk that is left is the same in both but for hashes.
+Whatever the ledger then does is wrong in one run: it takes from someone who never paid, or makes money or seats up. Either breaks promise 3.
+
+Only more copies would prevent it. Singles could stay final at once, if a ledger sent each block's singles to another group, and voted for no bundle until they were saved there. That has not been tried.
+It would put every single through a second log, and would not help in the usual case, in which the same hosts have taken that group's majority too. Five replicas keep the same copies more simply.
+
+A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
+
+**The status stays *applied*.** It was true, and was told, before the loss. Promise 4 forbids any other final status, and *failed* would be false too: the other parts stand, and an owed one may land yet.
+It names the decision, and is never given by the ledger. All that the ledger itself says is true of what it holds: *in doubt* while it waits, and then *absent* from `sb_getPart`, the real balances and seats, and no receipt.
+
+**Records that are gone.**
+
 - **A bundle that all its ledgers have lost.** It is on none, so it is not half applied. A link keeps only ids, so no body is left. Builder groups could keep every body for the retention; that was not tried.
 - **What the other groups have pruned.** They cannot know how far behind a replica is that may one day be chosen, so only keeping everything would cover it. That is the default.
-- **A part whose link is lost, and whose other ledgers have had theirs restored.** That takes three overrides. A ledger keeps no certificate for what it restores, and without one its word would let a lying ledger land any signed bundle on another.
-  Keeping those would change the disk's format, and was not tried. The group says that there may be more.
-- **An owed part lands even in a full block.** If it waited for the next, a bundle in this one could take its seat for good.
-
-By reading, with no test:
-
-- If a group has linked bundles in two histories of a ledger, and the operator keeps the later, the search ends in that one and is wrongly called complete.
-- In a lost link, parts with different other ledgers have lost their order. One may take what a chain needs, if that chain would have given it back.
-- The singles that the survivor had saved run after the lost parts, and not before them as they once did. So one that was told as failed may succeed. Most have expired by then, and are lost.
-- If the survivor is a deposed leader, the singles that it ran last come before the lost parts.
+- **The order within a lost link.** Each other ledger knows it only for its own bundles. A part may take what a chain needs, if that chain would have given it back. The chain is then owed, and named.
+- **How a saved single ended.** The survivor cannot tell one that failed from one that landed, or that no cut reached. It runs them after the lost parts, so that none takes what a part needs. So one that was told as failed may land. Most have expired by then.
+- **Whether a deposed leader's last entries were committed.** Its disk is the same either way. If they were, dropping them loses singles that were told as applied. If not, keeping them lets a single take what a lost part needs, which is then owed, and named.
 
 ## An attempt to break it
 
@@ -91,6 +139,43 @@ overridden, whether or not it was lost. And `losses` does not ask that a missing
 began only after the override. They also came back one in each block, through eight restarts of the ledger or the builder group. Those three stories are in `lost_parts.rs`.
 It also read the simulator's excuse for a waiting ledger, which is wider than it must be. After any override of a builder group, or while one has an uncleared ledger, any unhealthy ledger excuses the wait,
 even one that is not needed. A wait that never ends still fails the run.
+
+## An attempt to break the later fixes
+
+An independent check found three bugs, besides [an unsigned epoch](bug-new-an-unsigned-epoch.md). Each story failed first.
+
+| what went wrong | the fix | the story |
+| --- | --- | --- |
+| A builder group that had been overridden before was overridden on an empty disk, while all its witnesses were down. It took the same epoch again, so its inquiry passed over that epoch's links. When the ledgers came back, an applied bundle **read as unknown** until a mark stopped the group. A backup from before the first override has the same gap. | A ledger answers no inquiry while it holds a mark of that epoch, or a later one, that the caller has yet to check. So the stop comes first. | `a_group_that_uses_an_epoch_again_...`, in `empty_builder.rs` |
+| Only 32 breaks were kept. After 40 missed slots, the other history's buyers **had no ticket**, and the search was called complete. | Each link names the last break before it, so there is no bound. | `lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since` |
+| The same happened if the builder group had lost the other history's links, and had made one since. | The other ledgers also show the lost links that lie at a break. | `lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links` |
+
+**The cost.** After a change of a builder group's leader, its inquiry can wait for one more retry, of 200 ms. A link has three more numbers for each ledger, and an overridden ledger is asked one question for each break that is kept.
+
+The last fix costs most. If a ledger missed a slot around an override of a builder group, or that was on an empty disk, **every later override of that ledger** needs all other ledgers, and reads the lost links again.
+With three ledgers and 300 lost links, that took 23.6 s in the simulator, and 0.1 s without the fix. It grows with the links that are kept, so a day with a link in each slot would take about two hours.
+Before, only a ledger that had had no link since paid that. So the simulator again excuses a waiting ledger by any unhealthy ledger, once a builder group has been overridden.
+
+**What held.** The two random stories of overrides were told with the builder group's survivor on an empty disk, and passed 60 and 80 seeds. In the second, about half of the seeds override a builder group.
+The opening state alone never leads, even if it is vouched for or restarted. A group that began on it finished a link that was older than the retention, after a restart and under a new replica. Both are in `empty_builder.rs`.
+Before these fixes, the independent check's `losses` and `overrides` trials passed once each. In `losses`, 594 parts were restored, and 87 stayed owed. The changed tests of the later fixes were read, and are as strict as before.
+
+### An attempt to break those three
+
+An independent check took the first and the last fix out, and their stories failed. It found one case that the search still misses.
+
+**Two changes of disks.** A ledger goes to old disks and then back to newer ones, both unnoticed. If the newer ones are ahead by just as many blocks as the ledger misses slots, the slot less the height stays the same.
+No link then names a break there. An override passes over the history between, so its buyers **have no ticket, and the search is called complete**. One of ten timings showed it.
+No fix was tried: a builder group's log has only the heights at its own links, so the ledger would have to show which links its chain has.
+Expected failure: `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed`.
+
+**What held.** Lost links are shown after 24 pauses of the builder group's leader, with or without marks getting through: `lost_links_are_shown_after_many_changes_of_the_builders_leader`.
+No part lands twice when they are read again, before or after they are pruned: `no_part_lands_twice_when_old_lost_links_are_read_again`.
+With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more.
+
+**The simulator's excuse** was read again. A builder group's override excuses no more than it did before it was narrowed, and an uncleared ledger now excuses only by its own trouble.
+The narrow rule would be wrong now: after an override on an empty disk, a ledger that had kept a later part waited for a third ledger that was down.
+After an override on a follower, with no break, it did not wait. There the excuse is wider than it must be.
 
 ## Earlier attempts
 

@@ -65,6 +65,9 @@ none of its messages are lost, and shows what a power cut and a failover cost. `
 - A bundle whose ledgers are all down does not expire until one is back. While two ledgers are down, an unknown id is *in doubt*.
 - A faulty ledger that never shows its marks is never cleared. That costs what its being down does, and the group cannot prune its links.
 
+No design avoids those holds. `after_a_power_cut_a_bundle_of_the_open_link_expires_…` and the two runs of `a_link_that_backups_have_open_ends_…` leave every running node with the same disk. In one the ledger that is down
+has applied the purchase, and in another it has voided it. So whichever way the holds are ended, one of those runs is split.
+
 **What this does not cover.** What no ledger has sealed is lost as [any group's last moments are](bug-05-old-disks.md#why-the-rest-cannot-be-fixed). A ledger that was added after the backups is
 asked only if the network file that the group restarts with has it. Otherwise it stops the group as any witness does, when it is first heard.
 
@@ -101,9 +104,9 @@ One now demands *applied* where it demanded *in doubt*, which is the true status
 
 **What is left.**
 
-- A ledger that the restored network file lacks is not asked, so an id can read as *unknown* while only one known ledger is not cleared. Doubting it then would put every unknown id in doubt after each power cut with one ledger down.
-- By reading: machines that are restored with their memory have not restarted, and go on in the same lead. Nothing tells that from a pause.
-- By reading: a late certificate still counts if its lead had the same term as the one that resumed, or a later one, and the ledger had never heard of that lead.
+- A restored network file could lack a ledger: see [below](#a-restored-network-file-lacked-a-ledger).
+- Machines that are restored with their memory have not restarted: see [that bug](bug-new-snapshots.md).
+- A late certificate counted if its ledger had never heard of its lead: see [below](#a-late-certificate-of-a-lead-that-nobody-had-heard-of).
 - Lying ledgers, and a second builder group, were left to the simulator's seeds. They were not told together with backups.
 
 ## A later attempt on those fixes
@@ -114,3 +117,40 @@ Nothing stays held when both followers restart under their leader and all ledger
 One split a purchase (`a_late_certificate_splits_nothing_though_its_ledger_fails_over_…`). A forgotten leader's late offer left its marks waiting for the ledger's next command.
 The ledger logged the new mark and was cleared. Its next block then logged the older marks in place of that. Its leader died before the next housekeeping, and the next one took the forgotten leader's certificate.
 Now the waiting marks are brought up to date and logged with the question, which costs nothing.
+
+An independent attempt told that story at random (`stories/late_calls.rs`). The forgotten leaders' offers, certificates and marks come late, in any order with the question, a single and the ledger's failovers.
+In 450 stories no bundle was split. Of 150, 4 split one with this mend taken out, and 56 once no late certificate was refused.
+
+## A restored network file lacked a ledger
+
+**How it showed.** A bundle had landed on an old ledger and on one that was newer than the backups. Both were down, and it read as *unknown*.
+
+**Cause.** An unknown id is in doubt while two ledgers are not cleared, and the group counted only those that it knew.
+
+**Fix.** A ledger whose pulse shows a newer revision is not cleared until the group has that revision. And a ledger that a revision adds is asked too, if any other still is. The same goes for the inquiry after an override.
+Both only doubt more. A ledger that makes a revision up is merely never cleared, as if it were down.
+
+**Test.** `what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown`, which was the expected failure. It now goes on through the new file and the override.
+
+**Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, its last link stays held, and unknown ids are in doubt, until it has. New bundles go on: `a_power_cut_while_a_revision_goes_round_…`.
+
+**What is left.** Every ledger that is up may have missed that revision too: `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown`. If the gateways have as well, every node that runs sees just what it would
+after a power cut with one ledger down, in a network that has never grown. With two new ledgers, not even one is down. So any design either says *unknown* here, or never does after a restart.
+
+## A late certificate of a lead that nobody had heard of
+
+**How it showed.** The backups ended in a commit that only a deposed leader had logged. Later leaders voided the purchase while they were cut off from the ledgers, and one certificate was on its way.
+The group came back on the backups, cleared every ledger, and committed. Then the void arrived, and the buyer had a seat for nothing.
+
+**Cause.** A ledger refused only the certificates of earlier terms. A group that has gone back uses its terms again, so the forgotten lead had the same term or a later one.
+
+**Fix.** A ledger logs which lead has asked for its marks. It takes no certificate from another lead of that epoch until one has checked the asker's mark against its own log. A true successor does that as it
+takes the lead, and a forgotten one cannot.
+
+**Test.** `a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing`, which fails without the fix.
+
+**Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
+
+An independent attempt found a second cost. A ledger that has logged the question, whose answer is lost, and which is then down for 128 leads, was never cleared and needed an override. But it took the certificates of new links.
+Now it takes none until that override, since no lead can check so old a mark: `a_ledger_that_was_asked_just_before_it_was_down_…` is the expected failure, and passes without the fix.
+To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. So the fix stays as it is: a split is worse than a wait.

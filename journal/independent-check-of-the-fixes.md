@@ -217,10 +217,103 @@ After the fixes for overrides, backups and faulty leaders, and the attempts to b
 - In `disks`, every other node restarted while the only builder group was down, and the ledgers waited for it for over a minute. That is known issue 10.
 - **`losses` passes though 26 parts of bundles were still missing at its end**, beside 499 that were restored. It allows what known issue 3 describes.
 
-On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator. Two failed. Each is an expected failure that hangs on its seed, so any change to the nodes can redraw it.
+On `0ba0e46`, 2,925 fresh seeds from 980000000 ran in 21 modes of the simulator. Two failed. Both were traced later.
 
 - `superbuilder sim --seed 980900021 --wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody`: bundles took three slots, over 30 s after the correction.
   The clocks had been 50 years ahead until 5.2 s. The other groups' times went back within 4 s, and that of `payments-0` only at 38.6 s. Meanwhile it had two failovers, and all its clocks stepped again.
-  Its cuts were out of step with the slots until then. Why it waited so long has not been found. The seed fails at `3a80c9f` too.
+  Its cuts were out of step with the slots until then. [Those steps were the cause](bug-new-small-corrections-kept-a-large-error.md). The seed fails at `3a80c9f` too.
 - `superbuilder sim --seed 981500183 --stall-one-in 20 --hang-ups --changes replace-machine,override`: the audit says that `payments-1`, which lies, reached block 13 too soon.
-  Its first sixteen cuts came one in a slot. The audit may have believed a false height, but that has not been shown.
+  Its first sixteen cuts came one in a slot. [The audit was wrong](kind-checks-made-strict.md).
+
+## The sixth check
+
+It ran on 8 to 12 cores of 32, while other work kept the rest busy. The load average was 16 to 305. **It found two new bugs, and one of them can split a bundle.**
+
+### What was missed
+
+| promise | run | cause |
+| --- | --- | --- |
+| A8, and through it **B1, B2, F13** | `panics`, seed 206978 | **New:** [after a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md). The run had only the wrong certificate. A story then showed the split. |
+| A13 | `fsyncs`, seed 318743, five replicas | **New:** after a power cut of the builder group, two subscribers heard `unknown_home` of bundles that were in doubt, and their outcomes 3 s later. A leader's answer for several ids has one word for a doubt and for another group's id. |
+| **B1, B2**, A7 | every run of `losses` and `aftershocks` | The known issue of parts that need a lost single. 15 to 86 parts were still missing in the end, beside 406 to 1,963 that were restored. The trials allow that, now only where the record shows the lost single. |
+| B5, T1, F2 | `disks`, seed 318743, five replicas | The known issue of ledgers that restart with every gateway while the only builder group is down. They waited for over a minute. |
+| T3, T6 | `clocks`, seed 206978 | The known issue of what has expired and stays pending: two bundles, 134 s after their expiry. |
+| B5, T2 | `hosts`, `overrides`, `homes`, `outages`, `strangers`, `liars`, `panics` and `framing` with seed 206978; `fsyncs` with 318743 | Singles took up to 2.48 s and swaps up to 3.08 s. In each of those seconds the checker itself woke 0.3 to 1.4 s late, at a load of 57 to 305. So the record shows starvation, and decides nothing. |
+| S9 | `framing`, seed 206978 | Nobody was framed, but only 3 calls told the accounts apart, which is too few to judge. The load was 256 to 305. |
+
+T7 and T8 are still undecided. They need an idle machine, and the machines that the README names. `full_size.py` was not run.
+
+### What ran
+
+| build | seed | trials |
+| --- | --- | --- |
+| `81a320e` | 206978 | the first twenty-three, with the checks as they were before. `panics` was a debug build |
+| `81a320e` | 318743, five replicas | `disks`, `overrides`, `losses`, `backups`, `mixes`, `replacements`, `hosts`, `changes`, `fsyncs`, `aftershocks`, `pileups` |
+| `81a320e` | 302 and 305; 301 and 304 | `aftershocks`; `pileups`, while they were written |
+| `ab40b9a`, debug | 454270 | `pileups`, `aftershocks`, `losses`, `overrides`, `mixes`. All passed |
+| `a5bc1d7`, debug | 560672 | eighteen trials, six at a time. Safety was kept in all |
+| `0470c73`, debug | 640415 | `pileups`, `clocks`, `backups`, `storm`, `aftershocks`, `overrides`, `mixes`, `fsyncs` |
+| `cffefb0`, debug, with the fix of the instalment | 747042 | `backups`, `storm`, `losses`, `panics`. Safety was kept in all |
+
+The later builds missed these:
+
+- On `0470c73`, `fsyncs` broke `unknown_only_if_missed` 25 times. It is the new bug of `unknown_home` again, which [has since been fixed](bug-new-a-doubt-called-an-unknown-home.md). `clocks` broke `expired_within_30_s` there and on `a5bc1d7`.
+- On `a5bc1d7`, ten trials missed bounds of time, at a load of 93 to 320. Swaps took up to 7 s, and 25 s where a story then stopped their groups. `limits` missed `cut_off_gateway_lets_go`, `outages` had 34 sends end as *outcome unknown* or refused, and `clocks` missed `normal_within_30_s` by waits of 3 s.
+  In the two records that were looked at, the ledgers were sealing 400 to 500 ms into their slots, and several networks were late at one moment. The rest were not traced. **A run on a quiet machine is still owed to these builds.**
+- On `cffefb0`, one single of `panics` took 2.00 s, and one wait in `storm` 2.11 s. The checker was at least 0.46 s late in those seconds.
+
+### Checks that were added
+
+Each new check catches a planted lie. None was tried on a build with a deliberate bug.
+
+- `pileups` overrides a builder group with one ledger, and with all groups, while a link is open. It overrides in killed changes, restores backups across a step of the clocks, and cancels old bundles after a step back. It found nothing.
+  Its story of a restart after an instalment, and then an override on a backup, **does not reproduce the split above**: twelve tries on `81a320e` ended whole, of which the last four were shown to have had an instalment. The likely reason is that under this load most links have a chain, and then the group sends no instalment.
+- `aftershocks` strikes again while an overridden ledger gets its parts back. It found nothing that the documents forbid.
+- `losses` no longer takes a node's word that a part fails. A lost part must be back before the ledger takes anything new, unless the clients' record has a lost single that gave enough of what it lacks, or another such part would.
+  A missing part must have failed at the end of every own section since. The statuses of bundles are now judged there too.
+- `too_busy` is believed only with a cause for a false doubt, and with over ten open parts or enough singles to use up a cut's steps. No run had a `too_busy`, so that it accepts a true one is untested.
+
+### A second reading of `losses`
+
+- `receipts_are_answered` was sound, but kind in two ways. A call with no answer passed, and so did any error but 2002 and 2003. And a bundle that lacks a part was asked about only if it was among the one in forty. Now all of them are, and only a receipt or 2005 passes.
+- The planted lies were honest. But the one for `whole_if_it_can_be` dropped a part that no node had named, so it never tested the other half of that check. One that is named is now dropped too.
+- `parts_were_restored` counted by ledger, so one of two overrides of a ledger could restore nothing. It now counts by override. `no_reverts`, `once` and `receipts` had no lie in this trial, and now have.
+
+### Errors of the new checks
+
+- `late_only_for_what_was_lost` twice called honest parts late. It took singles that the survivor had waiting for new work. And it judged a part after a lost single had been sent again, in the very block that then took the part. Both are mended, and the saved records pass.
+  The first showed a small thing: in the cut in which the last lost parts have their first turn, one that has failed is not tried again before the waiting singles.
+- `pileups` repeated an override that had succeeded, and counted the refusal. In another run a frozen ledger woke early, because the shell that had started the run ended, so bundles landed before they were cancelled.
+
+### A second reading of the sixth check's changes
+
+| check | finding |
+| --- | --- |
+| `late_only_for_what_was_lost` | **The first alarm was true.** The parts would have succeeded, and saved singles ran before them. [The ledger has since been fixed](bug-new-a-ledgers-lost-parts.md), but the loosened check would have missed that bug's return: it did not catch an old single that was planted ahead of the restored parts. The second alarm came only from the first loosening. Both are undone, so any single is new work, and that lie is now one of the check's. |
+| `whole_if_it_can_be` | Stricter, but it no longer tried the part on the ledger's very last state. It does again. |
+| `unknown_only_if_missed` | It excused `unknown_home` in arrays and on subscriptions during an override. A doubt now has its own error there, so the excuse is gone. |
+| `too_busy` | Stricter. It lost its test for a single, but `was_held` has the same one. That it accepts a true `too_busy` is still untested. |
+| `receipts_are_answered`, `whole_bundles_have_receipts`, `parts_were_restored`, `only_what_was_lost_is_restored` | Each is at least as strict as the one that it replaces. |
+| `pileups`, `aftershocks` | They weaken nothing. `aftershocks` is judged like `losses`, so not by the first table. |
+| `killed_commands.py` | It would have passed with no bundle applied, and now demands one. It lets a command that has succeeded leave its group one voter short, since another may be under way; `finish` must then leave none short. This change was not run. |
+
+The mended checks ran on a debug build of `91ff222`, at a load of 140 to 221: `losses` (seed 206978), `aftershocks` and `fsyncs` (318743, five replicas), `overrides` (454270), and `fsyncs`, `backups` and `pileups` (640415).
+Safety was kept in all, and every planted lie was caught. In the second `fsyncs`, two singles took up to 2.26 s while the checker was 0.84 s late.
+
+## The seventh check
+
+On a release build of `bbc6b44`, which has the last change to the nodes: `checks/independent/run BINARY --seed 190902 --at-once 5`. Twenty of the 25 trials passed.
+
+- **`storm` broke `only_what_was_signed` ten times, by an error of the check.** The trial ended while one call of its flood was unanswered, and that call was left out of the record, so its ten bundles seemed never to have been sent.
+  Such a call is now recorded as unanswered. A second reading confirmed that from the record. By reading, `Clients.send` and `send_in_order` have the same gap.
+- **The first five trials missed time bounds**: `storm`, `limits`, `disks`, `clocks` and `wallets`. Builds and other tests ran beside them, at a load average of up to 254, and the checker itself was 1 to 2 s late. So they decide nothing about time.
+  `clocks` also missed `expired_within_30_s`, which is known issue 20.
+
+The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.** Each is traced and has an expected failure, and none is fixed.
+
+| seed | what | known issue |
+| --- | --- | --- |
+| 996800081 | [A lying builder's false commit outlives its override](bug-new-a-false-commit-outlives-an-override.md) | 7 |
+| 995000063 | [An overridden ledger waits for a part that its policy denies](bug-new-a-ledgers-lost-parts.md#a-ledger-that-has-voted-against-its-own-policy), a cost of the check on restored parts | 9 |
+| 996000041, 996100015 | [A single can neither land nor fail](bug-new-a-single-between-two-times.md), a cost of the fix for ledgers that were founded behind | 18 |
+| 996000026 | [Clocks that were far ahead keep a new builder group out](bug-07-second-home.md) | 18 |

@@ -115,9 +115,21 @@ That host was busy: the vCPUs waited for it for 113 s in the first three, 67 s i
 - `overload` (seed 574671006) had a single of 2,679 ms, and applied 1,239,506 singles where its bound is 1,310,000.
 
 After the mends, two scenarios ran three more times, on a host that was as busy (257, 436 and 246 s of waiting). **All six runs missed one bound each.** None had a violation, or refused a single.
-`builder-outage` refused 8,639, 138 and 71 bundles. No older build ran beside it, so the fixes may be a cause. `federation` refused nothing, but its healthy bundles' median was 781, 883 and 805 ms, against a bound of 750.
+`builder-outage` refused 8,639, 138 and 71 bundles. That was [traced and fixed](bug-36-refused-after-an-outage.md#a-new-leaders-first-second) later. `federation` refused nothing, but its healthy bundles' median was 781, 883 and 805 ms, against a bound of 750.
 
 Some runs take about 50 s longer than others. One that was watched spent them waiting for its last outcomes. By reading, the driver asks after a send that had no answer until that has expired.
+
+## At format 7
+
+`bc5612f` and `17f7007` alternately, on the same kind of machine. All six runs met every bound. `on-sale` and `federation` were not timed again.
+
+| `tidewell` | `bc5612f` | `17f7007` |
+| --- | --- | --- |
+| bundles' p99 (bound 1,100) | 1,022 / 1,022 / 1,019 | 1,035 / 1,025 / 1,029 |
+| CPU, µs a transaction | 510 / 518 / 472 | 606 / 505 / 529 |
+| seconds that the vCPUs waited for the host | 2 / 24 / 2 | 34 / 3 / 5 |
+
+That is about 7 ms for all the fixes together. `builder-outage` has [its own runs](bug-36-refused-after-an-outage.md#a-new-leaders-first-second).
 
 ## The commands
 

@@ -10,8 +10,8 @@ use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, e
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, Pulse, Request, Response, Route, Tidy,
-    Trouble, Verdicts, Witness,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, NoStatus, Pulse, Request, Response,
+    Route, Tidy, Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
@@ -78,9 +78,11 @@ pub(crate) struct Lead<L> {
 
 impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
+        let mut witness = cx.machine().0.witness.clone();
+        witness.enter(cx.network, cx.group, cx.epoch());
         Self {
             role: L::new(cx),
-            witness: cx.machine().0.witness.clone(),
+            witness,
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -195,7 +197,8 @@ impl<L: Leader> Lead<L> {
             Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms(), cx.latest_expiry_s());
+        // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
+        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
         let next_cut_ms = next_cut_ms(cx);
         let mut checked = verdicts.into_iter();
         let mut judge = |last_cut_ms: Result<u64, Refusal>| {
@@ -209,7 +212,8 @@ impl<L: Leader> Lead<L> {
                 // It may have landed, and then its sender must hear that, and not that it has failed or is too late.
                 return Err(OVERLOADED);
             }
-            if u64::from(bundle.id.expiry_s()) > latest_expiry_s {
+            // It may have been saved before a step back of the time, and then its sender must hear that.
+            if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
             }
             if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
@@ -305,14 +309,17 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out as expired, and one that is pruned may never have been saved.
+    /// left out for its expiry, and one that is pruned may never have been saved.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving -= taken;
-        let ids = verdicts.iter().flatten().copied().collect();
+        let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (_, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => Err(Refusal::Expired),
+                (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
+                    let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
+                    Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
+                }
                 (id, Some(status)) => {
                     tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
                     Ok((id, status))
@@ -324,21 +331,18 @@ impl<L: Leader> Lead<L> {
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
         let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
-        let asked: Vec<_> = ids.iter().map(|id| (is_own(id), cx.doubts(id))).collect();
+        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), is_own(id), cx.doubts(id))).collect();
         ids.retain(is_own);
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             // Only the disk may show that an id has a final status, which ends the doubt.
-            let told = asked.iter().map(|&(is_own, is_doubted)| {
-                is_own.then(|| statuses.next())?.filter(|it| !is_doubted || it.is_final())
+            let told = asked.iter().map(|&(is_home, is_own, is_doubted)| {
+                let status =
+                    is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
+                status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
             });
-            let told: Vec<_> = told.collect();
-            let are_all_doubted = asked.iter().zip(&told).all(|(it, status)| it.1 && status.is_none());
-            if !watch && !told.is_empty() && are_all_doubted {
-                return Response::Trouble(Trouble::InDoubt);
-            }
-            Response::Statuses(told)
+            Response::Statuses(told.collect())
         });
     }
 
@@ -399,7 +403,8 @@ impl<L: Leader> Lead<L> {
             cx.office.desk.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
-        let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id);
+        let is_ruled_out =
+            |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id) && !L::is_pruned_elsewhere(cx, id);
         let if_absent: Vec<_> =
             ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
         cx.answer_from_disk(call, move || {

@@ -55,6 +55,7 @@ impl Monitor {
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
+            world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         }
     }
 
@@ -65,7 +66,6 @@ impl Monitor {
             self.note_health(world, replica);
         }
         world.network.groups().for_each(|group| self.note_voters(world, group));
-        world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         for ReplicaStatus { id, applied_index, .. } in replicas {
             let applied = self.applied.entry(id.group).or_default();
             *applied = applied_index.max(*applied);
@@ -114,22 +114,32 @@ impl Monitor {
         }
     }
 
-    /// It needs every builder group. One that was overridden too needs every ledger, and so does one that has restarted.
-    /// Once those are healthy, its wait excuses nothing.
+    /// Once the groups that it needs are healthy, its wait excuses nothing.
     fn note_recovery(&mut self, world: &World, ledger: Name) {
-        let is_recovering = |id| world.node(id).role().is_some_and(|role| role.is_recovering());
-        let is_builder = |group| world.network.builder(group).is_some();
-        let has_uncleared = |id| world.node(id).role().is_some_and(|role| role.has_uncleared());
-        let needs_all = world.overrides.iter().any(|&(group, _)| is_builder(group))
-            || world.network.builders.iter().any(|it| world.leader(it.name).is_some_and(has_uncleared));
-        let mut needed = world.network.groups().filter(|&it| it != ledger && (needs_all || is_builder(it)));
-        if world.leader(ledger).is_some_and(is_recovering)
-            && needed.any(|it| {
-                !self.has_had_majority(world, it, world.now_ms) || world.plan.lying_group() == Some(it)
-            })
-        {
+        let role = world.leader(ledger).and_then(|id| world.node(id).role());
+        if !role.is_some_and(|role| role.is_recovering()) {
+            return;
+        }
+        let is_ailing = |group| {
+            !self.has_had_majority(world, group, world.now_ms) || world.plan.lying_group() == Some(group)
+        };
+        if Self::needed_by(world, ledger).into_iter().any(is_ailing) {
             self.kept_waiting_ms.insert(ledger, world.now_ms);
         }
+    }
+
+    /// The groups that an overridden `ledger` waits for: each builder group, and each ledger that one of those has not
+    /// cleared since a restart. One that was overridden too may ask every ledger.
+    fn needed_by(world: &World, ledger: Name) -> Vec<Name> {
+        let needs_all = world.overrides.iter().any(|&(group, _)| world.network.builder(group).is_some());
+        let builders =
+            world.network.builders.iter().filter_map(|it| world.node(world.leader(it.name)?).role());
+        let is_needed = |&group: &Name| {
+            needs_all
+                || world.network.builder(group).is_some()
+                || builders.clone().any(|it| it.has_not_cleared(group))
+        };
+        world.network.groups().filter(|&it| it != ledger).filter(is_needed).collect()
     }
 
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
@@ -209,6 +219,24 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn an_overridden_ledger_is_excused_only_by_the_ledgers_that_a_builder_group_must_hear() {
+        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);
+        let [ledger, down, up, builder] = Vec::from_iter(network.groups()).try_into().unwrap();
+        let mut story = Story::start(0, network, Story::genesis(1, 1));
+        story.wait_ms(3000);
+        assert_eq!(Monitor::needed_by(&story.world, ledger), [builder]);
+
+        story.members(down).into_iter().for_each(|id| story.kill(id));
+        story.members(builder).into_iter().for_each(|id| story.kill(id));
+        story.members(builder).into_iter().for_each(|id| story.boot(id));
+        story.wait_ms(3000);
+        assert_eq!(Monitor::needed_by(&story.world, ledger), [down, builder]);
+
+        story.world.overrides.push((builder, 1000));
+        assert!(Monitor::needed_by(&story.world, ledger).contains(&up));
+    }
 
     #[test]
     fn two_voters_of_three_are_healthy_though_the_file_still_lists_a_fourth() {

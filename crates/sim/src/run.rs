@@ -9,6 +9,7 @@ use sb_protocol::{Block, BundleId, Failure, Header, LedgerInfo, Reason, Status};
 use crate::{
     Breach, Check, Focus, Outcome, Plan, Tally,
     bundle_waits::BundleWaits,
+    certificates,
     clients::Clients,
     disaster::Disaster,
     faults::{FaultKind, Faults},
@@ -17,7 +18,7 @@ use crate::{
     operator::Operator,
     world::{EPOCH_MS, World},
     wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
-    wrong_times::wrong_times,
+    wrong_times::{misled_by_the_liar, wrong_times},
 };
 
 /// For how long each step of the recovery may take, as in a scenario.
@@ -82,7 +83,7 @@ impl Run {
         operator.tick(world);
         monitor.tick(world, clients, clocks);
         if world.now_ms.is_multiple_of(monitor::LOOK_EVERY_MS) {
-            bundle_waits.look(world, clients, monitor);
+            bundle_waits.look(world, clients, monitor, clocks);
         }
         // What will be pruned must be fetched as it comes, and so must a chain too long to fetch at the end.
         let is_long = world.plan.episode.is_some_and(|episode| episode.lasts_ms() > PATIENCE_MS);
@@ -250,7 +251,7 @@ impl Run {
             wrong_times: wrong_times(&world),
             overrides: world.overrides.iter().map(|&(group, at_ms)| (group, EPOCH_MS + at_ms)).collect(),
             founded_ahead: clocks.founded_ahead(&world),
-            witnesses_ahead: clocks.witnesses_ahead(&world),
+            witnesses_ahead: [clocks.witnesses_ahead(&world), misled_by_the_liar(&world)].concat(),
             never_policy: plan.policies.values().any(|it| !it.deny.is_empty() || !it.deny_assets.is_empty()),
             ..Allowances::default()
         };
@@ -260,6 +261,10 @@ impl Run {
             (chains.collect(), Options { threads: 1, window_ms: None, liar: plan.lying_group() });
         let verdict =
             sb_audit::check(&setting, &clients.record, &chains, &options).expect("all is in memory");
+        // A disaster goes on with the clients' calls, whose answers this would take.
+        if !world.plan.has_disaster {
+            certificates::check(&mut world, &chains);
+        }
         let broken = verdict.violations.into_iter().map(Breach::from);
         let mut breaches: Vec<_> = broken.chain(mem::take(&mut world.breaches)).collect();
         if world.plan.is_calm() {

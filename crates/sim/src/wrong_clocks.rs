@@ -13,6 +13,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
+    wrong_times::clocks_needed,
 };
 
 /// How soon after the clocks are right again service must be normal.
@@ -23,7 +24,7 @@ const LEAST_OUTAGE_MS: u64 = 9000;
 /// That gauge shows an outage this long after the group's return at most.
 const GAUGE_LAG_MS: u64 = 2000;
 /// A group goes by a gateway's last word on the time for this long.
-const HEARD_FOR_MS: u64 = 3000;
+pub(crate) const HEARD_FOR_MS: u64 = 3000;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
@@ -96,8 +97,8 @@ pub(crate) struct WrongClocks {
     misled: Vec<Name>,
     /// The groups that had logged a time before any clock went wrong.
     founded_right: BTreeSet<Name>,
-    /// When each group whose witnesses were founded ahead was first seen to have had an outage.
-    stepped_ms: BTreeMap<Name, u64>,
+    /// When each group was first seen to have witnesses that were founded ahead.
+    outvoted_ms: BTreeMap<Name, u64>,
     ended_ms: Option<u64>,
     /// How far some wallets' clocks are ahead now.
     pub(crate) wallets_ahead_ms: i64,
@@ -114,6 +115,18 @@ impl WrongClocks {
     pub(crate) fn is_normal(&self, world: &World) -> bool {
         self.misled.is_empty()
             || self.ended_ms.is_some_and(|ended_ms| world.now_ms >= ended_ms + NORMAL_WITHIN_MS)
+    }
+
+    /// Whether the episode's time is up, but not that of `group`: enough of the clocks that misled it have jumped since.
+    /// The promise counts from when they are right again.
+    pub(crate) fn is_prolonged_for(&self, world: &World, group: Name) -> bool {
+        let has_moved_lately = |id: &&NodeId| {
+            let last = world.clock_moves.get(id).and_then(|moves| moves.last());
+            id.group == group && last.is_some_and(|&(at_ms, _)| world.now_ms < at_ms + NORMAL_WITHIN_MS)
+        };
+        self.is_normal(world)
+            && self.misled.contains(&group)
+            && self.nodes.iter().filter(has_moved_lately).count() >= clocks_needed(world, group)
     }
 
     /// Whether it leaves most clocks of the home of `id` alone.
@@ -136,8 +149,8 @@ impl WrongClocks {
         }
     }
 
-    /// The groups that have had an outage while most gateways were ahead, and whose witness groups were mostly
-    /// founded ahead. Such a group refuses what has expired by their time: a known issue.
+    /// The groups whose witness groups were mostly founded ahead, together with most gateways.
+    /// Such a group refuses what has expired by their time: a known issue.
     pub(crate) fn witnesses_ahead(&self, world: &World) -> Vec<WrongTime> {
         let Some(Episode::Wrong { from_ms, for_ms, error_ms: ahead_ms, .. }) = world.plan.episode else {
             return Vec::new();
@@ -147,7 +160,7 @@ impl WrongClocks {
             let since_ms = seen_ms.saturating_sub(GAUGE_LAG_MS).max(from_ms);
             WrongTime { group, during_ms: EPOCH_MS + since_ms..until_ms, ahead_ms }
         };
-        self.stepped_ms.iter().map(of_group).collect()
+        self.outvoted_ms.iter().map(of_group).collect()
     }
 
     /// Notes what those two go by.
@@ -164,8 +177,8 @@ impl WrongClocks {
             for group in network.groups() {
                 let is_witness = |it: &Name| network.ledger(*it).is_some() != network.ledger(group).is_some();
                 let wrong = ahead.iter().map(|it| it.group).filter(is_witness).count();
-                if 2 * wrong > network.groups().filter(is_witness).count() && has_stepped(world, group) {
-                    self.stepped_ms.entry(group).or_insert(world.now_ms);
+                if 2 * wrong > network.groups().filter(is_witness).count() {
+                    self.outvoted_ms.entry(group).or_insert(world.now_ms);
                 }
             }
         }
@@ -297,6 +310,22 @@ mod tests {
 
     use super::*;
     use crate::Story;
+
+    #[test]
+    fn an_episode_is_prolonged_only_by_jumps_of_most_clocks_of_a_group_that_it_misled() {
+        let (ledger, builder) = (Name::new("payments-0"), Name::new("builder-0"));
+        for (group, jumping, is_prolonged) in [(ledger, 2, true), (ledger, 1, false), (builder, 3, false)] {
+            let mut story = Story::found(0, Story::network(&[(PAYMENTS, 0)]), Story::genesis(1, 1));
+            let (world, mut clocks) = (&mut story.world, WrongClocks::default());
+            clocks.strike(world, world.members(ledger));
+            (clocks.ended_ms, world.now_ms) = (Some(0), 10_000);
+            (0..jumping).for_each(|number| world.move_clock(NodeId { group, number }, 2000));
+            for (now_ms, expected) in [(29_000, false), (30_000, is_prolonged), (40_000, false)] {
+                world.now_ms = now_ms;
+                assert_eq!(clocks.is_prolonged_for(world, group), expected, "{group} at {now_ms} ms");
+            }
+        }
+    }
 
     #[test]
     fn a_ledger_is_timed_unless_most_of_its_clocks_are_wrong() {

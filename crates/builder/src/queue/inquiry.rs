@@ -7,13 +7,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
-use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
 use super::{COUNTER_BITS, Head, Pending, Queue};
+use crate::Link;
 
 /// The end of the log, which is not yet known to be committed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub(super) struct Tail {
     pub(super) changes: u64,
     /// The count at the last change of a link.
     link: Option<u64>,
+    /// That link, once it is decided. Its record is on the shelf, which no command can read.
+    pub(super) decided: Option<Arc<Link>>,
     /// The bundles that have ended, each with the count at that moment, and its failure unless it was applied.
     ended: Vec<(u64, Pending, Option<Failure>)>,
 }
@@ -35,7 +39,7 @@ impl Tail {
 
     pub(super) fn note_link(&mut self) {
         self.changes += 1;
-        self.link = Some(self.changes);
+        (self.link, self.decided) = (Some(self.changes), None);
     }
 
     pub(super) fn note_end(&mut self, pending: Pending, failure: Option<Failure>) {
@@ -56,7 +60,9 @@ impl Tail {
 
     /// Forgets the first so many `changes`, which a leader has seen committed.
     pub(super) fn confirm(&mut self, changes: u64) {
-        self.link.take_if(|at| *at <= changes);
+        if self.link.take_if(|at| *at <= changes).is_some() {
+            self.decided = None;
+        }
         self.ended.retain(|(at, ..)| *at > changes);
     }
 }
@@ -83,6 +89,13 @@ pub(super) struct Inquiry {
 }
 
 impl Inquiry {
+    /// Awaits `ledger` too, if any other still is.
+    pub(super) fn include(&mut self, ledger: Name) {
+        if !self.ledgers.is_empty() {
+            self.ledgers.entry(ledger).or_insert(None);
+        }
+    }
+
     /// Whether `ledger` has yet to say what became of `id` there.
     fn awaits(&self, ledger: &Name, id: &BundleId) -> bool {
         self.ledgers.get(ledger).is_some_and(|open| open.as_ref().is_none_or(|open| open.contains(id)))
@@ -92,10 +105,37 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// Whether a lost leader may have committed it, and one of its ledgers is still to say. The word of the others
-    /// is not enough: they may have lost their parts. A bundle that seems new may be an old one that was sent again.
-    pub(super) fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
+    /// The status of a `bundle` that ends in this `failure`. If all its ledgers may have pruned it, it may have landed
+    /// in a lost link. That holds for one that was saved since, too: a group that is behind takes it again.
+    pub(super) fn status_after(&self, bundle: &CheckedBundle, failure: Failure) -> Status {
+        let is_pruned = bundle.bundle.steps.iter().all(|step| self.may_have_pruned(&step.ledger, &bundle.id));
+        if is_pruned { Status::Pruned } else { Status::Failed(failure) }
+    }
+
+    /// Whether one of its ledgers is still to say what became of it.
+    fn doubts(&self, CheckedBundle { id, bundle, .. }: &CheckedBundle) -> bool {
         !self.ledgers.is_empty() && bundle.steps.iter().any(|step| self.awaits(&step.ledger, id))
+    }
+
+    /// Whether a lost leader may have committed the `bundle` with this `turn`. One that was saved since the override may
+    /// be an old one that was sent again. It is ruled out as its id was before it came: by one of its ledgers that has
+    /// no part of it, and has neither pruned it nor been `overridden`. No commit can have had that ledger's vote.
+    pub(super) fn doubts_pending(
+        &self,
+        turn: Option<u64>,
+        checked @ CheckedBundle { id, bundle, .. }: &CheckedBundle,
+        overridden: impl Iterator<Item = Name>,
+    ) -> bool {
+        if !self.doubts(checked) {
+            return false;
+        }
+        let mut ledgers = bundle.ledgers();
+        let is_open =
+            ledgers.iter().filter_map(|it| self.ledgers.get(it)?.as_ref()).any(|it| it.contains(id));
+        overridden.for_each(|loser| ledgers.retain(|it| *it != loser));
+        turn.is_none_or(|turn| turn < self.first_new_turn)
+            || is_open
+            || ledgers.iter().all(|it| self.awaits(it, id) || self.may_have_pruned(it, id))
     }
 
     /// Whether the `bundle` with this `turn` may not be linked.
@@ -139,6 +179,7 @@ impl Queue {
         }
         let (last, head) = (self.head.last.0, &mut self.head);
         let is_last_sure = head.tail.link.take().is_none() && head.open.is_empty();
+        head.tail.decided = None;
         let inquiry = &mut head.inquiry;
         if inquiry.ledgers.is_empty() {
             inquiry.first = (last + u64::from(is_last_sure)).max(inquiry.epoch << COUNTER_BITS);
@@ -149,13 +190,13 @@ impl Queue {
         inquiry.last_lost_expiry_s =
             inquiry.last_lost_expiry_s.max(change.time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
 
-        while let Some((number, link)) = head.open.pop_first() {
-            self.decided.put(change.store, number, wire::encode(&link).into());
-        }
         head.line.values_mut().for_each(|pending| pending.linked = false);
         // The ledgers will say which of these they have open.
         head.unsettled_voids.clear();
         self.linked_weight = 0;
+        while let Some((_, link)) = self.head.open.pop_first() {
+            self.shelve(change, &link);
+        }
     }
 
     /// A ledger has applied these bundles, which outweighs any status that they have here.
@@ -188,10 +229,9 @@ impl Queue {
 
         // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
-            let is_pruned = bundle.bundle.ledgers().iter().all(|it| inquiry.may_have_pruned(it, &bundle.id));
             let failure =
                 inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
-            (bundle.id, if is_pruned { Status::Pruned } else { Status::Failed(failure) })
+            (bundle.id, inquiry.status_after(bundle, failure))
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
         let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));
@@ -214,7 +254,9 @@ impl Queue {
         inquiry.epoch < epoch
             || !inquiry.ledgers.is_empty()
                 && match self.turns.get(id) {
-                    Some(turn) => inquiry.doubts(&self.head.line[turn].bundle),
+                    Some(&turn) => {
+                        inquiry.doubts_pending(Some(turn), &self.head.line[&turn].bundle, overridden)
+                    }
                     None => !is_final && inquiry.doubts_id(id, overridden),
                 }
     }
@@ -224,14 +266,14 @@ impl Queue {
         self.head.inquiry.bars(turn, bundle)
     }
 
-    /// Whether `ledger` has said nothing since the override, so that none of its bundles can be linked or end.
+    /// Whether `ledger` has said nothing since the override, so that none of its bundles can be linked.
     pub(crate) fn is_unheard(&self, ledger: Name) -> bool {
         self.head.inquiry.ledgers.get(&ledger).is_some_and(Option::is_none)
     }
 
-    /// Its [head](sb_service::Core::head), without what only an override needs.
+    /// Its [head](sb_service::Core::head), without what only an override or pruning needs.
     pub fn head_without_tail(&self) -> impl Serialize {
-        Head { tail: Tail::default(), ..self.head.clone() }
+        Head { tail: Tail::default(), kept: BTreeMap::new(), ..self.head.clone() }
     }
 
     /// Whether a link with this `number` could only have been opened before `epoch` began.

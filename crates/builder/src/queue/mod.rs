@@ -2,6 +2,7 @@
 
 mod failures;
 mod inquiry;
+mod kept;
 mod resumption;
 mod unreleased;
 
@@ -12,6 +13,7 @@ use std::{
 };
 
 pub use failures::Stopped;
+pub(crate) use failures::is_replayed;
 use hashbrown::HashMap;
 use sb_execution::Rulebook;
 use sb_protocol::{
@@ -19,16 +21,20 @@ use sb_protocol::{
     sabotage::Bug, wire,
 };
 use sb_replica::probe::Position;
-use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM};
+use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM, OpenLinks};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
 
 use self::{
     inquiry::{Inquiry, Tail},
+    kept::{Aside, Kept},
     resumption::Resumption,
-    unreleased::{Aside, Unreleased},
+    unreleased::Unreleased,
 };
-use crate::{CheckedVote, Link, link::Fate};
+use crate::{
+    CheckedVote, Link,
+    link::{Break, Fate},
+};
 
 /// A link's number is its group's epoch, and below that so many bits of a counter. That lasts for 700 years
 /// of the shortest slots, and every JSON reader holds it exactly.
@@ -64,10 +70,10 @@ pub enum QueueCommand {
     Close { number: u64 },
     /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
     Fail(Vec<Stopped>),
-    /// Each of these ledgers lacks no certificate on a link below that number.
+    /// Each of these ledgers lacks no certificate on a link below that number. This lets void bundles fail, and prunes nothing.
     Release(Vec<(Name, u64)>),
-    /// Keeps these `links` apart from the shelf. They are all that `ledger` may lack of those numbered `below`.
-    SetAside { ledger: Name, links: Vec<Arc<Link>>, below: u64 },
+    /// Keeps these `links`, which `ledger` may lack, apart from the shelf.
+    SetAside { ledger: Name, links: Vec<Arc<Link>> },
     /// The group was overridden into this `epoch`, and must hear from these `ledgers` what it has lost.
     Inquire { epoch: u64, ledgers: Vec<Name> },
     /// A lost leader committed these `ids` in the link with this `number`.
@@ -85,8 +91,10 @@ pub enum QueueCommand {
     Resume { ledgers: Vec<Name>, end: Position },
     /// This ledger has seen nothing that the group has forgotten.
     Clear(Name),
-    /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
+    /// Signs an instalment for `ledger` if that `link` is open or a restart has interrupted it, or that it is lost if it has been pruned.
     Certify { ledger: Name, link: LinkAt },
+    /// Keeps no more links for `ledger` than it may lack, by what it has `shown`.
+    LetGo { ledger: Name, shown: OpenLinks },
 }
 
 /// What a [`QueueCommand`] came to.
@@ -127,6 +135,7 @@ struct Head {
     /// The number and the slot of the last link.
     last: (u64, u64),
     unreleased: BTreeMap<Name, Unreleased>,
+    kept: BTreeMap<Name, Kept>,
     aside: Aside,
     /// The pending bundles that were void without a veto, in the link with this number, which none of their ledgers is
     /// known to have settled. An override could still land one, so it must not fail yet.
@@ -136,6 +145,8 @@ struct Head {
     resumption: Resumption,
     /// The number of each ledger's last link.
     last_links: BTreeMap<Name, u64>,
+    /// By ledger.
+    last_breaks: BTreeMap<Name, Break>,
     /// The start and the end of the numbers of the links that each override has left in question.
     once_in_question: BTreeMap<u64, u64>,
 }
@@ -149,7 +160,7 @@ pub struct Queue {
     weight: usize,
     linked_weight: usize,
     /// The last link on the shelf, whose certificates are the ones usually wanted.
-    last_decided: Option<Link>,
+    last_decided: Option<Arc<Link>>,
     decided: Shelf,
     read_lately: Cache<u64, Link>,
 }
@@ -190,8 +201,8 @@ impl Core for Queue {
         self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
     }
 
-    fn withdraw(&mut self, id: &BundleId) -> bool {
-        self.take_to_fail(id, Failure::whole(Reason::Cancelled))
+    fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
+        self.try_to_fail(change, id, Failure::whole(Reason::Cancelled));
     }
 
     fn doubts(
@@ -204,6 +215,12 @@ impl Core for Queue {
         epoch > 0 && self.is_in_doubt(epoch, id, is_final(), overridden)
             || self.head.resumption.doubts_end(id)
             || self.head.resumption.doubts_unknown_ids() && self.turn(id).is_none() && !is_final()
+    }
+
+    /// It may be new only to this log, whose network file was as old as the log itself.
+    fn add_ledger(&mut self, ledger: Name) {
+        self.head.resumption.include(ledger);
+        self.head.inquiry.include(ledger);
     }
 
     fn changes(&self) -> u64 {
@@ -222,12 +239,10 @@ impl Core for Queue {
         let may_expire = |pending: &&Pending| !pending.linked || Bug::ExpireOpenBundle.is_planted();
         let has_expired = |it: &&Pending| change.has_expired(&it.bundle.id, it.deadline, change.time_ms);
         let expired = self.head.line.values().filter(may_expire).filter(has_expired);
-        let expired = expired.filter(|pending| !self.may_have_landed(&pending.bundle));
+        let expired = expired.filter(|pending| !self.may_have_landed(change, &pending.bundle));
         for id in expired.map(|pending| pending.bundle.id).collect::<Vec<_>>() {
-            let (pending, failure) =
-                (self.take(&id).expect("it is in the line"), Failure::whole(Reason::Expired));
-            self.head.tail.note_end(pending, Some(failure));
-            change.finish(id, Status::Failed(failure));
+            let pending = self.take(&id).expect("it is in the line");
+            self.end_unapplied(change, pending, Failure::whole(Reason::Expired));
         }
         self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
@@ -235,7 +250,7 @@ impl Core for Queue {
     fn apply(&mut self, change: &mut Change, command: QueueCommand) -> QueueEvent {
         match command {
             QueueCommand::Open { epoch, slot, turns, chained, bases } => {
-                self.open_link(epoch, slot, [&turns, &chained], bases);
+                self.open_link(change, epoch, slot, [&turns, &chained], bases);
                 change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
@@ -264,14 +279,12 @@ impl Core for Queue {
                 return QueueEvent::Certified { ledger, certificate };
             }
             QueueCommand::SentAgain(ids) => {
-                let failure = Failure::whole(Reason::Overridden);
-                for id in ids.into_iter().filter(|id| self.take_to_fail(id, failure)) {
-                    change.finish(id, Status::Failed(failure));
-                }
+                ids.iter().for_each(|id| self.try_to_fail(change, id, Failure::whole(Reason::Overridden)));
             }
             QueueCommand::Release(ledgers) => self.release(ledgers),
             QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
-            QueueCommand::SetAside { ledger, links, below } => self.set_aside(ledger, links, below),
+            QueueCommand::SetAside { ledger, links } => self.set_aside(ledger, links),
+            QueueCommand::LetGo { ledger, shown } => self.let_go(change, ledger, &shown),
         }
         QueueEvent::Other
     }
@@ -293,17 +306,27 @@ impl Queue {
     }
 
     /// Whether the ledgers could yet show that a link has landed it, though this log does not say so.
-    fn may_have_landed(&self, bundle: &CheckedBundle) -> bool {
+    fn may_have_landed(&self, change: &Change, bundle: &CheckedBundle) -> bool {
         self.head.unsettled_voids.contains_key(&bundle.id)
-            || self.head.inquiry.doubts(bundle)
+            || self.head.inquiry.doubts_pending(self.turn(&bundle.id), bundle, change.overridden())
             || self.head.resumption.doubts(bundle)
     }
 
-    /// Takes a bundle out of the line, unless its fate is not this log's alone to say.
-    fn take_to_fail(&mut self, id: &BundleId, failure: Failure) -> bool {
-        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(bundle));
-        let taken = if self.is_linked(id) || is_doubted { None } else { self.take(id) };
-        taken.map(|pending| self.head.tail.note_end(pending, Some(failure))).is_some()
+    /// Fails a pending bundle, unless its fate is not this log's alone to say.
+    fn try_to_fail(&mut self, change: &mut Change, id: &BundleId, failure: Failure) {
+        let is_doubted = self.pending(id).is_some_and(|bundle| self.may_have_landed(change, bundle));
+        if !self.is_linked(id)
+            && !is_doubted
+            && let Some(pending) = self.take(id)
+        {
+            self.end_unapplied(change, pending, failure);
+        }
+    }
+
+    /// Gives its final status to a bundle that has been taken out of the line.
+    fn end_unapplied(&mut self, change: &mut Change, pending: Pending, failure: Failure) {
+        change.finish(pending.bundle.id, self.head.inquiry.status_after(&pending.bundle, failure));
+        self.head.tail.note_end(pending, Some(failure));
     }
 
     /// Marks the bundles with these `turns` as linked. One that was cancelled since the simulation is left
@@ -321,7 +344,14 @@ impl Queue {
         bundles
     }
 
-    fn open_link(&mut self, epoch: u64, slot: u64, turns: [&[u64]; 2], bases: BTreeMap<Name, Base>) {
+    fn open_link(
+        &mut self,
+        change: &Change,
+        epoch: u64,
+        slot: u64,
+        turns: [&[u64]; 2],
+        bases: BTreeMap<Name, Base>,
+    ) {
         if !self.may_open() {
             return;
         }
@@ -331,7 +361,9 @@ impl Queue {
             let bundles = plain.iter().chain(&chained).map(Arc::as_ref);
             let mut link = Link::new((self.setup.group, number, slot), bases, bundles, plain.len() as u32);
             link.follow(&mut self.head.last_links);
-            self.keep_for_its_ledgers(&link);
+            link.note_breaks(&mut self.head.last_breaks);
+            self.keep_for_its_ledgers(change, &link);
+            self.await_its_ledgers(&link);
             self.head.open.insert(number, link);
             self.head.last = (number, slot);
             self.head.tail.note_new_link();
@@ -362,8 +394,9 @@ impl Queue {
         let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
         let slot = link.slot;
         if link.is_decided() {
-            self.decided.put(change.store, number, wire::encode(&link).into());
-            self.last_decided = Some(link);
+            self.shelve(change, &link);
+            self.last_decided = Some(Arc::new(link));
+            self.head.tail.decided.clone_from(&self.last_decided);
         } else {
             self.head.open.insert(number, link);
         }
@@ -374,6 +407,9 @@ impl Queue {
         let QueueSetup { network, ref key, .. } = self.setup;
         if let Some(link) = self.head.open.get(&at.number) {
             return link.sign(network, key, ledger);
+        }
+        if let Some(link) = self.head.resumption.link(at.number) {
+            return link.sign_without(&self.withheld(link), network, key, ledger);
         }
         let is_pruned =
             self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);
@@ -398,12 +434,12 @@ impl Queue {
         }
         let pending = self.take(&id).expect("it is pending");
         match fate {
-            Fate::Vetoed(ledger, veto) if veto != Veto::NotNow && !self.may_have_landed(&pending.bundle) => {
+            Fate::Vetoed(ledger, veto)
+                if veto != Veto::NotNow && !self.may_have_landed(change, &pending.bundle) =>
+            {
                 let reason = if veto == Veto::StateFull { Reason::StateFull } else { Reason::Vetoed };
                 let (step, _) = pending.bundle.bundle.part(ledger).next().expect("the ledger has a part");
-                let failure = Failure::at(step, ledger, reason);
-                self.head.tail.note_end(pending, Some(failure));
-                change.finish(id, Status::Failed(failure));
+                self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
             }
             Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
                 self.push(Pending { linked: false, was_missed: false, ..pending })
@@ -474,12 +510,17 @@ impl Queue {
 
     /// The link with this `number`, if it is in memory.
     pub fn recent(&self, number: u64) -> Option<&Link> {
-        self.head.open.get(&number).or(self.last_decided.as_ref().filter(|link| link.number == number))
+        self.head.open.get(&number).or(self.last_decided.as_deref().filter(|link| link.number == number))
     }
 
     /// The slot of the last link.
     pub fn last_slot(&self) -> u64 {
         self.head.last.1
+    }
+
+    /// The number of the last link, or 0.
+    pub(crate) fn last_number(&self) -> u64 {
+        self.head.last.0
     }
 
     /// The number of the last link of `ledger`, or 0.

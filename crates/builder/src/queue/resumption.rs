@@ -4,7 +4,10 @@
 //! whatever it has forgotten that matters is in some ledger's blocks. So until a ledger is *cleared*, by showing that it
 //! has seen no more than this log has, the group does nothing that could contradict what that ledger has settled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name};
 use sb_replica::probe::Position;
@@ -31,6 +34,8 @@ pub(super) struct Resumption {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Interrupted {
+    /// Every replica signs its instalments from this.
+    link: Option<Arc<Link>>,
     /// The bundles that a forgotten leader may have decided otherwise.
     ids: BTreeSet<BundleId>,
     /// Those of them that the log has committed, for as long as one of their ledgers is not cleared.
@@ -40,6 +45,14 @@ struct Interrupted {
 }
 
 impl Resumption {
+    /// Has `ledger` asked too, if any other still is.
+    pub(super) fn include(&mut self, ledger: Name) {
+        if let Some((&first, &end)) = self.uncleared.values().min().zip(self.ends.values().min()) {
+            self.uncleared.entry(ledger).or_insert(first);
+            self.ends.entry(ledger).or_insert(end);
+        }
+    }
+
     pub(super) fn hear(&mut self, ledger: Name) {
         self.uncleared.remove(&ledger);
         self.ends.remove(&ledger);
@@ -64,6 +77,10 @@ impl Resumption {
         }
         self.inquired = uncleared;
         interrupted.into_iter().map(|(number, it)| (number, it.commits.into_values().collect())).collect()
+    }
+
+    pub(super) fn link(&self, number: u64) -> Option<&Link> {
+        self.interrupted.get(&number)?.link.as_deref()
     }
 
     /// Whether a forgotten leader may have ended `id` otherwise than this log has.
@@ -97,6 +114,7 @@ impl Queue {
         if let Some(commits) = self.head.tail.unconfirmed_commits() {
             let voids = self.head.unsettled_voids.iter().filter(|(_, number)| **number == last);
             let interrupted = self.head.resumption.interrupted.entry(last).or_default();
+            interrupted.link.clone_from(&self.head.tail.decided);
             interrupted.commits.extend(commits.map(|it| (it.bundle.id, it.clone())));
             interrupted.ids.extend(interrupted.commits.keys().chain(voids.map(|(id, _)| id)));
             let linked = self.head.last_links.iter().filter(|(_, number)| **number == last);
@@ -112,12 +130,12 @@ impl Queue {
     }
 
     /// The ledgers that are not cleared.
-    pub(crate) fn uncleared(&self) -> impl Iterator<Item = Name> {
+    pub fn uncleared(&self) -> impl Iterator<Item = Name> {
         self.head.resumption.uncleared.keys().copied()
     }
 
     /// Whether some ledger has yet to show that a restart has made the group forget nothing.
-    pub fn has_uncleared(&self) -> bool {
+    pub(crate) fn has_uncleared(&self) -> bool {
         !self.head.resumption.uncleared.is_empty()
     }
 

@@ -6,7 +6,7 @@ use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_protocol::{
     Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
 };
-use sb_service::{CancelOutcome, Request, Response};
+use sb_service::{CancelOutcome, NoStatus, Request, Response};
 
 use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
 
@@ -42,7 +42,7 @@ fn reports(
             for (index, &place) in places.iter().enumerate() {
                 let status = match &heard {
                     Ok(Response::Statuses(statuses)) if statuses.len() == places.len() => {
-                        statuses[index].ok_or(ApiError::UnknownHome)
+                        statuses[index].map_err(error_of)
                     }
                     Ok(_) => Err(MISFIT),
                     Err(error) => Err(error.clone()),
@@ -53,6 +53,13 @@ fn reports(
         reply(wrap(items)?)
     };
     Plan::Ask(questions, Box::new(sequel))
+}
+
+pub(crate) fn error_of(why: NoStatus) -> ApiError {
+    match why {
+        NoStatus::NotItsHome => ApiError::UnknownHome,
+        NoStatus::InDoubt => ApiError::InDoubt,
+    }
 }
 
 pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Plan, ApiError> {
@@ -87,7 +94,7 @@ pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiE
 }
 
 /// The bundle's home has lost its link. Any of its ledgers can say which they are, and the first that has not lost it too
-/// has the certificate.
+/// has the certificate. If all have, the first has the one by which its part was restored.
 fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Plan {
     let (names, network): (Vec<_>, _) = (network.ledgers.iter().map(|it| it.name).collect(), network.clone());
     let questions = names.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect();
@@ -100,16 +107,21 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
             Some(Err(error @ (ApiError::Pruned | ApiError::NotFound))) => Err(error.clone()),
             _ => Err(MISFIT),
         };
-        let is_pruned = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));
+        let none_has_it = heard.values().all(|it| matches!(it, Err(ApiError::Pruned | ApiError::NotFound)));
+        let is_pruned = heard.values().any(|it| matches!(it, Err(ApiError::Pruned)));
+        let gone = if is_pruned { ApiError::Pruned } else { ApiError::NotFound };
         let found = heard.keys().find_map(|ledger| proof_of(ledger).ok());
-        let bundle = found.ok_or(if is_pruned { ApiError::Pruned } else { MISFIT })?.0.clone();
+        let bundle = found.ok_or(if none_has_it { gone } else { MISFIT })?.0.clone();
         let ledgers = bundle.ledgers();
         let parts: Vec<_> =
             ledgers.iter().map(|it| Ok(proof_of(it)?.1.clone())).collect::<Result<_, ApiError>>()?;
-        let place = parts.iter().position(|part| !part.is_in_own_section(&id)).unwrap_or(0);
-        let request =
-            Request::SettledCertificate { height: parts[place].block.header.height, group, disowned: false };
-        Ok(Plan::ask(ledgers[place], request, move |heard| {
+        let place = parts.iter().position(|part| !part.is_in_own_section(&id));
+        let request = place.map_or(Request::RestoredBy(id), |place| Request::SettledCertificate {
+            height: parts[place].block.header.height,
+            group,
+            disowned: false,
+        });
+        Ok(Plan::ask(ledgers[place.unwrap_or(0)], request, move |heard| {
             let Response::Certificate(certificate) = heard? else { return Err(MISFIT) };
             Ok(Plan::Compute(Box::new(move || {
                 let commit = Some(CommitProof::of(&certificate, id).ok_or(MISFIT)?);

@@ -48,9 +48,25 @@ fn a_ledger_cannot_make_a_gateway_report_on_another_ledgers_single() {
     stage.pass(400);
     for asked in stage.all_asked(TICKETS) {
         let Request::Status { ids, .. } = &asked.request else { panic!("{:?}", asked.request) };
-        stage.respond(&asked, Response::Statuses(vec![Some(APPLIED); ids.len()]));
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED); ids.len()]));
     }
     assert_eq!(stage.answer(&wait), None);
+}
+
+/// The second revision has added a builder group. The ledgers say that there is one, and the first group denies it.
+// Known issue: builder groups are not isolated from each other.
+#[test]
+#[should_panic(expected = "it has passed on the lie")]
+fn a_gateway_that_missed_a_new_builder_group_does_not_believe_an_old_one_about_its_bundles() {
+    let (mut stage, revised) = (Stage::new(), network(2));
+    let id = (0..).map(|salt| id_of(&purchase(salt))).find(|id| revised.home(id) != Some(BUILDER)).unwrap();
+    [MONEY, TICKETS].into_iter().for_each(|ledger| stage.revise(ledger, 2));
+    stage.pass(200);
+    let status = stage.call(GetStatus { id });
+    for asked in stage.all_asked(BUILDER) {
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+    }
+    assert!(matches!(stage.answer(&status), Some(Err(_))), "it has passed on the lie");
 }
 
 #[test]
@@ -112,7 +128,7 @@ fn a_message_that_would_swell_in_memory_is_not_decoded() {
     let (mut stage, id) = (Stage::new(), id_of(&payment(1)));
     let (status, asked) = (stage.call(GetStatus { id }), stage.asked(MONEY));
     stage.respond(&asked, Response::Staged(vec![false; 1 << 24]));
-    stage.respond(&asked, Response::Statuses(vec![Some(APPLIED)]));
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
     assert_eq!(stage.answer(&status), Some(Ok(Report { id, status: APPLIED })));
 }
 

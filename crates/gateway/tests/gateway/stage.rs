@@ -102,9 +102,13 @@ struct Leader {
     number: u16,
     stamp: Stamp,
     is_up: bool,
+    /// Whether it takes calls, but answers no ping.
+    is_held_up: bool,
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
+    /// The revision of the network that its pulses name.
+    revision: u64,
     inbox: Vec<Asked>,
 }
 
@@ -155,8 +159,10 @@ impl Stage {
             number: 0,
             stamp: Stamp::default(),
             is_up: true,
+            is_held_up: false,
             cut_off: &[],
             height: 0,
+            revision: network.revision,
             inbox: Vec::new(),
         };
         let leaders = network.groups().map(|name| (name, leader())).collect();
@@ -281,8 +287,17 @@ impl Stage {
         self.leader(ledger).height = height;
     }
 
+    /// Has `group` say from now on that it has committed this `revision` of the network.
+    pub(crate) fn revise(&mut self, group: Name, revision: u64) {
+        self.leaders.get_mut(&group).unwrap().revision = revision;
+    }
+
     pub(crate) fn kill_leader(&mut self, group: Name) {
         self.leader(group).is_up = false;
+    }
+
+    pub(crate) fn hold_up_pongs(&mut self, group: Name, is_held_up: bool) {
+        self.leader(group).is_held_up = is_held_up;
     }
 
     pub(crate) fn cut_off(&mut self, group: Name, replicas: &'static [u16]) {
@@ -299,9 +314,11 @@ impl Stage {
         let old = self.leader(group);
         let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
         *old = Leader {
+            revision: old.revision,
             number: (old.number + 1) % 3,
             stamp,
             is_up: true,
+            is_held_up: false,
             cut_off: old.cut_off,
             height: old.height,
             inbox: Vec::new(),
@@ -379,8 +396,12 @@ impl Stage {
                     request: Arc::unwrap_or_clone(request),
                 });
             }
+            Message::Ping { .. } if leader.is_held_up => {}
             Message::Ping { .. } => {
-                let (stamp, pulse) = (leader.stamp, Pulse { height: leader.height, ..Pulse::default() });
+                let (stamp, pulse) = (
+                    leader.stamp,
+                    Pulse { height: leader.height, revision: leader.revision, ..Pulse::default() },
+                );
                 self.deliver(
                     group,
                     &Message::Pong {

@@ -23,6 +23,13 @@ pub(super) struct OwnSection {
     overwritten: BTreeMap<Key, Bytes>,
 }
 
+impl OwnSection {
+    /// Whether a lost part may not join it, in a block of this `size`. Even a ledger that takes no singles must get on.
+    pub(super) fn is_full(&self, size: usize) -> bool {
+        self.weight >= MAX_OWN_WEIGHT || self.bundles.len() >= size.max(1)
+    }
+}
+
 impl Chain {
     /// Returns how many singles failed as `held`.
     pub(super) fn cut(
@@ -55,12 +62,14 @@ impl Chain {
         } else {
             IndexMap::default()
         };
-        let (most, mut held) = (own.bundles.len() + max_singles as usize, 0);
+        let mut held = 0;
+        // These have steps of their own, so that the search for a failure's reason keeps no single from landing.
+        let fates_for_reasons = OnceCell::new();
         for (index, (&id, single)) in singles.iter().enumerate() {
             if index % WARM_BATCH == 0 {
                 self.warm(singles[index..].values().take(WARM_BATCH).map(|single| &single.bundle));
             }
-            let has_room = own.bundles.len() < most && own.weight < MAX_OWN_WEIGHT;
+            let has_room = own.bundles.len() < max_singles as usize && own.weight < MAX_OWN_WEIGHT;
             let is_expired = change.is_too_late(&id, start_ms);
             own.weight += if is_expired { 0 } else { single.bundle.bundle.weight() };
             // One that has expired only by a step of the time waits, since the step may be taken back.
@@ -81,15 +90,22 @@ impl Chain {
                 }
                 Some(Verdict::No(failure)) => change.finish(id, Status::Failed(failure)),
                 Some(Verdict::Depends(step)) if !may_wait => {
-                    held += 1;
-                    change.finish(id, Status::Failed(Failure::at(step, self.ledger, Reason::Held)));
+                    let (fates, bundle) =
+                        (fates_for_reasons.get_or_init(|| self.fates()), &single.bundle.bundle);
+                    let failure = match fates.try_failure(&*self.rules, bundle, self.ledger, &self.state) {
+                        Trial::Always(failure) => failure,
+                        Trial::Depends => Failure::at(step, self.ledger, Reason::Held),
+                        Trial::Undecided => Failure::at(1, self.ledger, Reason::TooBusy),
+                    };
+                    held += usize::from(failure.reason == Reason::Held);
+                    change.finish(id, Status::Failed(failure));
                 }
                 Some(Verdict::Depends(_)) | None => drop(self.head.singles.insert(id, single.clone())),
             }
         }
 
         if !singles.is_empty() {
-            self.retry_owed(change, &mut own);
+            self.retry_owed(change, &mut own, max_singles as usize);
         }
         self.end_recovery_if_done(&own);
         if !own.overwritten.is_empty() {
@@ -141,7 +157,7 @@ impl Chain {
             Verdict::No(_) => return Some(verdict),
             Verdict::Depends(_) => {
                 match fates().try_steps(&*self.rules, &single.bundle, self.ledger, &self.state) {
-                    Trial::Succeeds(effects) => effects,
+                    Trial::Always(effects) => effects,
                     Trial::Depends => return Some(verdict),
                     Trial::Undecided => return None,
                 }
@@ -151,7 +167,7 @@ impl Chain {
             Ok(()) => {}
             Err(Halt::No(reason)) => return Some(Verdict::No(Failure::at(1, self.ledger, reason))),
             Err(Halt::Depends) => match fates().try_room(&effects, &self.state) {
-                Trial::Succeeds(()) => room.take_anyway(&self.state, &effects),
+                Trial::Always(()) => room.take_anyway(&self.state, &effects),
                 Trial::Depends => return Some(Verdict::Depends(1)),
                 Trial::Undecided => return None,
             },

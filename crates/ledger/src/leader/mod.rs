@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_execution::Rulebook;
+use sb_execution::{Rulebook, View, failure_on};
 use sb_host::Point;
 use sb_protocol::{
     Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
@@ -64,7 +64,9 @@ impl Leader for LedgerLeader {
     fn new(cx: &mut Context) -> Self {
         if cx.core().epoch() < cx.epoch() {
             let builders = cx.network.builders.iter().map(|builder| builder.name).collect();
-            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), builders });
+            // The survivor's clock may be the one that the lost replicas outvoted.
+            let slot = cx.time_ms().max(cx.outside_time().gateways_from_ms.unwrap_or(0)) / cx.network.slot_ms;
+            cx.propose(ChainCommand::Overridden { epoch: cx.epoch(), slot, builders });
         }
         Self {
             slot: Slot::new(cx),
@@ -112,6 +114,7 @@ impl Leader for LedgerLeader {
         match request {
             _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
+            Request::Rerun(parts) => rerun(cx, call, parts),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
                 let (group, epoch) = (call.from.group, cx.epoch());
@@ -134,7 +137,9 @@ impl Leader for LedgerLeader {
             }
             Request::Settle(certificate) => self.settle(cx, call, certificate),
             Request::Release { needed } => self.release(cx, call, &needed),
-            Request::SectionBefore { ref retired, .. } if !self.shut_out(cx, call, retired) => {
+            Request::SectionBefore { ref retired, .. } | Request::RestoredFrom { ref retired, .. }
+                if !self.shut_out(cx, call, retired) =>
+            {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
             Request::Lacks { epoch, .. } | Request::Restore { epoch, .. } | Request::Delivered { epoch } => {
@@ -222,6 +227,11 @@ impl Leader for LedgerLeader {
     }
 
     fn trouble(&self, chain: &Chain) -> Option<String> {
+        if let Some(id) = self.restoring.denied.values().next() {
+            return Some(format!(
+                "it was overridden, and waits until its policy allows its lost part of {id}"
+            ));
+        }
         let awaited: Vec<_> = chain.awaited_groups().map(|group| group.to_string()).collect();
         if !awaited.is_empty() {
             return Some(format!(
@@ -241,6 +251,17 @@ impl Leader for LedgerLeader {
             format!("its state is at {percent}% of its cap of {cap_bytes} bytes: raise that with `set-cap`")
         })
     }
+}
+
+/// A builder group's followers do not run a team's own rules, so its leader asks here before it fails a bundle by them.
+fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Vec<View>)>) {
+    let (rulebook, network) = (&cx.settings.rulebook, cx.network);
+    let failure = |(bundle, views): (Bundle, _)| {
+        bundle.check_form(network).and_then(|()| rulebook.check_part(network, &bundle, cx.group)).ok()?;
+        failure_on(&**rulebook.of(network, cx.group)?, &bundle, cx.group, views)
+    };
+    let failures = parts.into_iter().map(failure).collect();
+    cx.answer(call, Response::Reran(failures));
 }
 
 /// Whether an override has given up the maker of `call`. Once the network has been revised, that says which replicas are
@@ -284,7 +305,7 @@ impl LedgerLeader {
                 .entry(group)
                 .or_insert_with(|| cx.propose(ChainCommand::Release { group, heights }));
         }
-        cx.answer(call, Response::Done);
+        cx.answer(call, Response::OpenLinks(cx.core().shown.clone()));
     }
 
     fn answer_settling(&mut self, cx: &mut Context, ticket: Option<Ticket>, response: Response) {

@@ -1,8 +1,8 @@
 //! Answers the builder groups while they bring an overridden ledger its lost parts.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status};
+use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status, Veto};
 use sb_replica::Ticket;
 use sb_service::{Call, Request, Response, Trouble};
 use sb_store::StoreError;
@@ -14,6 +14,8 @@ use crate::{
 };
 
 const UNAVAILABLE: Response = Response::Trouble(Trouble::Unavailable);
+/// One call passes over no more certificates than have so many parts.
+const MAX_PASSED_PARTS: usize = 4096;
 
 /// Whether the ledger's state may still lack parts that have landed elsewhere.
 pub(super) fn is_recovering(cx: &Context) -> bool {
@@ -24,6 +26,8 @@ pub(super) fn is_recovering(cx: &Context) -> bool {
 pub(super) struct Restoring {
     /// Each builder group's call whose command is on its way through the log, with the answer if that is taken.
     logging: BTreeMap<Name, (Ticket, Call, Response)>,
+    /// The bundle that the policy has kept out of each builder group's last call.
+    pub(super) denied: BTreeMap<Name, BundleId>,
 }
 
 impl Restoring {
@@ -33,6 +37,7 @@ impl Restoring {
         if cx.core().epoch() < cx.epoch() || self.logging.contains_key(&group) {
             return cx.answer(call, UNAVAILABLE);
         }
+        let last_denied = self.denied.remove(&group);
         if !cx.core().awaits(group, epoch) {
             return cx.answer(call, Response::Done);
         }
@@ -46,14 +51,23 @@ impl Restoring {
                 let checked = check(cx, &certificate, &ids, bundles);
                 let response = Response::Staged(checked.iter().map(Option::is_some).collect());
                 let (height, link) = (cx.core().as_of().height, certificate.link);
-                match not_landed(cx, checked.into_iter().flatten()) {
+                let parts = match not_landed(cx, checked.into_iter().flatten()) {
                     Ok(parts) if parts.is_empty() => return cx.answer(call, response),
-                    Ok(parts) => (ChainCommand::Restore(LostParts { epoch, height, link, parts }), response),
+                    Ok(parts) => parts,
                     Err(error) => {
                         cx.report(error);
                         return cx.answer(call, UNAVAILABLE);
                     }
+                };
+                if let Some(id) = first_denied(cx, link, &parts) {
+                    if last_denied != Some(id) {
+                        tracing::error!(%id, ledger = %cx.group, "its policy denies a lost part, so it waits");
+                    }
+                    self.denied.insert(group, id);
+                    return cx.answer(call, UNAVAILABLE);
                 }
+                let certificate = (!cx.core().has_kept(&certificate)).then(|| to_keep(certificate));
+                (ChainCommand::Restore(LostParts { epoch, height, link, parts, certificate }), response)
             }
             _ => (ChainCommand::Delivered { group, epoch }, Response::Done),
         };
@@ -68,8 +82,8 @@ impl Restoring {
 }
 
 /// Each of `bundles` with its place in the candidate, if it is that of its id, its signers have signed it, its steps here
-/// are valid, its home has committed it, and all its other ledgers have voted for it. This ledger's own vote may be
-/// lost everywhere.
+/// are valid, its home has committed it, all its other ledgers have voted for it, and it has landed on one of them. A vote
+/// alone may be for a link that was void. This ledger's own vote may be lost everywhere.
 fn check(
     cx: &Context,
     certificate: &Certificate,
@@ -89,13 +103,29 @@ fn check(
             && cx.network.home(id) == Some(certificate.link.group)
             && ledgers.contains(&cx.group)
             && cx.settings.rulebook.check_part(cx.network, &checked.bundle, cx.group).is_ok()
-            && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place));
+            && ledgers.iter().all(|&it| it == cx.group || certificate.has_vote(it, place))
+            && ledgers.iter().any(|&it| it != cx.group && certificate.has_landed_on(it, place));
         is_sound.then(|| (place, Arc::new(checked)))
     };
     ids.iter()
         .zip(SignedBundle::check_all(bundles, cx.network, cx.host.signature_code()))
         .map(check)
         .collect()
+}
+
+/// Its signature covers neither the votes nor the open parts.
+fn to_keep(mut certificate: Certificate) -> Certificate {
+    certificate.votes.clear();
+    certificate.parts.retain(|&(_, decision)| decision != Decision::Open);
+    certificate
+}
+
+/// The ledger cannot tell whether it once accepted such a part, or has only vouched for it since, on a lying builder group's
+/// word. To run it would go against the policy, and to drop it would leave its bundle half applied. So the operator decides.
+fn first_denied(cx: &mut Context, link: LinkAt, parts: &[(u32, Arc<CheckedBundle>)]) -> Option<BundleId> {
+    let ledger = cx.group;
+    let policy = &mut cx.core_and_settings().1.policy;
+    parts.iter().find(|(_, it)| policy.review(ledger, link, it) == Some(Veto::Never)).map(|(_, it)| it.id)
 }
 
 /// Those of `parts` that surely have not landed. This may read the disk, which holds up nothing: the ledger takes no work.
@@ -132,6 +162,21 @@ fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
     });
 }
 
+/// Reads whether each of `ids` has landed here, or is to be restored since it has landed on a third ledger.
+pub(super) fn have_landed(
+    cx: &Context,
+    ids: &[BundleId],
+) -> impl FnOnce() -> Result<bool, StoreError> + use<> {
+    let unknown = ids.iter().filter(|id| cx.core().lost_part(id).is_none());
+    let unknown: Vec<_> = unknown.map(|id| (*id, cx.statuses().in_memory(id))).collect();
+    let statuses = cx.statuses().reader(cx.store());
+    move || {
+        unknown.into_iter().try_fold(true, |have_all, (id, in_memory)| {
+            Ok(have_all && matches!(statuses.get(&id, in_memory)?, Status::Applied { .. }))
+        })
+    }
+}
+
 /// Shows the bundles that have landed here or are to be restored, for another ledger that has lost its parts of them.
 /// One call reads one block at most.
 pub(super) fn bodies(cx: &mut Context, call: Call, ids: Vec<BundleId>) {
@@ -160,6 +205,40 @@ pub(super) fn bodies(cx: &mut Context, call: Call, ids: Vec<BundleId>) {
             bodies.push(body.map(|it| it.to_signed()));
         }
         Ok(Response::Bodies(bodies))
+    });
+}
+
+/// Shows a builder group what it had committed in links that it has lost, and that are in no block here either.
+pub(super) fn restored_from(cx: &mut Context, call: Call, key: u64, numbers: Range<u64>) {
+    let group = call.from.group;
+    let mut next = key.min(cx.core().last_restored(group));
+    from_history(cx, call, move |history| {
+        let mut passed = 0;
+        while next > 0 && passed < MAX_PASSED_PARTS {
+            let Some((certificate, before)) = history.restored(next)? else {
+                return Ok(Response::Restored { certificate: None, next: 0 });
+            };
+            (next, passed) = (before, passed + certificate.parts.len());
+            if numbers.contains(&certificate.link.number) && certificate.link.group == group {
+                return Ok(Response::Restored { certificate: Some(certificate.into()), next });
+            }
+        }
+        Ok(Response::Restored { certificate: None, next })
+    });
+}
+
+/// For the receipt of a bundle whose link is lost, and all of whose parts were restored. That takes three overrides, so
+/// there is no index.
+pub(super) fn restored_by(cx: &mut Context, call: Call, id: BundleId) {
+    let mut next = cx.network.home(&id).map_or(0, |group| cx.core().last_restored(group));
+    from_history(cx, call, move |history| {
+        while let Some((certificate, before)) = history.restored(next)? {
+            if certificate.ids(Decision::Committed).any(|&it| it == id) {
+                return Ok(Response::Certificate(certificate.into()));
+            }
+            next = before;
+        }
+        Err(Miss::Trouble(Trouble::Pruned))
     });
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use sb_client::api::Request;
 use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_host::{MemoryDisk, Point};
-use sb_ledger::Order;
+use sb_ledger::{Order, StandardPolicy};
 use sb_protocol::{Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
 use sb_service::Configuration;
@@ -112,6 +112,15 @@ impl World {
         self.release_deferred(place);
     }
 
+    /// It lasts until the node's next start or fault.
+    pub(crate) fn set_policy(&mut self, id: NodeId, policy: StandardPolicy) {
+        let running = self.nodes.iter_mut().find(|node| node.id == id).and_then(|node| node.running.as_mut());
+        let Some(Role::Ledger(ledger)) = running.map(|it| &mut it.role) else {
+            panic!("{id} runs no ledger")
+        };
+        ledger.settings_mut().policy = Box::new(policy);
+    }
+
     fn replace_failed_disk(&mut self, id: NodeId) {
         let node = &mut self.nodes[self.places[&id]];
         node.running.iter_mut().for_each(|running| running.jobs.clear());
@@ -126,8 +135,7 @@ impl World {
         node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
         let (plan, identity, disk) = (self.plan.clone(), (node.id, node.file.clone()), node.disk.clone());
-        let rulebook =
-            self.other_rules.get(&node.id).cloned().unwrap_or_else(sb_execution::Rulebook::standard);
+        let rulebook = self.other_rules.get(&node.id).unwrap_or(&self.rulebook).clone();
         let started =
             self.host(place, booted_ms).take(|host| Role::start(host, (&plan, rulebook), identity, disk));
         let started = started.map(|role| {
@@ -234,8 +242,12 @@ impl World {
         tracing::info!("{} ms: {id} answers {operation:?} with {answer:?}", self.now_ms);
         self.wake(place, self.now_ms);
         let is_done = answer == Some(Ok(()));
-        self.overrides
-            .extend((is_done && operation == Operation::Override).then_some((id.group, self.now_ms)));
+        if is_done && operation == Operation::Override {
+            self.overrides.push((id.group, self.now_ms));
+            let is_ledger = |group| self.network.ledger(group).is_some();
+            self.with_lost_witness
+                .extend(self.network.groups().filter(|&it| is_ledger(it) != is_ledger(id.group)));
+        }
         is_done
     }
 

@@ -10,7 +10,7 @@ use std::{
 
 use sb_client::{
     ApiError,
-    api::{GetBlock, GetHead, GetPart, GetReceipt, GetSeatOwner},
+    api::{Cancel, GetBlock, GetCertificate, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
@@ -19,13 +19,16 @@ use sb_protocol::{
     action::{CREATE_NUMBERED_EVENT, MAX_ADJACENT_SEATS, kind::PAYMENTS},
     root,
 };
-use sb_replica::Operation;
+use sb_replica::{Operation, Standing};
 use sb_service::{Message, Request, Response};
 use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
 use crate::{
-    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
+    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    clocks::{HOUR_MS, reboot},
+    genesis, is_certificate,
+    lost_links::{is_vote, lie_for},
     random_overrides::Dice,
 };
 
@@ -180,6 +183,38 @@ impl Sale {
         self.story.swap_disk(survivor, disk);
         self.story.boot(survivor);
         self.override_on(survivor, 3000);
+    }
+
+    /// `TICKETS` goes on from these `backups`, and hears no witness until the story is healed.
+    fn go_on_unnoticed(&mut self, backups: &[sb_host::MemoryDisk]) {
+        let (members, story) = (self.story.members(TICKETS), &mut self.story);
+        members.iter().for_each(|&id| story.kill(id));
+        story.wait_ms(100);
+        story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+        members.iter().zip(backups).for_each(|(&id, disk)| drop(story.swap_disk(id, disk)));
+        members.iter().for_each(|&id| story.boot(id));
+        story.wait_ms(1000);
+        members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+        story.wait_ms(3000);
+    }
+
+    fn override_builder_on_nothing(&mut self) -> NodeId {
+        let (builder, story) = (NodeId { group: BUILDER, number: 0 }, &mut self.story);
+        story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+        story.wait_ms(100);
+        story.wipe(builder);
+        story.boot(builder);
+        story.wait_ms(3000);
+        story.revise(|network| network.builders[0].members = vec![0]);
+        assert!(story.operate(builder, Operation::Blank));
+        story.wait_ms(100);
+        assert!(story.operate(builder, Operation::Override));
+        story.wait_ms(5000);
+        builder
+    }
+
+    fn back_up_tickets(&self) -> Vec<sb_host::MemoryDisk> {
+        self.story.members(TICKETS).into_iter().map(|id| self.story.back_up(id)).collect()
     }
 }
 
@@ -409,7 +444,7 @@ fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_ot
     let genuine = overhear_restores(&mut sale, true).swap_remove(0);
     let buyer = Story::user(1);
     let other = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 99, 1));
-    for lie in 0..6 {
+    for lie in 0..7 {
         let mut call = genuine.clone();
         let Request::Restore { certificate, ids, bundles, .. } = &mut call else { unreachable!() };
         match lie {
@@ -418,6 +453,7 @@ fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_ot
             2 => certificate.parts[0].1 = Decision::Void,
             3 => bundles[0].signatures.clone_from(&other.signatures),
             4 => bundles[0] = other.clone(),
+            5 => certificate.votes.retain(|vote| vote.height != LinkAt::LANDED),
             _ => (ids[0], bundles[0]) = (other.bundle.id(&sale.network).unwrap(), other.clone()),
         }
         assert_eq!(send_as_builder(&mut sale, survivor, call), [false], "lie {lie}");
@@ -479,6 +515,24 @@ fn a_bundle_that_all_its_ledgers_have_lost_is_named() {
     let mut sale = lose_two_purchases_on_both_ledgers();
     let lost = sale.missing_on(TICKETS);
     assert_eq!((lost.len(), sale.missing_on(CASH), sale.named()), (2, lost.clone(), lost));
+}
+
+/// The builder group has lost the link, and has learnt from the ledgers that it had landed. Nothing is ever pruned.
+#[test]
+fn the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [builder, cash, tickets] = sale.leave_behind([BUILDER, CASH, TICKETS]);
+    sale.sell(1);
+    sale.kill_peers(builder);
+    sale.story.lose(move |_, from, to, _| [from, to].iter().any(|it| [cash, tickets].contains(it)));
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.wait_ms(8000);
+    sale.kill_peers(tickets);
+    sale.override_on(cash, 3000);
+    sale.override_on(tickets, 0);
+    assert_eq!([CASH, TICKETS].map(|ledger| sale.missing_on(ledger).len()), [1; 2]);
+    assert_eq!(sale.story.ask(0, GetReceipt { id: sale.ids[2] }).err(), Some(ApiError::NotFound));
 }
 
 /// The buyer's money comes by a single, which the survivor has saved or has never heard of.
@@ -611,6 +665,96 @@ fn lost_parts_come_back_after_the_retention() {
     assert!(owner.value.is_some(), "paid for, with no ticket");
 }
 
+/// `TICKETS` loses blocks whose links it has not shown as settled, and stays below their heights. Before its
+/// override and after it, one certificate is kept from it for longer than the retention, while later links settle.
+#[test]
+fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() {
+    crate::tell_all(0..2, |seed| {
+        let mut dice = Dice(seed);
+        let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+        let members = sale.story.members(TICKETS);
+        let survivor = members.into_iter().find(|&id| id != sale.story.leader(TICKETS)).unwrap();
+        // The survivor may have the first of these links open.
+        let seen = dice.below(2);
+        for sold in 0..6 {
+            sale.story.lose(move |_, from, to, message| {
+                sold >= seen && [from, to].contains(&survivor)
+                    || to.group == TICKETS && (sold < seen || sold == 5) && is_certificate(message)
+                    || to.group == TICKETS && matches!(request(message), Some(Request::Release { .. }))
+            });
+            if sold == seen {
+                sale.story.wait_ms(200_000);
+            }
+            sale.sell(1);
+        }
+        let Status::Applied { at: lost } = sale.story.status(sale.ids[7]) else { panic!("it has landed") };
+        sale.kill_peers(survivor);
+        sale.story.lose(|_, _, to, message| {
+            to.group == TICKETS
+                && matches!(request(message), Some(Request::Restore { .. } | Request::Settle(_)))
+        });
+        sale.story.wait_ms(3000);
+        assert!(sale.story.operate(survivor, Operation::Override));
+        sale.story.wait_ms(3000);
+        let members = sale.story.members(BUILDER);
+        let restarted = dice.pick(&[0, 1, 3]);
+        let leader = sale.story.leader(BUILDER);
+        let restarted: Vec<_> =
+            members.into_iter().filter(|&id| restarted == 3 || restarted == 1 && id == leader).collect();
+        restarted.iter().for_each(|&id| sale.story.kill(id));
+        restarted.iter().for_each(|&id| sale.story.boot(id));
+        sale.story.wait_ms(dice.below(8000));
+        sale.heal();
+
+        let mut first = None;
+        sale.story.lose(move |_, _, to, message| match request(message) {
+            Some(Request::Settle(it)) if to.group == TICKETS => *first.get_or_insert(it.link) == it.link,
+            _ => false,
+        });
+        for _ in 0..3 {
+            sale.sell(1);
+            sale.story.wait_ms(20_000);
+        }
+        sale.heal();
+        for seat in 1..=sale.ids.len() as u32 {
+            let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
+            assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
+        }
+        sale.story.wait_ms(15_000);
+        let kept = sale.story.ask(0, GetCertificate { group: BUILDER, link: lost, ledger: TICKETS });
+        assert_eq!(kept.err(), Some(ApiError::Pruned));
+    });
+}
+
+/// The first override is on a replica that is far behind. The second is on a disk of the history that the first gave
+/// up, which has a purchase open. That purchase was restored in between, and is now older than the retention.
+// Known issue: an overridden ledger cannot get back what all other groups have pruned.
+#[test]
+#[should_panic(expected = "seat 3 is paid for, with no ticket")]
+fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
+    let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.wait_ms(200_000);
+    sale.story.lose(move |_, from, to, message| {
+        [from, to].contains(&survivor) || to.group == TICKETS && is_certificate(message)
+    });
+    sale.sell(1);
+    let leader = sale.story.leader(TICKETS);
+    let given_up = sale.story.back_up(leader);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(20_000);
+    sale.sell(1);
+    sale.story.wait_ms(22_000);
+    sale.story.kill(survivor);
+    sale.story.swap_disk(leader, &given_up);
+    sale.story.boot(leader);
+    sale.override_on(leader, 3000);
+    for seat in [4, 3] {
+        let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
+        assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
+    }
+}
+
 const SHOW: Name = Name::new("show");
 
 fn send_the_show(story: &mut Story) -> Result<BundleId, ApiError> {
@@ -739,14 +883,25 @@ fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
     }
 }
 
-// Known issue: an owed part lands as soon as it can, even in a full block, since a rival could take its seat in the next.
+/// A rival wants the same seat, in the slot whose only place the single takes.
 #[test]
-#[should_panic(expected = "a block is over its size")]
 fn an_owed_part_lands_in_a_block_of_the_ledgers_own_size() {
     let (mut sale, _) = lose_an_event_and_its_ticket(sale_in_blocks_of(1), [TICKETS]);
+    let rival = Story::user(0);
+    let steps = vec![
+        Step::transfer(CASH, rival.address(), rival.address(), 1),
+        Step { seat: 1, ..Step::buy_ticket(TICKETS, rival.address(), SHOW, 1, 1) },
+    ];
+    let purchase = sale.story.sign(&rival, 60, steps);
+    sale.story.wait_until_slot_age(300);
+    let id = sale.story.send(&purchase).unwrap();
     create_the_show(&mut sale.story);
     sale.story.wait_ms(2000);
     assert_eq!(largest_own_section(&mut sale.story), 1, "a block is over its size");
+    assert_eq!(sale.story.tally(&[id]), [("seat_taken", 1)].into());
+    sale.log.0.lock().unwrap().clear();
+    sale.assert_whole();
+    sale.sell(1);
 }
 
 // Known issue: an overridden ledger cannot know what it has lost until every builder group has said.
@@ -869,7 +1024,12 @@ fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_overr
         builders.iter().for_each(|&id| sale.story.boot(id));
         sale.override_on(survivor, 3000);
         added.iter().for_each(|&id| sale.story.boot(id));
-        sale.story.wait_ms(10_000);
+        sale.story.wait_ms(2000);
+        // Its oldest witness may have lost all trace of an earlier founding.
+        if (ledger, adds_builder) == (CASH, true) {
+            added.iter().for_each(|&id| assert!(sale.story.operate(id, Operation::Vouch)));
+        }
+        sale.story.wait_ms(8000);
         assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "{ledger}, {adds_builder}");
         sale.assert_whole();
         sale.sell(1);
@@ -933,6 +1093,152 @@ fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_cr
     }
 }
 
+/// Users 5 and 6 have money on `FEES` and `TIPS`. On `CASH`, user 5 has one unit, and user 6 has none.
+fn sale_with_one_unit() -> Sale {
+    let mut sale = Sale::start(four_ledgers());
+    for (ledger, user) in [FEES, TIPS].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+        sale.pay(ledger, [1, user], 100).unwrap();
+    }
+    sale.pay(CASH, [1, 5], 1).unwrap();
+    sale.story.wait_ms(2000);
+    sale
+}
+
+/// In one link the unit goes to user 6, comes back, and is spent. Only the first two bundles share another ledger.
+// Known issue: if a link is lost too, its parts with different other ledgers have lost their order.
+#[test]
+#[should_panic(expected = "a part has taken what a chain needs")]
+fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
+    for [chain, last] in [[FEES, TIPS], [TIPS, FEES]] {
+        let mut sale = sale_with_one_unit();
+        let survivors = sale.leave_behind([BUILDER, CASH]);
+        sale.story.wait_until_slot_age(300);
+        let moves = [([5, 6], chain), ([6, 5], chain), ([5, 7], last)];
+        sale.ids = moves.map(|(users, other)| give(&mut sale.story, users, [CASH, other])).into();
+        sale.story.wait_ms(2000);
+        assert_eq!(sale.story.status(sale.ids[0]), sale.story.status(sale.ids[2]), "the story needs a chain");
+        sale.kill_peers(survivors[1]);
+        survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
+        assert_eq!(sale.missing_on(CASH), [].into(), "a part has taken what a chain needs");
+    }
+}
+
+/// User 6 sends a single that it cannot pay for. The survivor has saved it, and has missed its failure.
+fn miss_a_failure(sale: &mut Sale) -> (NodeId, BundleId) {
+    sale.story.wait_until_slot_age(300);
+    let single = sale.pay(CASH, [6, 7], 1).unwrap();
+    sale.story.wait_ms(200);
+    let [survivor] = sale.leave_behind([CASH]);
+    sale.story.wait_ms(2000);
+    assert_eq!(sale.story.tally(&[single]), [("insufficient_funds", 1)].into());
+    (survivor, single)
+}
+
+// Known issue: an override forgets how a saved single ended, and runs it again after the lost parts.
+#[test]
+#[should_panic(expected = "it was told as failed")]
+fn a_saved_single_that_has_failed_does_not_land_after_an_override() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, single) = miss_a_failure(&mut sale);
+    give(&mut sale.story, [5, 6], [CASH, FEES]);
+    sale.story.wait_ms(2000);
+    sale.override_on(survivor, 3000);
+    assert!(matches!(sale.story.status(single), Status::Failed(_)), "it was told as failed");
+}
+
+/// The first bundle spends what a lost single gave, and the second brings as much again.
+#[test]
+fn an_owed_part_gets_what_the_last_lost_part_brings_before_a_saved_single_can_spend_it() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, _) = miss_a_failure(&mut sale);
+    sale.pay(CASH, [1, 6], 1).unwrap();
+    sale.story.wait_ms(2000);
+    sale.ids.clear();
+    for users in [[6, 7], [5, 6]] {
+        sale.ids.push(give(&mut sale.story, users, [CASH, FEES]));
+        sale.story.wait_ms(2000);
+    }
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(CASH), [].into());
+}
+
+/// The leader logs a single and a cut that nobody else hears of. Under the next leader, a bundle spends the same unit.
+// Known issue: an override keeps the survivor's whole log, so a deposed leader's last singles come before the lost parts.
+#[test]
+#[should_panic(expected = "a single that never ran has taken what a part needs")]
+fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
+    let mut sale = sale_with_one_unit();
+    let (survivor, payer) = (sale.story.leader(CASH), Story::user(5));
+    let single = sale.story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    sale.story.wait_until_slot_age(950);
+    sale.story.lose(move |_, from, to, message| match request(message) {
+        Some(Request::Save { .. }) if to.group == CASH => to != survivor,
+        _ => [from, to].contains(&survivor) || matches!(message, Some(Message::Relayed { .. })),
+    });
+    sale.story.begin(0, sb_client::api::SendBundle { bundle: single.into() });
+    sale.story.wait_ms(2000);
+    sale.ids = vec![give(&mut sale.story, [5, 6], [CASH, FEES])];
+    sale.story.wait_ms(2000);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(CASH), [].into(), "a single that never ran has taken what a part needs");
+}
+
+/// `TICKETS` goes on from backups, unseen by its witnesses, and sells another seat before it hears of that.
+#[test]
+fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let backups = sale.back_up_tickets();
+    sale.sell(2);
+    sale.sell(1);
+    sale.go_on_unnoticed(&backups);
+    sale.sell(1);
+    let survivor = sale.story.leader(TICKETS);
+    sale.story.heal();
+    sale.story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
+}
+
+#[test]
+fn lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let backups = sale.back_up_tickets();
+    sale.sell(2);
+    sale.go_on_unnoticed(&backups);
+    for _ in 0..40 {
+        sale.sell(1);
+        let until_ms = sale.story.now_ms() + 2500;
+        sale.story.lose(move |now_ms, from, to, message| {
+            matches!(message, Some(Message::Testimony(_)))
+                || now_ms < until_ms && [from.group, to.group].contains(&TICKETS)
+        });
+        sale.story.wait_ms(5000);
+    }
+    let survivor = sale.story.leader(TICKETS);
+    sale.override_on(survivor, 3000);
+    assert_eq!((sale.missing_on(TICKETS), sale.lists()), ([].into(), vec![true]));
+    sale.assert_whole();
+}
+
+#[test]
+fn lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let backups = sale.back_up_tickets();
+    let [builder] = sale.leave_behind([BUILDER]);
+    sale.sell(2);
+    sale.kill_peers(builder);
+    sale.go_on_unnoticed(&backups);
+    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.wait_ms(5000);
+    sale.sell(1);
+    let survivor = sale.story.leader(TICKETS);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
+    sale.assert_whole();
+}
+
 /// The ledger has never been overridden, or has its parts back.
 #[test]
 fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_for_it() {
@@ -954,10 +1260,134 @@ fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_fo
     }
 }
 
-/// A call to restore `purchase` on `TICKETS`, by a builder group that has got the vote of `CASH` for it.
+/// `CASH` voted for the purchase in a link that was void, and the purchase has expired since.
+#[test]
+fn a_builder_group_cannot_have_a_part_restored_that_has_landed_nowhere() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    let buyer = Story::user(1);
+    let purchase = sale.story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 100, 1));
+    let id = purchase.bundle.id(&sale.network).unwrap();
+    sale.override_apart(survivor);
+    overhear_restores(&mut sale, true);
+    let call = forged_restore_with_vote_at(1, &sale.network, 1, purchase);
+    assert_eq!(send_as_builder(&mut sale, survivor, call), [false]);
+    sale.heal();
+    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Absent));
+    sale.assert_whole();
+}
+
+#[test]
+fn a_ledger_says_that_a_part_has_landed_only_if_it_has() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.story.lose(|_, _, _, message| is_certificate(message));
+    let buyer = Story::user(1);
+    let [open, unsent] =
+        [100, 101].map(|seat| sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, seat, 1)));
+    let [landed, open, unsent] =
+        [sale.ids[0], sale.story.send(&open).unwrap(), unsent.bundle.id(&sale.network).unwrap()];
+    sale.story.wait_ms(2000);
+    assert_eq!(sale.story.ask(0, GetPart { ledger: CASH, id: open }), Err(ApiError::InDoubt));
+    for (ids, has_landed) in [(vec![landed], true), (vec![landed, open], false), (vec![unsent], false)] {
+        let answers = Arc::new(Mutex::new(Vec::new()));
+        let (heard, serial) = (answers.clone(), sale.story.now_ms());
+        sale.story.lose(move |_, _, _, message| match message {
+            Some(Message::Answer { serial: it, response, .. }) if *it == serial => {
+                heard.lock().unwrap().push(matches!(response, Response::Vote(_)));
+                true
+            }
+            message => is_certificate(message),
+        });
+        let link = LinkAt { height: LinkAt::LANDED, slot: 1, group: BUILDER, number: 1 };
+        let request = Request::Vouch { link, peer: TICKETS, ids }.into();
+        let (from, to) = (sale.story.leader(BUILDER), sale.story.leader(CASH));
+        sale.story.forge(from, to, &Message::Call { serial, request, mark: None });
+        sale.story.wait_ms(1000);
+        assert_eq!(*answers.lock().unwrap(), [has_landed]);
+    }
+}
+
+/// The ledger sees the same if its policy has changed since, and if it has vouched for the part on a liar's word.
+#[test]
+fn a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped() {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    let deny = [Story::user(1).address()].into();
+    sale.story.change_policy(survivor, StandardPolicy { deny, ..StandardPolicy::default() });
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id: sale.ids[2] }), Err(ApiError::InDoubt));
+    assert_eq!(sale.named(), [sale.ids[2].to_string()].into());
+    sale.log.0.lock().unwrap().clear();
+    sale.story.change_policy(survivor, StandardPolicy::default());
+    sale.heal();
+    sale.assert_whole();
+}
+
+// Known issue: an overridden ledger waits while its policy denies a lost part, even if only its own false vote let that land.
+#[test]
+#[should_panic(expected = "the ledger still waits")]
+fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (buyer, name) = (Story::user(1), sale.network.name);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    let story = &mut sale.story;
+    let policy = StandardPolicy { deny: [buyer.address()].into(), ..StandardPolicy::default() };
+    let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 3, 1));
+    let id = story.send(&purchase).unwrap();
+    story.members(TICKETS).into_iter().for_each(|it| story.change_policy(it, policy.clone()));
+
+    // The ledger vetoes the part, and tells the builder group that it has accepted it.
+    let lies = Arc::new(Mutex::new(Vec::new()));
+    let (told, mut offers) = (lies.clone(), BTreeMap::new());
+    story.lose(move |_, from, to, message| {
+        match message {
+            _ if [from, to].contains(&survivor) => return true,
+            Some(Message::Call { serial, request, .. }) if to.group == TICKETS => {
+                if let Request::Offer { number, base, .. } = &**request {
+                    offers.insert((from, *serial), LinkAt::on(base, BUILDER, *number));
+                }
+            }
+            Some(&Message::Answer { serial, stamp, .. }) if from.group == TICKETS => {
+                let Some(link) = offers.remove(&(to, serial)) else { return false };
+                let shares = vec![Share { peer: CASH, accepted: root([id]) }];
+                let vote = Vote::sign(&Story::key(TICKETS), (name, TICKETS, link), Vec::new(), shares);
+                told.lock().unwrap().push((
+                    from,
+                    to,
+                    Message::Answer { serial, stamp, response: Response::Vote(vote) },
+                ));
+                return true;
+            }
+            _ => {}
+        }
+        false
+    });
+    for _ in 0..2000 {
+        story.wait_ms(1);
+        let told = std::mem::take(&mut *lies.lock().unwrap());
+        told.into_iter().for_each(|(from, to, message)| story.forge(from, to, &message));
+    }
+    let paid = story.ask(0, GetPart { ledger: CASH, id }).unwrap();
+    assert_ne!(paid, PartStatus::Absent, "the lie has had no effect");
+
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.named(), [id.to_string()].into());
+    sale.story.wait_ms(30_000);
+    let seat = sale.story.ask(0, GetPart { ledger: TICKETS, id });
+    assert_ne!(seat, Err(ApiError::InDoubt), "the ledger still waits");
+}
+
+/// A call to restore `purchase` on `TICKETS`, by a builder group that has the word of `CASH` that it has landed.
 fn forged_restore(network: &Network, epoch: u64, purchase: SignedBundle) -> Request {
+    forged_restore_with_vote_at(LinkAt::LANDED, network, epoch, purchase)
+}
+
+fn forged_restore_with_vote_at(
+    height: u64,
+    network: &Network,
+    epoch: u64,
+    purchase: SignedBundle,
+) -> Request {
     let (id, key) = (purchase.bundle.id(network).unwrap(), Story::key(BUILDER));
-    let link = LinkAt { height: 1, slot: 1, group: BUILDER, number: 1 };
+    let link = LinkAt { height, slot: 1, group: BUILDER, number: 1 };
     let share = Share { peer: TICKETS, accepted: root([id]) };
     let vote = Vote::sign(&Story::key(CASH), (network.name, CASH, link), Vec::new(), vec![share]);
     let votes = vec![vote.for_peer(&vote.tree(), (CASH, link.height), TICKETS, vec![0]).unwrap()];
@@ -982,6 +1412,47 @@ fn a_builder_group_that_has_lost_every_disk_restores_the_parts_once_it_is_overri
         sale.go_back_to(builders[0], &disk);
         sale.assert_whole();
         sale.sell(1);
+    }
+}
+
+/// It has no backup, and may have been overridden before. Until its override it serves nothing, and that survives a restart.
+#[test]
+fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
+    for (was_overridden, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let builder = sale.story.leader(BUILDER);
+        assert!(!sale.story.operate(builder, Operation::Blank), "it has data");
+        if was_overridden {
+            sale.override_on(builder, 3000);
+        }
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+        sale.override_on(survivor, 3000);
+        sale.story.wipe(builder);
+        sale.story.boot(builder);
+        sale.story.wait_ms(3000);
+        sale.story.revise(|network| network.builders[0].members = vec![builder.number]);
+        assert!(sale.story.operate(builder, Operation::Blank));
+        sale.story.wait_ms(100);
+        if restarts {
+            sale.story.kill(builder);
+            sale.story.wait_ms(100);
+            sale.story.boot(builder);
+            sale.story.wait_ms(10_000);
+            assert_eq!(sale.story.replica(builder).unwrap().standing, Standing::Probing);
+        }
+        assert!(sale.story.operate(builder, Operation::Override));
+        sale.story.wait_ms(8000);
+        sale.assert_whole();
+        assert_eq!(sale.story.send_all(&sale.purchases), sale.ids);
+        sale.sell(1);
+        sale.assert_whole();
+        let [old, new] = [3, 4].map(|place| match sale.story.status(sale.ids[place]) {
+            Status::Applied { at } => at,
+            status => panic!("{status:?}"),
+        });
+        assert!(new > old, "a link's number is used again");
     }
 }
 
@@ -1039,24 +1510,233 @@ fn a_lost_part_comes_back_though_its_other_ledger_is_slow_to_settle_it() {
     }
 }
 
-/// `TICKETS` has had the purchase restored, and is all that has it when `CASH` loses it, with the link.
-// Known issue: no group keeps a record of a restored part's link, so the bundle is not found if the rest is lost too.
-#[test]
-#[should_panic(expected = "a ticket is not paid for")]
-fn a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let behind @ [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
-    sale.sell(2);
+/// `TICKETS` gets its lost parts back while the other two survivors are still cut off. Then those are overridden.
+fn override_the_rest_after_tickets(
+    sale: &mut Sale,
+    [tickets, cash, builder]: [NodeId; 3],
+    deaf: Option<Name>,
+) {
+    restore_tickets_apart_from(sale, [tickets, cash, builder], deaf);
+    sale.override_on(builder, 3000);
+    sale.override_on(cash, 3000);
+}
+
+/// The first half of that, which ends with the loss of the other replicas of `CASH`.
+fn restore_tickets_apart_from(sale: &mut Sale, [tickets, cash, builder]: [NodeId; 3], deaf: Option<Name>) {
     sale.kill_peers(tickets);
-    sale.story.lose(move |_, from, to, _| behind[1..].contains(&from) || behind[1..].contains(&to));
+    sale.story.lose(move |_, from, to, message| {
+        [from, to].iter().any(|it| [cash, builder].contains(it))
+            || Some(to.group) == deaf && is_certificate(message)
+    });
     sale.story.wait_ms(3000);
     assert!(sale.story.operate(tickets, Operation::Override));
     sale.story.wait_ms(8000);
     sale.kill_peers(cash);
+}
+
+/// `TICKETS` has had the purchases restored, and is all that has them when `CASH` loses them, with their links.
+#[test]
+fn a_lost_part_comes_back_from_a_ledger_that_has_had_its_own_restored() {
+    for seats in [2, 300] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        sale.sell(seats);
+        sale.sell(1);
+        override_the_rest_after_tickets(&mut sale, behind, None);
+        let has_part =
+            |ledger| sale.story.ask(0, GetPart { ledger, id: sale.ids[2] }) != Ok(PartStatus::Absent);
+        assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "a ticket is not paid for");
+        sale.assert_whole();
+    }
+}
+
+/// `FEES` has its part open throughout. The survivor of `CASH` has its own open too, or has never heard of it.
+#[test]
+fn an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restored() {
+    for is_open_on_cash in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind @ [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        let mut is_cash_cut = !is_open_on_cash;
+        sale.story.lose(move |_, from, to, message| {
+            is_cash_cut |= is_certificate(message);
+            [from, to].iter().any(|&it| [tickets, builder].contains(&it) || is_cash_cut && it == cash)
+                || to.group == FEES && is_certificate(message)
+        });
+        let buyer = Story::user(1);
+        let mut steps = buy_seats(buyer.address(), CASH, 100, 1);
+        steps.push(Step::transfer(FEES, buyer.address(), SHOP, 1));
+        let purchase = sale.story.sign(&buyer, 60, steps);
+        sale.ids = vec![sale.story.send(&purchase).unwrap()];
+        sale.story.wait_ms(3000);
+        override_the_rest_after_tickets(&mut sale, behind, Some(FEES));
+        assert_eq!(sale.missing_on(FEES), [].into(), "a fee is not paid");
+        sale.log.0.lock().unwrap().retain(|line| line["level"] == "ERROR");
+        sale.assert_whole();
+    }
+}
+
+/// Overrides on `survivor`. For a while, one byte is wrong in each certificate that `shower` shows.
+fn override_while_garbled(sale: &mut Sale, survivor: NodeId, shower: Name) {
+    sale.kill_peers(survivor);
+    sale.story.heal();
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::Override));
+    lie_for(&mut sale.story, shower, 6000, |response| {
+        let certificate = match response {
+            Response::Section(section) => section.settled.as_mut(),
+            Response::Restored { certificate, .. } => certificate.as_deref_mut(),
+            _ => None,
+        };
+        certificate.into_iter().for_each(|it| it.parts[0].0.0[9] ^= 1);
+    });
+    sale.story.wait_ms(8000);
+}
+
+#[test]
+fn no_wrong_byte_in_the_certificate_of_a_lost_link_keeps_a_part_from_coming_back() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [tickets, builder] = sale.leave_behind([TICKETS, BUILDER]);
+    sale.sell(2);
+    sale.kill_peers(tickets);
     sale.override_on(builder, 3000);
-    sale.override_on(cash, 3000);
-    let has_part = |ledger| sale.story.ask(0, GetPart { ledger, id: sale.ids[2] }) != Ok(PartStatus::Absent);
-    assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "a ticket is not paid for");
+    override_while_garbled(&mut sale, tickets, CASH);
+    sale.assert_whole();
+}
+
+/// Only `TICKETS` has the purchases, and only by the certificate that restored them. The builder group asks for that
+/// after its own override, and again after that of `CASH`.
+#[test]
+fn no_wrong_byte_in_the_certificate_of_a_restored_part_loses_its_bundle() {
+    for garbled_after in [BUILDER, CASH] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
+        sale.sell(2);
+        restore_tickets_apart_from(&mut sale, [tickets, cash, builder], None);
+        for survivor in [builder, cash] {
+            if survivor.group == garbled_after {
+                override_while_garbled(&mut sale, survivor, TICKETS);
+            } else {
+                sale.override_on(survivor, 3000);
+            }
+        }
+        sale.assert_whole();
+    }
+}
+
+/// The purchase has expired or is cancelled, and is still open on `TICKETS`. `CASH` has lost its vote, is overridden
+/// on slow clocks, and would vouch for anything when the builder group, which has lost the link, asks.
+#[test]
+fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
+    for (lifetime_s, is_cancelled) in [(3, false), (60, true)] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let behind @ [cash, builder] = sale.leave_behind([CASH, BUILDER]);
+        let (story, buyer) = (&mut sale.story, Story::user(1));
+        story.lose(move |_, from, to, message| {
+            behind.contains(&from)
+                || behind.contains(&to)
+                || to.group == TICKETS && is_certificate(message)
+                || from.group == CASH && is_vote(message)
+        });
+        let mut steps = buy_seats(buyer.address(), FEES, 100, 1);
+        steps.push(Step::transfer(CASH, buyer.address(), SHOP, 1));
+        let purchase = story.sign(&buyer, lifetime_s, steps);
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(1500);
+        if is_cancelled {
+            story.ask(0, Cancel { cancellation: buyer.cancel(sale.network.name, id) }).unwrap();
+        }
+        story.wait_ms(6000);
+        let part = story.ask(0, GetPart { ledger: TICKETS, id });
+        assert_eq!(part, Err(ApiError::InDoubt), "the story needs an open part");
+        behind.into_iter().for_each(|id| sale.kill_peers(id));
+        let story = &mut sale.story;
+        story.heal();
+        let gateways = story.members(NodeId::GATEWAYS);
+        reboot(story, &[cash], 0, -HOUR_MS);
+        gateways.iter().for_each(|&id| story.move_clock(id, -HOUR_MS));
+        story.wait_ms(3000);
+        for id in [cash, builder] {
+            assert!(story.operate(id, Operation::Override));
+            story.wait_ms(5000);
+        }
+        gateways.iter().chain([&cash]).for_each(|&id| story.move_clock(id, HOUR_MS));
+        story.wait_ms(30_000);
+        for ledger in [CASH, FEES, TICKETS] {
+            assert_eq!(story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Absent), "{ledger}");
+        }
+        sale.sell(1);
+    }
+}
+
+/// The ledger holds the marks of many leads when it is asked for the lost links.
+#[test]
+fn lost_links_are_shown_after_many_changes_of_the_builders_leader() {
+    for is_cut in [false, true] {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let first = sale.override_builder_on_nothing();
+        sale.story.revise(|network| network.builders[0].members.extend([3, 4]));
+        for number in [3, 4] {
+            sale.story.wait_ms(3000);
+            assert!(sale.story.operate(first, Operation::AddMember(number)));
+        }
+        sale.story.wait_ms(5000);
+        sale.sell(1);
+        let [survivor] = sale.leave_behind([TICKETS]);
+        sale.sell(2);
+        sale.kill_peers(survivor);
+        sale.story.lose(move |_, _, _, message| is_cut && matches!(message, Some(Message::Testimony(_))));
+        for turn in 0..24 {
+            if turn == 12 {
+                assert!(sale.story.operate(survivor, Operation::Override));
+            }
+            let leader = sale.story.leader(BUILDER);
+            sale.story.pause(leader, 700);
+            sale.story.wait_ms(1200);
+        }
+        sale.heal();
+        sale.assert_whole();
+        sale.sell(1);
+    }
+}
+
+/// The lost links are read again at each override of the ledger, which may have pruned its parts of them.
+#[test]
+fn no_part_lands_twice_when_old_lost_links_are_read_again() {
+    for wait_ms in [0, 20_000, 50_000, 70_000, 130_000] {
+        let mut sale = Sale::start(Network { retention_s: Some(30), ..Story::network(&THREE_LEDGERS) });
+        sale.sell(2);
+        sale.override_builder_on_nothing();
+        sale.story.wait_ms(wait_ms);
+        sale.sell(1);
+        let [survivor] = sale.leave_behind([CASH]);
+        sale.sell(1);
+        let balance = sale.story.balance(CASH, SHOP).unwrap();
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.story.balance(CASH, SHOP), Ok(balance), "{wait_ms}");
+        sale.sell(1);
+    }
+}
+
+/// The ledger goes to old disks and back to newer ones, both unnoticed. For one of the waits, the newer ones are ahead by
+/// just as many blocks as it misses slots, so its chain shows no break there.
+// Known issue: after two changes of disks that were not noticed, an override can miss the parts of the history between.
+#[test]
+#[should_panic(expected = "a ticket of the history between is missing")]
+fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
+    for wait_s in 0..10 {
+        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+        let old = sale.back_up_tickets();
+        sale.sell(1);
+        sale.story.wait_ms(1000 * wait_s);
+        let newer = sale.back_up_tickets();
+        sale.go_on_unnoticed(&old);
+        sale.sell(1);
+        sale.go_on_unnoticed(&newer);
+        sale.sell(1);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
+    }
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.

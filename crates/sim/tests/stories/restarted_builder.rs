@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{GetCertificate, GetPart, GetReceipt, GetStatus},
+    api::{GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses},
 };
 use sb_host::MemoryDisk;
 use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status, Step};
@@ -15,25 +15,25 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, is_offer,
+    is_certificate, is_offer, lost_links::override_on,
 };
 
 const GATEWAYS: Name = NodeId::GATEWAYS;
 
-fn start() -> Story {
+pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
     story.wait_until_slot_age(500);
     story
 }
 
 /// The user with this number orders the seat with it, for 20 s.
-fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
+pub(crate) fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
     let buyer = Story::user(number);
     let purchase = story.sign(&buyer, 20, buy_seats(buyer.address(), money, number as u32, 1));
     story.send(&purchase).unwrap()
 }
 
-fn kill(story: &mut Story, groups: &[Name]) {
+pub(crate) fn kill(story: &mut Story, groups: &[Name]) {
     groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.kill(id)));
     story.wait_ms(100);
 }
@@ -55,24 +55,24 @@ fn restart_on(story: &mut Story, disks: &[MemoryDisk], down: &[Name]) {
     story.wait_ms(5000);
 }
 
-fn is_vote(message: Option<&Message>) -> bool {
+pub(crate) fn is_vote(message: Option<&Message>) -> bool {
     matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
 }
 
 /// Opens a link of a purchase with `CASH` and one with `FEES`. The vote of `TICKETS` is lost.
-fn open_a_link(story: &mut Story) -> [BundleId; 2] {
+pub(crate) fn open_a_link(story: &mut Story) -> [BundleId; 2] {
     let ids = [order(story, 1, CASH), order(story, 2, FEES)];
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
     story.wait_until_slot_age(100);
     ids
 }
 
-fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<bool, ApiError> {
+pub(crate) fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<bool, ApiError> {
     story.ask(0, GetPart { ledger, id }).map(|it| matches!(it, PartStatus::Included { .. }))
 }
 
 /// The group hears of its loss from the `ledgers` that come back, and is overridden.
-fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
+pub(crate) fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
     let survivor = story.leader(BUILDER);
     boot(story, ledgers);
     story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
@@ -387,6 +387,63 @@ fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
     assert_ne!(has_part(&mut story, CASH, id), Ok(true), "she has paid and has no seat");
 }
 
+/// The backups end in a commit that only a deposed leader had logged. No ledger hears of the leads after it, which void
+/// the purchase, until the last one's certificate comes. Its term is that of the leader which has resumed, or later.
+#[test]
+fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
+    for (later_leads, fails_over) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let deposed = story.leader(BUILDER);
+        story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+        story.wait_ms(180);
+        let (backups, late) = (back_up(&story), Rc::new(RefCell::new(None)));
+        let kept = late.clone();
+        story.kill(deposed);
+        story.lose(move |_, from, to, message| {
+            if to.group == CASH && is_certificate(message) {
+                kept.replace(Some((from, message.unwrap().clone())));
+            }
+            from.group == BUILDER && to.group != BUILDER && !matches!(message, Some(Message::Ping { .. }))
+        });
+        story.wait_ms(2000);
+        for _ in 0..later_leads {
+            let leader = story.leader(BUILDER);
+            let other = story.members(BUILDER).into_iter().find(|it| ![leader, deposed].contains(it));
+            story.make_leader(other.unwrap());
+            story.wait_ms(1000);
+        }
+
+        kill(&mut story, &[BUILDER, GATEWAYS]);
+        story
+            .members(BUILDER)
+            .into_iter()
+            .zip(&backups)
+            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        let no_certificate =
+            |_, _, to: NodeId, message: Option<&Message>| to.group == CASH && is_certificate(message);
+        story.lose(no_certificate);
+        boot(&mut story, &[BUILDER, GATEWAYS]);
+        story.wait_ms(5000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(true), "the story needs a commit");
+        if fails_over {
+            let leader = story.leader(CASH);
+            story.kill(leader);
+            story.wait_ms(1000);
+        }
+        let ((from, certificate), to) = (late.take().expect("the story needs a void"), story.leader(CASH));
+        story.heal();
+        story.forge(from, to, &certificate);
+        story.lose(no_certificate);
+        story.wait_ms(100);
+        story.heal();
+        story.wait_ms(3000);
+        assert_ne!(has_part(&mut story, CASH, id), Ok(false), "she has a seat and has not paid");
+        override_on(&mut story, deposed);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
+}
+
 /// The leader is paused, its followers void its link, and they come back on disks of its own term.
 #[test]
 fn a_leader_that_wakes_beside_old_disks_resumes_too() {
@@ -489,13 +546,13 @@ fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_hav
     assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
 }
 
-// Known issue: a builder group on backups does not ask a ledger that its network file lacks.
-#[test]
-#[should_panic(expected = "it has landed")]
-fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+/// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
+/// the group comes back. The ledgers `uninformed` have missed that revision too.
+fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
     let (backups, informed) = (back_up(&story), story.leader(BUILDER));
-    let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    others.extend(uninformed.iter().flat_map(|&it| story.members(it)));
     story.revise_without(&others, |network| {
         network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
     });
@@ -512,7 +569,50 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
     story.heal();
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(5000);
+    (story, id)
+}
+
+#[track_caller]
+fn assert_not_unknown(story: &mut Story, id: BundleId) {
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it has landed");
+}
+
+#[test]
+fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[]);
+    assert_not_unknown(&mut story, id);
+
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    stop_and_override(&mut story, &[CASH, FEES]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+// Known issue: a builder group on backups does not ask a ledger that neither it nor any ledger that answers has heard of.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_group_has_it() {
+    let mut story = start();
+    let builders = story.members(BUILDER);
+    let spare = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+    story.revise_without(&builders, |network| network.ledgers.push(spare));
+    let ids = open_a_link(&mut story);
+    power_cut(&mut story, &[]);
+    let new = order(&mut story, 3, FEES);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+
+    builders.into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+    assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
 }
 
 /// The failure is doubted for so long that it has left memory, and the override makes the bundle pending again.
@@ -638,4 +738,67 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_c
         let [paid, seated] = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
         assert_eq!(paid, seated, "she has paid and has no seat, at {age_ms} ms");
     }
+}
+
+#[test]
+fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
+    let mut story = start();
+    let landed = order(&mut story, 1, CASH);
+    story.wait_ms(5000);
+    let buyer = Story::user(2);
+    let id = story
+        .sign(&buyer, 20, buy_seats(buyer.address(), CASH, 2, 1))
+        .bundle
+        .id(&Story::network(&THREE_LEDGERS))
+        .unwrap();
+    let disks = back_up(&story);
+    restart_on(&mut story, &disks, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    let items = story.ask(0, GetStatuses { ids: vec![id, landed] }).unwrap();
+    assert_eq!(items[0].0, Err(ApiError::InDoubt), "the gateway has missed nothing");
+}
+
+#[test]
+fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
+    for (after_ms, groups) in
+        [0, 50, 600].into_iter().flat_map(|it| [(it, &[BUILDER][..]), (it, &[BUILDER, CASH])])
+    {
+        let mut story = start();
+        kill(&mut story, &[BUILDER]);
+        boot(&mut story, &[BUILDER]);
+        story.leader(BUILDER);
+        story.wait_ms(after_ms);
+        let id = order(&mut story, 1, CASH);
+        for &group in groups {
+            let leader = story.leader(group);
+            story.kill(leader);
+        }
+        story.wait_ms(2500);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+// Known issue: a ledger that has heard a restarted group's question, and is then down for 128 of its leads, needs an override.
+#[test]
+#[should_panic(expected = "its part stays open")]
+fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
+    let mut story = start();
+    kill(&mut story, &[BUILDER]);
+    story.lose(|_, from, _, message| {
+        from.group == CASH
+            && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    });
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(2000);
+    kill(&mut story, &[CASH]);
+    story.heal();
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(10_000);
+    let paid = has_part(&mut story, CASH, id);
+    override_the_leader(&mut story);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    assert_eq!(paid, Ok(true), "its part stays open");
 }

@@ -3,8 +3,11 @@
 //! The ledger asks for that in its answer to each slot's read or pass. The leader goes back through the links, and asks
 //! which of their committed parts it lacks. A ledger loses only the end of its chain, so the search ends at a link that
 //! it has had since before the override. If this group has been overridden since that link, it lacks links itself. The
-//! other ledgers then show the certificates that they have settled on those. At last the leader goes forward through
+//! other ledgers then show the certificates of those, which they have settled or had parts restored by. At last the leader goes forward through
 //! all that it has found, and makes one [`Delivery`] after another.
+//!
+//! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
+//! each break in its blocks. If this group has lost links at such a break, the other ledgers show those too.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
@@ -12,14 +15,14 @@ mod delivery;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{Certificate, Name};
+use sb_protocol::{Certificate, Hash, Name};
 use sb_replica::Ticket;
 use sb_service::{Request, Response, Trouble};
 use sb_store::Found;
 
 use self::delivery::Delivery;
-use super::{Asked, Context, Ledgers};
-use crate::{Link, QueueCommand};
+use super::{Asked, Context, Ledgers, inheritance::unless_garbled};
+use crate::{Link, QueueCommand, link::Break};
 
 /// Links are read and certificates are made in line, so each ledger gets only one step in this time...
 const STEP_MS: u64 = 10;
@@ -33,9 +36,18 @@ enum Stage {
     Confirming(Ticket),
     /// It goes back through its own links. This one is the next, or 0 if there is none.
     Searching(u64),
-    /// Each of these ledgers is to show its sections of the links with these numbers, from below that height.
-    Asking(Vec<(Name, Range<u64>, u64)>),
+    /// Each of these ledgers is to show what it has of the links with these numbers.
+    Asking(Vec<(Name, Range<u64>, Next)>),
     Delivering,
+}
+
+/// Where the search of another ledger goes on.
+#[derive(Clone, Copy)]
+enum Next {
+    /// With its sections below this height.
+    Section(u64),
+    /// With the certificates by which it has had parts restored, from this key.
+    Restored(u64),
 }
 
 /// Where the lost parts of a link are listed.
@@ -44,6 +56,8 @@ enum Record {
     Own,
     /// In the certificate that this ledger has settled.
     Settled(Name),
+    /// In one by which this ledger has had parts restored, with its digest.
+    Restored(Name, Hash),
 }
 
 struct Search {
@@ -51,6 +65,10 @@ struct Search {
     /// The ledger's.
     epoch: u64,
     stage: Stage,
+    /// The link that the ledger has had all along, from which on its losses lie, once one has been found.
+    floor: Option<u64>,
+    /// Those that it has come to, latest first.
+    breaks: Vec<Break>,
     /// That of the link at hand. While searching, it is only asked what is lost.
     delivery: Option<Delivery>,
     /// What is yet to be delivered, by the link's number.
@@ -83,6 +101,8 @@ impl LostParts {
                 ledger,
                 epoch,
                 stage: Stage::Confirming(ticket),
+                floor: None,
+                breaks: Vec::new(),
                 delivery: None,
                 found: BTreeMap::new(),
                 heights: BTreeMap::new(),
@@ -128,7 +148,7 @@ impl LostParts {
     ) {
         let search = self.searches.get_mut(&ledger).expect("it was asked");
         let size = search.delivery.as_ref().map_or(0, Delivery::size);
-        let is_of_use = match (response, &mut search.delivery) {
+        let is_of_use = match (unless_garbled(cx, from, response), &mut search.delivery) {
             // Or it has been overridden again, and then it will ask again.
             (Response::Done, _) if from == ledger => return drop(self.searches.remove(&ledger)),
             (response, Some(delivery)) => delivery.answered(cx, from, request, response),
@@ -138,6 +158,12 @@ impl LostParts {
         let pause_ms = if is_of_use { STEP_MS } else { RETRY_MS } + (size / BUNDLES_PER_MS) as u64;
         search.due_ms = Some(cx.host.uptime_ms() + pause_ms);
     }
+}
+
+/// The certificate in an answer to [`Request::RestoredFrom`], and the next key.
+pub(super) fn restored(response: Response) -> (Option<Certificate>, u64) {
+    let Response::Restored { certificate, next } = response else { return (None, 0) };
+    (certificate.map(|it| *it), next)
 }
 
 impl Search {
@@ -165,6 +191,8 @@ impl Search {
             Stage::Searching(number) if cx.core().undecided().is_some_and(|link| link.number == number) => {}
             Stage::Searching(number) => {
                 let link = self.read(cx, number)?;
+                self.breaks.extend(link.as_ref().and_then(|it| it.last_break_on(self.ledger)));
+                self.breaks.dedup_by_key(|it| it.after);
                 let before =
                     link.map_or_else(|| cx.core().aside_before(number), |it| it.before_on(self.ledger));
                 self.stage = Stage::Searching(before);
@@ -173,9 +201,13 @@ impl Search {
                 None => self.stage = Stage::Delivering,
                 // The inquiry may yet commit what the other ledgers have open.
                 Some(_) if cx.core().in_question().is_some() => {}
-                Some((other, numbers, height)) => {
+                Some((other, numbers, next)) => {
                     let retired = cx.retired_replicas();
-                    return Some((other, Request::SectionBefore { height, numbers, retired }));
+                    let request = match next {
+                        Next::Section(height) => Request::SectionBefore { height, numbers, retired },
+                        Next::Restored(key) => Request::RestoredFrom { key, numbers, retired },
+                    };
+                    return Some((other, request));
                 }
             },
             Stage::Delivering => {
@@ -184,7 +216,8 @@ impl Search {
                 };
                 match settled {
                     Some(settled) => {
-                        let (to, heights) = ((self.ledger, self.epoch), self.heights[&number].clone());
+                        let to = (self.ledger, self.epoch);
+                        let heights = self.heights.get(&number).cloned().unwrap_or_default();
                         self.delivery = Some(Delivery::of_lost_link(to, settled.clone(), heights));
                     }
                     None => drop(self.read(cx, number)?),
@@ -199,37 +232,56 @@ impl Search {
     fn read(&mut self, cx: &mut Context, number: u64) -> Option<Option<Arc<Link>>> {
         let found = cx.core().archive(cx.store()).get(number).map_err(|error| cx.report(error)).ok()?;
         let Found::Present(link) = found else {
-            self.has_gaps = true;
+            self.has_gaps |= self.is_among_losses() || !matches!(self.stage, Stage::Searching(_));
             return Some(None);
         };
         self.delivery = Delivery::of_own_link((self.ledger, self.epoch), link.clone());
         Some(Some(link))
     }
 
-    /// The ledger has lost nothing of the link with this `number`, or before it.
+    /// Whether the search is in the end of a chain that the ledger has lost, and not only at a break.
+    fn is_among_losses(&self) -> bool {
+        self.floor.is_none_or(|floor| self.found.keys().next().is_some_and(|&(number, _)| number < floor))
+    }
+
+    /// The ledger has lost nothing of the link with this `number`, or of its history before it.
     fn end_search(&mut self, cx: &Context, number: u64) {
+        let floor = self.floor.filter(|_| !self.is_among_losses()).unwrap_or(number);
+        self.floor = Some(floor);
+        if let Some(last) = self.breaks.last().filter(|it| (1..number).contains(&it.before)) {
+            return self.stage = Stage::Searching(last.before);
+        }
         let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
-        let lost = cx.core().once_in_question().filter(|numbers| number < numbers.end);
-        let left: Vec<_> =
-            lost.flat_map(|it| others().map(move |other| (other, it.clone(), u64::MAX))).collect();
-        // A part that another ledger has had restored is in none of its sections.
-        self.has_gaps |= !left.is_empty();
+        let is_at_break = |numbers: &Range<u64>| {
+            self.breaks.iter().any(|it| it.before < numbers.end && numbers.start < it.after)
+        };
+        let lost = cx.core().once_in_question().filter(|numbers| floor < numbers.end || is_at_break(numbers));
+        let left: Vec<_> = lost
+            .flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))))
+            .collect();
+        // A bundle that all its ledgers have lost too is on no record.
+        self.has_gaps |= cx.core().once_in_question().any(|numbers| floor < numbers.end);
         self.stage = Stage::Asking(left);
     }
 
-    /// Takes one step back in another ledger's chain. Only this group's own signature shows what it has committed.
+    /// Takes one step back in another ledger's chain.
     fn shown(&mut self, cx: &Context, response: Response) -> bool {
         let Stage::Asking(left) = &mut self.stage else { return false };
-        let (other, numbers, height) = left.last_mut().expect("it was asked");
-        *height = match response {
+        let (other, numbers, next) = left.last_mut().expect("it was asked");
+        if let Next::Restored(key) = next {
+            let (certificate, next) = restored(response);
+            let found = certificate
+                .map(|it| ((it.link.number, Record::Restored(*other, it.digest(cx.network.name))), Some(it)));
+            self.found.extend(found);
+            *key = next;
+            left.pop_if(|_| next == 0);
+            return true;
+        }
+        let height = match response {
             Response::NoSectionFrom(from) => from,
             Response::Section(section) if section.link.number >= numbers.start => {
                 let link = section.link;
-                let is_genuine = |it: &Certificate| {
-                    (it.link, it.ledger, link.group) == (link, *other, cx.group)
-                        && it.verify(cx.network).is_some()
-                };
-                if let Some(settled) = section.settled.filter(is_genuine) {
+                if let Some(settled) = section.settled {
                     self.found.insert((link.number, Record::Settled(*other)), Some(settled));
                     self.heights.entry(link.number).or_default().insert(*other, link.height);
                 }
@@ -238,7 +290,7 @@ impl Search {
             _ => 0,
         };
         // Nothing lies before the first block.
-        left.pop_if(|(.., height)| *height <= 1);
+        *next = if height <= 1 { Next::Restored(u64::MAX) } else { Next::Section(height) };
         true
     }
 
