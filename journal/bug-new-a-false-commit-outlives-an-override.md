@@ -21,7 +21,7 @@ This is from that seed with `--verbose --log trace`.
 
 ## The test
 
-`a_builder_group_that_has_lied_finishes_its_links_after_an_override`, in `crates/sim/tests/seeds.rs`, is expected to fail. It runs that seed, so a change to the nodes can redraw it. It should become a story.
+`a_builder_group_that_has_lied_finishes_its_links_after_an_override`, in `crates/sim/tests/stories/false_commits.rs`, is expected to fail.
 
 ## What to try
 

@@ -90,14 +90,6 @@ fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     Focus::from_arg_matches(&matches).expect("they have been parsed")
 }
 
-// Known issue: after an override, a builder group believes its own false commit of a part that the ledger had vetoed,
-// and asks for that vote for ever.
-#[test]
-#[should_panic(expected = "still waiting for builder-0/0 to have the outcomes of")]
-fn a_builder_group_that_has_lied_finishes_its_links_after_an_override() {
-    pass([996_800_081].into_iter(), &focus_of("--liar builder --changes override,add-ledger".split(' ')));
-}
-
 #[test]
 fn no_group_is_stopped_by_restarts_while_its_machines_are_replaced() {
     let faults = Some(vec![FaultKind::Kill, FaultKind::PowerLoss, FaultKind::CrashAtPoint]);
