@@ -166,8 +166,7 @@ An independent check took the first and the last fix out, and their stories fail
 
 **Two changes of disks.** A ledger goes to old disks and then back to newer ones, both unnoticed. If the newer ones are ahead by just as many blocks as the ledger misses slots, the slot less the height stays the same.
 No link then names a break there. An override passes over the history between, so its buyers **have no ticket, and the search is called complete**. One of ten timings showed it.
-No fix was tried: a builder group's log has only the heights at its own links, so the ledger would have to show which links its chain has.
-Expected failure: `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed`.
+It is [fixed since](#two-changes-of-disks).
 
 **What held.** Lost links are shown after 24 pauses of the builder group's leader, with or without marks getting through: `lost_links_are_shown_after_many_changes_of_the_builders_leader`.
 No part lands twice when they are read again, before or after they are pruned: `no_part_lands_twice_when_old_lost_links_are_read_again`.
@@ -176,6 +175,21 @@ With a retention of 5 s and an override after 6 s, that story lost a part, and t
 **The simulator's excuse** was read again. A builder group's override excuses no more than it did before it was narrowed, and an uncleared ledger now excuses only by its own trouble.
 The narrow rule would be wrong now: after an override on an empty disk, a ledger that had kept a later part waited for a third ledger that was down.
 After an override on a follower, with no break, it did not wait. There the excuse is wider than it must be.
+
+## Two changes of disks
+
+**The cause.** The search stops at a link that the ledger has, and goes on before the last break. That is right only if all the votes between two breaks are of one history. Heights alone do not show that.
+
+**The fix.** A ledger cannot change its disks and keep its leader, and each spell as leader has a random session number, which is in every answer. A builder group now logs it with each vote, and a vote from another session is a break.
+A ledger's chain has a beginning of what one leader wrote, or none of it, so the search can stop as before. The breaks by height stay, for snapshots, which keep their leader until their clocks are set.
+More breaks only make the search ask more. What a ledger takes is checked as before.
+
+**The tests.** `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed` was the expected failure. `lost_parts_come_back_from_every_history_...` goes back and forth among backups at random.
+
+**The cost.** Both formats are at version 8. A vote in the log has one more number, and so has a link for each of its ledgers. An overridden ledger is asked one more question for each of its changes of leader that is kept.
+If it changed its leader around an override of a builder group, its own overrides read that group's lost links again, as they did if it had missed a slot.
+
+**Not chosen.** Asking about the first link after each break needs no new format. But with a retention that link is often pruned, and a pruned id reads as one that the ledger has had.
 
 ## Earlier attempts
 

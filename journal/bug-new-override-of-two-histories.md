@@ -93,7 +93,7 @@ Three more followed a plain power cut:
 - A later bundle that had missed a link could not expire, if its ledgers all kept the interrupted link open for a third (`after_a_power_cut_a_bundle_expires_…`).
 
 **Cost.** Commands, an answer and the replicas' reports have new fields. A ledger commits an entry for each question for its marks. While two ledgers are not cleared, old unknown ids and pruned ones are in doubt too.
-A ledger that hears a restarted group, cannot answer it, and is then down for 128 leads, is never cleared though nothing was lost: that takes an override.
+A ledger that hears a restarted group, cannot answer it, and is then down for 128 leads, was never cleared though nothing was lost. That is [fixed since](#a-ledger-that-was-asked-and-then-down-for-128-leads).
 
 The simulator's lying builder now keeps its mark current after it has stopped lying. Otherwise ledgers refused the certificates with which it relents, as those of an earlier term (seeds 23, 244 and 293).
 
@@ -152,5 +152,18 @@ takes the lead, and a forgotten one cannot.
 **Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
 
 An independent attempt found a second cost. A ledger that has logged the question, whose answer is lost, and which is then down for 128 leads, was never cleared and needed an override. But it took the certificates of new links.
-Now it takes none until that override, since no lead can check so old a mark: `a_ledger_that_was_asked_just_before_it_was_down_…` is the expected failure, and passes without the fix.
-To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. So the fix stays as it is: a split is worse than a wait.
+With this fix it took none until that override, since no lead could check so old a mark. To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. The next section has the mend.
+
+## A ledger that was asked, and then down for 128 leads
+
+**How it showed.** A builder group restarted on intact disks. A ledger logged its question, and went down before it was cleared. It came back 130 leads later, and settled nothing more until the group was overridden.
+
+**Cause.** Its mark was of a lead after the restart. The group had forgotten that lead, and so could not tell it from one that backups had lost.
+
+**Fix.** While any ledger is not cleared, the group's state keeps the number and the last entry of each lead that ends. Every replica notes that by itself, as it applies the next lead's first entry.
+A mark within one of those is of this log's past, by the same test as for a recent lead. No other mark is believed that was not before.
+
+**Tests.** `a_ledger_that_was_asked_just_before_it_was_down_…` was the expected failure. It now also has a ledger that has heard later leads, and a second restart.
+In `a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared`, the backups are from the middle of a lead that is kept.
+
+**Cost.** A field in the builder's checkpoint, as part of format 8. It grows by three numbers for each election, until every ledger is cleared. It has no bound, since any bound would bring the stop back.

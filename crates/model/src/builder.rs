@@ -127,7 +127,7 @@ impl Role for Builder {
                 let vote = vote.and_then(|(voted_on, vote)| (voted_on == number).then_some(vote));
                 let vote =
                     vote.zip(self.log.core().recent(number).filter(|link| !link.is_decided())).map(check);
-                (own(QueueCommand::Vote { number, ledger, vote }), Some(slot))
+                (own(QueueCommand::Vote { number, ledger, session: 0, vote }), Some(slot))
             }
             &Move::Fail { bundle } => {
                 let cancel = Command::Cancel(self.scenario.sent[bundle].id);

@@ -2,6 +2,8 @@
 
 use sb_store::{Store, StoreError};
 
+use crate::Mark;
+
 /// Encodes a copy of a machine's [head](Machine::head).
 pub type EncodeHead = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
@@ -20,6 +22,9 @@ pub trait Machine: Sized + Send + 'static {
 
     /// Applies one committed command.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied;
+
+    /// Learns that a new lead has begun, so the one before has ended at this mark.
+    fn end_lead(&mut self, _last: Mark) {}
 
     /// All state that is not in the store's structures, as it is now. It may be large, so it is encoded later, in a job.
     fn head(&self) -> EncodeHead;

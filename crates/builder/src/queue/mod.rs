@@ -20,7 +20,7 @@ use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
     sabotage::Bug, wire,
 };
-use sb_replica::probe::Position;
+use sb_replica::{Mark, probe::Position};
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM, OpenLinks};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
@@ -64,8 +64,9 @@ pub enum QueueCommand {
     /// Opens the next link of this `epoch`, of the bundles with these `turns`, simulated on the `bases` of `slot`.
     /// Those that are `chained` follow them, and may spend what those before them credit.
     Open { epoch: u64, slot: u64, turns: Vec<u64>, chained: Vec<u64>, bases: BTreeMap<Name, Base> },
-    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
-    Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one. Its leader has
+    /// answered in this `session`.
+    Vote { number: u64, ledger: Name, session: u64, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
     Close { number: u64 },
     /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
@@ -223,6 +224,14 @@ impl Core for Queue {
         self.head.inquiry.include(ledger);
     }
 
+    fn end_lead(&mut self, last: Mark) {
+        self.head.resumption.end_lead(last);
+    }
+
+    fn remembers(&self, mark: &Mark) -> bool {
+        self.head.resumption.remembers(mark)
+    }
+
     fn changes(&self) -> u64 {
         self.head.tail.changes
     }
@@ -254,7 +263,10 @@ impl Core for Queue {
                 change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
-            QueueCommand::Vote { number, ledger, vote } => {
+            QueueCommand::Vote { number, ledger, session, vote } => {
+                if let Some(link) = self.head.open.get_mut(&number) {
+                    link.note_voter(ledger, session, &mut self.head.last_breaks);
+                }
                 let network = change.network();
                 return self.decide(change, number, |link| {
                     link.record(ledger, vote.and_then(|vote| link.check_vote(network, ledger, vote.0)))

@@ -10,7 +10,7 @@ use std::{
 };
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name};
-use sb_replica::probe::Position;
+use sb_replica::{Mark, probe::Position};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,9 @@ pub(super) struct Resumption {
     uncleared: BTreeMap<Name, u64>,
     /// Where the log ended at the first restart since which each of them has not been cleared.
     ends: BTreeMap<Name, Position>,
+    /// Where each lead has ended, by its random number, for as long as a ledger is not cleared. That one may have heard
+    /// of any of them, and may stay away until the replicas have forgotten it.
+    leads: BTreeMap<u64, Position>,
     /// As `uncleared` was at the last override, whose inquiry searches them that far back.
     inquired: BTreeMap<Name, u64>,
     /// The bundles that have failed in the last entries before a restart, until one of their ledgers is cleared.
@@ -53,9 +56,22 @@ impl Resumption {
         }
     }
 
+    pub(super) fn end_lead(&mut self, last: Mark) {
+        if !self.uncleared.is_empty() {
+            self.leads.insert(last.lead, last.progress.position);
+        }
+    }
+
+    pub(super) fn remembers(&self, mark: &Mark) -> bool {
+        self.leads.get(&mark.lead).is_some_and(|&end| mark.progress.position <= end)
+    }
+
     pub(super) fn hear(&mut self, ledger: Name) {
         self.uncleared.remove(&ledger);
         self.ends.remove(&ledger);
+        if self.uncleared.is_empty() {
+            self.leads.clear();
+        }
         self.failures.retain(|_, (it, _)| it.bundle.bundle.part(ledger).next().is_none());
         for Interrupted { commits, uncleared, .. } in self.interrupted.values_mut() {
             uncleared.remove(&ledger);

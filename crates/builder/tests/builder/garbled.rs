@@ -75,7 +75,12 @@ impl Replica {
     fn vote(&self, ledger: Name, peer: Name) -> QueueCommand {
         let shares = vec![Share { peer, accepted: root([self.id]) }];
         let vote = Vote::sign(&key(), (NETWORK, ledger, self.link().at(ledger).unwrap()), Vec::new(), shares);
-        QueueCommand::Vote { number: 1, ledger, vote: self.link().check_vote(&network(), ledger, vote) }
+        QueueCommand::Vote {
+            number: 1,
+            ledger,
+            session: 0,
+            vote: self.link().check_vote(&network(), ledger, vote),
+        }
     }
 
     fn with_committed_link() -> Self {
@@ -133,7 +138,7 @@ fn no_wrong_byte_in_a_checked_vote_fails_a_bundle_that_was_only_put_off() {
     let signer = (NETWORK, B, sound.link().at(B).unwrap());
     let vote = Vote::sign(&key(), signer, vec![(0, Veto::NotNow)], Vec::new());
     let vote = Some(sound.link().check_vote(&network(), B, vote).unwrap());
-    for command in garbled(&QueueCommand::Vote { number: 1, ledger: B, vote }) {
+    for command in garbled(&QueueCommand::Vote { number: 1, ledger: B, session: 0, vote }) {
         let mut replica = Replica::with_open_link();
         replica.log(command);
         assert_eq!(

@@ -296,10 +296,12 @@ impl<M: Machine> Keeper<M> {
         let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
         assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
         running.applied.position = entry.position;
+        let last = running.applied.lineage.mark(running.applied.members.epoch);
         running.applied.lineage.extend(entry);
         running.fresh_bytes += entry.bytes();
         match &entry.payload {
-            Payload::Blank | Payload::Lead(_) => {}
+            Payload::Blank => {}
+            Payload::Lead(_) => last.into_iter().for_each(|last| running.machine.end_lead(last)),
             Payload::Members(members) => running.applied.members = members.clone(),
             Payload::Command(command) => {
                 let applied = running.machine.apply(&mut running.store, command);

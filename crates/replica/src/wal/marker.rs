@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The version of a data directory: of the marker, the log, and all that the machines keep in it and in the store.
-pub const FORMAT_VERSION: u16 = 7;
+pub const FORMAT_VERSION: u16 = 8;
 
 const MARKER_FILE: &str = "marker";
 const DRAFT_FILE: &str = "marker.draft";

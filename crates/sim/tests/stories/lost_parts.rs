@@ -1718,10 +1718,8 @@ fn no_part_lands_twice_when_old_lost_links_are_read_again() {
 }
 
 /// The ledger goes to old disks and back to newer ones, both unnoticed. For one of the waits, the newer ones are ahead by
-/// just as many blocks as it misses slots, so its chain shows no break there.
-// Known issue: after two changes of disks that were not noticed, an override can miss the parts of the history between.
+/// just as many blocks as it misses slots, so only its change of leader shows the break there.
 #[test]
-#[should_panic(expected = "a ticket of the history between is missing")]
 fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
     for wait_s in 0..10 {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -1737,6 +1735,31 @@ fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
         sale.override_on(survivor, 3000);
         assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
     }
+}
+
+/// The ledger goes back and forth among backups of all its histories, and some of its leaders fail.
+#[test]
+fn lost_parts_come_back_from_every_history_that_the_ledger_has_had() {
+    crate::tell_all(0..4, |seed| {
+        let (mut dice, mut sale) = (Dice(seed), Sale::start(Story::network(&THREE_LEDGERS)));
+        let mut backups = vec![sale.back_up_tickets()];
+        for _ in 0..2 + dice.below(4) {
+            sale.sell(1);
+            sale.story.wait_ms(1000 * dice.below(10));
+            let next = dice.below(backups.len() as u64) as usize;
+            backups.push(sale.back_up_tickets());
+            sale.go_on_unnoticed(&backups[next]);
+            if dice.below(2) == 0 {
+                sale.sell(1);
+                let number = (sale.story.leader(TICKETS).number + 1) % 3;
+                sale.story.make_leader(NodeId { group: TICKETS, number });
+            }
+        }
+        sale.sell(1);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        sale.assert_whole();
+    });
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.

@@ -778,27 +778,67 @@ fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
     }
 }
 
-// Known issue: a ledger that has heard a restarted group's question, and is then down for 128 of its leads, needs an override.
-#[test]
-#[should_panic(expected = "its part stays open")]
-fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
-    let mut story = start();
-    kill(&mut story, &[BUILDER]);
+/// The group restarts. `CASH` logs its question for the marks, but no answer gets through.
+fn restart_and_miss_the_marks_of_cash(story: &mut Story) {
+    kill(story, &[BUILDER]);
     story.lose(|_, from, _, message| {
         from.group == CASH
             && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
     });
-    boot(&mut story, &[BUILDER]);
+    boot(story, &[BUILDER]);
     story.wait_ms(2000);
-    kill(&mut story, &[CASH]);
-    story.heal();
+}
+
+/// It may have heard later leads too, and the group may restart again meanwhile.
+#[test]
+fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
+    for (later_leads, restarts_again) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        restart_and_miss_the_marks_of_cash(&mut story);
+        (0..later_leads).for_each(|_| pass_the_lead(&mut story));
+        kill(&mut story, &[CASH]);
+        story.heal();
+        outlast_the_remembered_leads(&mut story);
+        if restarts_again {
+            story.wait_ms(120_000);
+            power_cut(&mut story, &[]);
+        }
+        boot(&mut story, &[CASH]);
+        story.wait_ms(5000);
+        let id = order(&mut story, 1, CASH);
+        story.wait_ms(10_000);
+        let paid = has_part(&mut story, CASH, id);
+        override_the_leader(&mut story);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+        assert_eq!(paid, Ok(true), "its part stays open");
+    }
+}
+
+/// The backups are from the lead that has resumed, so the group keeps the end of that lead. `CASH` has seen more of it.
+#[test]
+fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    let is_marks = |message: Option<&Message>| {
+        matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    };
+    let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+    story.lose(move |_, from, _, message| is_marks(message) || from.group == TICKETS && is_vote(message));
+    story.wait_until_slot_age(100);
+    let backups = back_up(&story);
+    story.lose(move |_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        is_marks(message) || from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH]);
     outlast_the_remembered_leads(&mut story);
     boot(&mut story, &[CASH]);
     story.wait_ms(5000);
-    let id = order(&mut story, 1, CASH);
-    story.wait_ms(10_000);
-    let paid = has_part(&mut story, CASH, id);
+    pass_the_lead(&mut story);
+    story.wait_ms(5000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
     override_the_leader(&mut story);
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
-    assert_eq!(paid, Ok(true), "its part stays open");
 }

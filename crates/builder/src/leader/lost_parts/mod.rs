@@ -7,7 +7,7 @@
 //! all that it has found, and makes one [`Delivery`] after another.
 //!
 //! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
-//! each break in its blocks. If this group has lost links at such a break, the other ledgers show those too.
+//! each [`Break`]. If this group has lost links at such a break, the other ledgers show those too.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
