@@ -131,6 +131,22 @@ Some runs take about 50 s longer than others. One that was watched spent them wa
 
 That is about 7 ms for all the fixes together. `builder-outage` has [its own runs](bug-36-refused-after-an-outage.md#a-new-leaders-first-second).
 
+### `federation` and `on-sale`
+
+`bc5612f` and `09b39de` alternately, on a quiet host: the vCPUs waited for it for 3 to 16 s in each pair of runs. No run had a violation or lost a transaction, and none was repeated.
+
+| | `bc5612f` | `09b39de` |
+| --- | --- | --- |
+| `federation`, healthy bundles' median (bound 750) | 671 / 658 / 663 | 736 / 735 / **757** |
+| `federation`, longest healthy single (bound 2,000) | 1,123 / 1,075 / 1,072 | 1,104 / 1,104 / 1,124 |
+| `federation`, CPU, µs a transaction | 508 / 462 / 478 | 574 / 586 / 611 |
+| `on-sale`, bundles' p99 (bound 1,300) | **1,363 / 1,312 / 1,330** | **1,521 / 1,429 / 2,559** |
+| `on-sale`, bundles refused (bound 0) | 0 | 0 / 0 / **30,219** |
+| `on-sale`, singles refused (bound 0) | **1** / 0 / 0 | 0 / 0 / **726** |
+
+The fixes cost `federation` about 75 ms and 22% more CPU, which leaves it at its bound: one run of three missed it. It refused nothing.
+They cost `on-sale` 120 to 160 ms in the runs that kept up. One run of three did not keep up, as at `0aafaae`.
+
 ## The commands
 
 In a checkout of each commit, and then in each in turn, three times:
