@@ -17,6 +17,7 @@ from aiohttp import web
 import mutations
 import promises
 from clients import MONEY, PRICE, SELLER, TICKETS, WALLETS, step
+from gateways import noting
 from timing import RICH
 from wire import UNUSED, bundle_digest, bundle_id, hexed
 
@@ -100,9 +101,8 @@ class Relay:
             signed = self.clients.signed(id)
             params = {"bundles": [signed]} if call["method"] == "sb_sendBundles" else {"bundle": signed}
         params = dict(zip(NAMES[call["method"]], params)) if isinstance(params, list) else params
-        answer = await self.clients.call(call["method"], **params)
-        answer.update({"bundle": id} if id and answer else {"genuine": True} if answer and call["method"] == "sb_cancel" else {})
-        return answer
+        annotate = noting(bundle=id) if id else noting(genuine=True) if call["method"] == "sb_cancel" else None
+        return await self.clients.call(call["method"], annotate, **params)
 
     async def deliver_late(self, id, delay_s):
         await asyncio.sleep(delay_s)

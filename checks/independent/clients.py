@@ -3,6 +3,7 @@ import asyncio
 import random
 import time
 
+from gateways import noting
 from wire import NETWORK, UNUSED, Wallet, bundle_digest, bundle_id, cancel_digest, hexed, links_in
 
 MONEY = ["payments-0", "payments-1"]
@@ -38,8 +39,8 @@ class Clients:
         self.ids, self.tasks, self.buyers, self.sale, self.life_s = [], set(), [], 0, 300
         self.invalid_share, self.connect = 0.02, None
 
-    def call(self, method, **params):
-        return self.dice.choice(self.connections).call(method, **params)
+    def call(self, method, annotate=None, /, **params):
+        return self.dice.choice(self.connections).call(method, annotate, **params)
 
     async def insist(self, method, **params):
         for _ in range(20):
@@ -70,12 +71,20 @@ class Clients:
         """Sends once. Returns the error's code, 0 for an acknowledgement, or 2001 if nothing came back."""
         signed = self.signed(id)
         if self.dice.random() < 0.3:
-            call = await connection.call("sb_sendBundles", bundles=[signed], notify=connection.outcomes)
+            call = await connection.call("sb_sendBundles", noting(bundle=id), bundles=[signed], notify=connection.outcomes)
             answer = call["result"][0] if "result" in call else call
         else:
-            answer = call = await connection.call("sb_sendBundle", bundle=signed)
-        call["bundle"] = id
+            answer = call = await connection.call("sb_sendBundle", noting(bundle=id), bundle=signed)
         return 0 if "result" in answer else answer.get("error", {"code": 2001})["code"]
+
+    async def send_together(self, ids, connection, forgeries=()):
+        """Sends once, in one array behind the forgeries, and records a send of each id."""
+        def record_each(call):
+            answers = call["result"][len(forgeries):] if "result" in call else [call] * len(ids)
+            self.record["calls"] += [{key: call[key] for key in ("gateway", "start", "end")} | {"method": "sb_sendBundle", "params": {}, "bundle": id}
+                                     | {key: answer[key] for key in ("result", "error") if key in answer} for id, answer in zip(ids, answers)]
+
+        await connection.call("sb_sendBundles", record_each, bundles=[*forgeries, *map(self.signed, ids)])
 
     async def submit(self, id, patient=True, connection=None):
         """Acts as docs/api.md asks: sends the same bundle until it is acknowledged, then waits. Some give up."""
@@ -171,10 +180,9 @@ class Clients:
 
     async def cancel(self, id):
         await asyncio.sleep(self.dice.uniform(0, 1.2))
-        genuine = self.dice.random() < 0.8
-        signer = self.record["bundles"][id]["bundle"]["steps"][-1]["from"] if genuine else ISSUER
-        call = await self.call("sb_cancel", cancellation={"id": id, "signature": WALLETS[signer].sign(cancel_digest(id))})
-        call["genuine"] = any(step["from"] == signer for step in self.record["bundles"][id]["bundle"]["steps"])
+        signer = self.record["bundles"][id]["bundle"]["steps"][-1]["from"] if self.dice.random() < 0.8 else ISSUER
+        genuine = any(step["from"] == signer for step in self.record["bundles"][id]["bundle"]["steps"])
+        await self.call("sb_cancel", noting(genuine=genuine), cancellation={"id": id, "signature": WALLETS[signer].sign(cancel_digest(id))})
 
     def recent(self): return self.dice.choice(self.ids[-self.dice.choice([300, 1000, 10**6]):])
 
@@ -242,14 +250,7 @@ class Clients:
             return id
 
         async def send_behind(forgeries, ids):
-            try:
-                call = await connection.call("sb_sendBundles", bundles=forgeries + [self.signed(id) for id in ids])
-            except asyncio.CancelledError:
-                call = connection.calls[-1]  # The trial has ended without its answer. It was sent all the same.
-            answers = call["result"][len(forgeries):] if "result" in call else [call] * len(ids) * bool(call)
-            for id, answer in zip(ids, answers):
-                self.record["calls"].append({key: call[key] for key in ("method", "gateway", "start", "end")} | {"bundle": id}
-                                            | {key: answer[key] for key in ("result", "error") if key in answer})
+            await self.send_together(ids, connection, forgeries)
             connection.calls.clear()
 
         while not faults.done():

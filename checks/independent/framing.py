@@ -51,21 +51,14 @@ async def harm(nemesis, clients, options):
 def payment(clients, payer, steps=1): return clients.make([step(LEDGER, "transfer", payer, to=SELLER, amount=1)] * steps, abandoned=True)
 
 
-async def send_together(clients, connection, ids):
-    call = await connection.call("sb_sendBundles", bundles=[clients.signed(id) for id in ids])
-    answers = call["result"] if "result" in call else [call] * len(ids) * bool(call)
-    clients.record["calls"] += [{key: call[key] for key in ("method", "gateway", "start", "end")} | {"bundle": id}
-                                | {key: answer[key] for key in ("result", "error") if key in answer} for id, answer in zip(ids, answers)]
-
-
 async def honest(clients, connect, faults):
     """One account really sends much. It, the victim and a twin who sends just what the victim does then pay in one call, in that order."""
     heavy, light, clients.record["trios"] = connect([]), connect([]), []
     await asyncio.sleep(2)
     while not faults.done():
-        clients.spawn(send_together(clients, heavy, [payment(clients, CROWD, 4) for _ in range(10)]))
+        clients.spawn(clients.send_together([payment(clients, CROWD, 4) for _ in range(10)], heavy))
         clients.record["trios"].append(trio := [payment(clients, payer) for payer in (CROWD, VICTIM.address, TWIN.address)])
-        clients.spawn(send_together(clients, light, trio))
+        clients.spawn(clients.send_together(trio, light))
         await asyncio.sleep(0.1)
 
 

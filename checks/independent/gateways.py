@@ -9,6 +9,9 @@ import aiohttp
 CALL_LIMIT_S = 8
 
 
+def noting(**notes): return lambda call: call.update(notes)
+
+
 class Connection:
     def __init__(self, session, gateway, url, calls, followed_ledger):
         self.gateway, self.calls, self.socket, self.outcomes = gateway, calls, None, None
@@ -52,8 +55,10 @@ class Connection:
         for answer in self.answers.values():
             answer.put_nowait({})
 
-    async def call(self, method, **params):
-        """Returns the record of the call, which has a `result`, an `error`, or neither if no answer came."""
+    async def call(self, method, annotate=None, /, **params):
+        """Returns the record of the call, which has a `result`, an `error`, or neither if no answer came.
+
+        What the checks must know of a call is added by `annotate`, not after the return: a call that is cancelled was sent all the same."""
         if not self.socket:
             return {}
         number, start, answer = next(self.numbers), time.time(), {}
@@ -67,6 +72,8 @@ class Connection:
         finally:
             del self.answers[number]
             call = self.record(method, params, start, answer)
+            if annotate:
+                annotate(call)
         return call
 
     def record(self, method, params, start, answer):

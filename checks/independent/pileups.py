@@ -13,6 +13,7 @@ import wallets
 from cables import both_ways, one_way
 from clients import ISSUER, MONEY, POINTS, TICKETS, WALLETS, step
 from crashes import crash
+from gateways import noting
 from overrides import kill, leader_first, override_when_allowed, strand_a_link
 from splits import ids, restart, without
 from wire import cancel_digest, hexed
@@ -162,8 +163,7 @@ async def cancel_until_final(clients, id):
     deadline, cancellation = time.time() + CANCELS_S, {"id": id, "signature": WALLETS[ISSUER].sign(cancel_digest(id))}
     clients.record["cancelled"][id] = time.time()
     while time.time() < deadline:
-        call = await clients.call("sb_cancel", cancellation=cancellation)
-        call["genuine"] = True
+        call = await clients.call("sb_cancel", noting(genuine=True), cancellation=cancellation)
         if call.get("result", {"status": 100})["status"] >= 200:
             return
         await asyncio.sleep(0.3)

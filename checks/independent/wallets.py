@@ -46,10 +46,7 @@ def seat_relay(dice, seat):
 async def send_in_order(clients, relay):
     """In one call, so that they stand in line in this order. Then each is followed like any other bundle."""
     ids, connection = [clients.make(steps, LIFE_S, relay=True) for steps in relay], clients.dice.choice(clients.connections)
-    if call := await connection.call("sb_sendBundles", bundles=[clients.signed(id) for id in ids]):
-        for id, answer in zip(ids, call.get("result") or [call] * len(ids)):
-            clients.record["calls"].append({key: call[key] for key in ("gateway", "start", "end")} | {"method": "sb_sendBundle", "params": {}, "bundle": id}
-                                           | {key: answer[key] for key in ("result", "error") if key in answer})
+    await clients.send_together(ids, connection)
     for id in ids:
         clients.spawn(clients.submit(id, connection=connection))
     if clients.dice.random() < 0.1:
