@@ -61,3 +61,31 @@ kills the command, and mends the files. A call that was already on its way could
 Mending the files 600 ms before the kill gives the same failure, with the old group at revision 2. Without that, the failure did not come back in 58 runs under load, so the cause is likely and not proved.
 The files now stay unreadable until such a bundle is applied, and the test also asserts that the old group has not heard. What it demands is unchanged.
 An independent reading, with no run, found it as strict as before: every wait, limit and check is kept, the other callers of `interrupt` do what they did, and the new assertion only adds to it, though it passes over a replica that does not answer.
+
+## The checks that changed from 81a320e to 09b39de
+
+Read by someone who wrote none of them. A verdict is by reading unless it gives a result.
+
+**Kinder than they had to be, and now tightened:**
+
+| check | what was lost | now |
+| --- | --- | --- |
+| `a_bundle_that_has_landed_is_not_unknown_after_an_override_…`, both stories | They allowed `in_doubt` for 500 ms after the clocks were put right. Some doubt is needed, since that step counts as a restart, and a doubt is no wrong answer. But the last one came after 24 ms. | 100 ms. |
+| `a_step_of_the_builders_own_time_costs_no_slot` | `creep_s` moves the clock in steps of a second. That keeps what the test is about, but no test had the one leap of 14 s any more. | It runs both. After the leap the builder has 100 ms to lead again, and every bundle has the same 1,200 ms. |
+| `a_ledger_that_takes_links_and_never_shows_their_blocks_…` | When it was split into shared functions, the ledger began to lie a second later. | It lies from the start again, and passes. |
+| `losses`: `whole_bundles_have_receipts` | It judged only the calls in the record. A restored bundle that was not asked about, because a connection was closed, had failed before and now passed. | `receipts_are_answered` demands those calls, and catches a planted lie. |
+
+**As strict, or stricter:**
+
+- `many_bundles_that_wait_for_their_funds_outlast_a_change_of_leader` waits 10 s, not 3 s. That is stricter: all must *still* be pending after the wait, and nothing is saved meanwhile.
+- The four checks that `354d1a85` made stricter are so. `late_only_for_what_was_lost` counts any single as new work, and `whole_if_it_can_be` also tries the last state. `unknown_only_if_missed` has lost an excuse,
+  and `killed_commands.py` demands one applied bundle. `too_busy` needs all that it needed before, and more.
+- The other tests that were split into shared functions keep every case, wait and assertion: `staircase`, `two_voters`, `bursts`, `flood_from`, `claim_an_epoch_with`, `restore_a_file_that_lacks_a_ledger`,
+  `override_the_rest_after_tickets`, `assert_bundle_of_right_ledgers_lands`, `interrupt_until` and the audit's `with_a_restored_part`. Several have more cases.
+
+**Kinder, because the nodes have changed:**
+
+- `a_builder_group_that_has_had_an_outage_takes_good_bundles_though_its_witnesses_have_always_been_ahead` had first shown that a restart with *no* time off costs nothing. `f2398eec` dropped that case.
+  Put back, it fails: the good bundle is refused as expired. So that fix has widened the known issue of witnesses that are ahead. The README's entry needs no outage, so it is true.
+- `lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override` needs the operator's `vouch` in one case. [That cost is recorded](bug-10-founded-again.md).
+- `a_builder_that_takes_its_word_back_…` has lost the case of a certificate that leaves a settled part open. That no longer counts as taking a word back, and has a test of its own.

@@ -50,14 +50,17 @@ async def harm(nemesis, _clients, options):
 def extra_traffic(clients, _network, _connect, faults): return [clients.probe(faults)]
 
 
+def every_fifth_restored(chains):
+    return sorted({part["id"] for chain in chains.values() for block in chain for part in block["own"] if len(ledgers_of(part["bundle"])) > 1})[::5]
+
+
 async def afterwards(network, clients):
     """Asks for the receipts of restored parts and of every bundle that lacks one, and reads which parts the nodes have called lost."""
     record, calls = clients.record, []
     for connection in clients.connections:
         connection.calls = calls
-    restored = {part["id"] for chain in record["chains"].values() for block in chain for part in block["own"] if len(ledgers_of(part["bundle"])) > 1}
     parts = Counter(part["id"] for chain in record["chains"].values() for block in chain for part in parts_of(block))
-    for id in sorted(restored)[::5] + [id for id, count in parts.items() if count < len(ledgers_of(record["bundles"][id]["bundle"]))]:
+    for id in every_fifth_restored(record["chains"]) + [id for id, count in parts.items() if count < len(ledgers_of(record["bundles"][id]["bundle"]))]:
         await clients.call("sb_getReceipt", id=id)
     record["calls"] += calls
     lines = (line for log in network.machines.glob("*/nodes/*/node.log") for line in log.read_text(errors="replace").splitlines())
@@ -183,10 +186,12 @@ def whole_bundles_have_receipts(history):
 
 
 def receipts_are_answered(history):
-    """On the healed network, each call for a receipt ends with one or with *not found*, and each bundle that lacks a part is asked about."""
+    """On the healed network, each call for a receipt ends with one or with *not found*, and each bundle that lacks a part is asked about,
+    as is every fifth with a restored part."""
     last = last_receipts(history)
     yield from (f"{id} still gets {call.get('error')}" for id, call in last.items() if "result" not in call and call.get("error", {}).get("code") != 2005)
-    yield from (f"nobody asked about {id}" for id, _ in missing_parts(history) if id not in last)
+    due = [id for id, _ in missing_parts(history)] + every_fifth_restored(history.chains)
+    yield from (f"nobody asked about {id}" for id in due if id not in last)
 
 
 def parts_were_restored(history):
@@ -246,6 +251,12 @@ def a_receipt_is_denied(history): a_receipt_gets_no_answer(history)["error"] = {
 def a_receipt_stays_unavailable(history): a_receipt_gets_no_answer(history)["error"] = {"code": 2002}
 
 
+def a_restored_bundle_is_not_asked_about(history):
+    half = {id for id, _ in missing_parts(history)}
+    id = next(id for id in every_fifth_restored(history.chains) if id not in half)
+    history.calls[:] = [call for call in history.calls if call["method"] != "sb_getReceipt" or call["params"]["id"] != id]
+
+
 def a_ledger_restores_nothing(history):
     for block in history.chains[overrides_of_ledgers(history)[0]["group"]]:
         block["own"] = [part for part in block["own"] if len(ledgers_of(part["bundle"])) == 1]
@@ -258,4 +269,5 @@ LIES = [(whole_if_it_can_be, a_restored_part_is_dropped), (whole_if_it_can_be, a
         (late_only_for_what_was_lost, a_part_fails_though_nothing_that_it_needs_was_lost), (only_what_was_lost_is_restored, a_part_is_restored_with_no_override),
         (late_only_for_what_was_lost, an_old_single_overtakes_a_lost_part), (bundles_keep_their_word, a_restored_bundle_was_told_as_failed), (bundles_keep_their_word, a_failed_bundle_is_forgotten),
         (whole_bundles_have_receipts, a_receipt_is_denied), (receipts_are_answered, a_receipt_stays_unavailable), (receipts_are_answered, a_receipt_gets_no_answer),
-        (parts_were_restored, a_ledger_restores_nothing), (promises.no_reverts, mutations.no_reverts), (promises.once, mutations.once), (promises.receipts, mutations.receipts)]
+        (receipts_are_answered, a_restored_bundle_is_not_asked_about), (parts_were_restored, a_ledger_restores_nothing),
+        (promises.no_reverts, mutations.no_reverts), (promises.once, mutations.once), (promises.receipts, mutations.receipts)]

@@ -32,13 +32,15 @@ fn one_ledger_whose_time_is_off_is_not_followed() {
 
 #[test]
 fn a_step_of_the_builders_own_time_costs_no_slot() {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
-    LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 9000);
-    // Its time leans towards this for 20 s, and then steps from behind the ledgers' to ahead of it.
-    stage.creep_s(14);
-    for _ in 0..70 {
-        let id = stage.save([a, b]).unwrap();
-        assert!(stage.waits_ms(id) < 1200);
+    for put_forward in [Stage::creep_s, Stage::leap_s] {
+        let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+        LEDGERS.into_iter().for_each(|ledger| stage.ledger(ledger).ahead_ms = 9000);
+        // Its time leans towards this for 20 s, and then steps from behind the ledgers' to ahead of it.
+        put_forward(&mut stage, 14);
+        for _ in 0..70 {
+            let id = stage.save([a, b]).unwrap();
+            assert!(stage.waits_ms(id) < 1200);
+        }
     }
 }
 

@@ -116,7 +116,6 @@ fn assert_the_liar_keeps_only_its_own_links(mut stage: Stage) {
 #[test]
 fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
     let mut stage = with_short_slots();
-    stage.wait_ms(1000);
     stage.ledger(LEDGERS[2]).pulse_lie = Box::new(|pulse| pulse.height = 0);
     assert_the_liar_keeps_only_its_own_links(stage);
 }

@@ -176,7 +176,7 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
     let (set_ms, mut has_answered) = (story.now_ms(), false);
     while story.now_ms() < set_ms + 1000 {
         let status = story.ask(0, GetStatus { id }).map(|it| it.status);
-        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + 500;
+        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + 100;
         assert!(!has_answered || status == Ok(Status::Pruned), "it has landed: {status:?}");
         story.wait_ms(5);
     }
