@@ -732,7 +732,17 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
 #[test]
 #[should_panic(expected = "seat 3 is paid for, with no ticket")]
 fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
-    let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+    override_again_on_the_history_that_was_given_up(Some(40));
+}
+
+#[test]
+fn a_second_override_within_the_retention_settles_the_open_part_of_the_history_that_was_given_up() {
+    override_again_on_the_history_that_was_given_up(Some(70));
+    override_again_on_the_history_that_was_given_up(None);
+}
+
+fn override_again_on_the_history_that_was_given_up(retention_s: Option<u32>) {
+    let mut sale = Sale::start(Network { retention_s, ..Story::network(&THREE_LEDGERS) });
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.story.wait_ms(200_000);
     sale.story.lose(move |_, from, to, message| {
@@ -753,6 +763,43 @@ fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
         let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
         assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
     }
+}
+
+/// A disk of `TICKETS` has a purchase open. In one run that is committed. In the other it is void, and the buyer gives
+/// the shop as much by a single. Long after the retention, nothing tells the two apart but the ledger's present seats.
+#[test]
+fn nothing_is_left_to_say_how_a_part_has_ended_that_a_disk_has_open_from_before_the_retention() {
+    let [committed, void] = [true, false].map(|is_committed| {
+        let mut sale = Sale::start(Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) });
+        let (story, buyer) = (&mut sale.story, Story::user(1));
+        story.lose(move |_, from, to, message| {
+            to.group == TICKETS && is_certificate(message)
+                || !is_committed && from.group == CASH && is_vote(message)
+        });
+        let steps = buy_seats(buyer.address(), CASH, 3, 1);
+        let purchase = story.sign(&buyer, 3, steps.clone());
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(5000);
+        assert_eq!(story.ask(0, GetPart { ledger: TICKETS, id }), Err(ApiError::InDoubt));
+        let leader = story.leader(TICKETS);
+        let disk = story.back_up(leader);
+        story.heal();
+        if !is_committed {
+            let gift = story.sign(&buyer, 3, steps[..1].to_vec());
+            story.send(&gift).unwrap();
+        }
+        story.wait_ms(200_000);
+        let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
+        assert_eq!(story.ask(0, seat).unwrap().value.is_some(), is_committed);
+        sale.kill_peers(leader);
+        sale.go_back_to(leader, &disk);
+        let story = &mut sale.story;
+        assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
+        let balances = [buyer.address(), steps[0].to].map(|it| story.balance(CASH, it).unwrap());
+        (balances, story.status(id), story.ask(0, GetPart { ledger: CASH, id }))
+    });
+    assert_eq!(committed.1, Status::Pruned);
+    assert_eq!(committed, void);
 }
 
 const SHOW: Name = Name::new("show");
