@@ -58,8 +58,21 @@ In one history of a ledger the rule changes nothing, since heights rise with the
 - A link whose height has been lowered is kept while it is listed as open, also across a restart (`an_open_link_is_kept_though_…`).
 - **The rule widens that known case.** A ledger is overridden on a replica that is far behind, and gets a lost ticket back. It is then overridden again, on a disk of the history that was given up, which has that ticket open.
   If the purchase is older than the retention by then, its link is pruned, and the ticket is missing. Without the rule the same story ends whole, since the link was kept until the new history had as many blocks.
-  That only put the loss off: if the first survivor was 0 or 5 s further behind and not 200 s, the ticket is missing without the rule too. So the rule stays. No fix was tried.
+  That only put the loss off: if the first survivor was 0 or 5 s further behind and not 200 s, the ticket is missing without the rule too. So the rule stays. See [the next section](#a-second-override-on-a-disk-from-before-the-retention).
   Expected failure: `a_second_override_on_the_history_that_was_given_up_…`.
+
+## A second override on a disk from before the retention
+
+**An attempt that failed.** On the branch `keep-the-links-of-a-given-up-history`, a builder group keeps for good each link that a ledger has not shown as settled when it is overridden. The expected failure then passes.
+But the ticket is missing again if the given-up history runs for 6 s after that disk was copied, since it then shows the link as settled (`a_second_override_settles_an_open_part_that_was_settled_before_the_first`, on that branch).
+And those links are never pruned, which `the_links_of_lost_blocks_are_kept_...` shows. So it mends one timing, and breaks the retention.
+
+**No design that prunes can mend them all.** The first override does not matter. Any part was open on its ledger's disks for a moment, and nobody can know whether a copy of such a disk exists.
+Take two runs with such a copy. In one the purchase is committed. In the other it is void, and the buyer gives the shop as much by a single. After the retention, the ledger is overridden on the copy.
+The other groups then have the same balances in both runs, and have pruned the rest, so the ledger must end the part in the same way. That is a payment with no ticket in one run, or a ticket that was never bought in the other.
+`nothing_is_left_to_say_how_a_part_has_ended_...` tells both runs. To tell them apart, some group must keep a record of every decision for ever, and the bodies too for the parts that came after the copy.
+
+That is what no retention means, and it is the default. With none, or with one that is longer than the purchase is old, the same story ends whole (`a_second_override_within_the_retention_...`).
 
 ## What is left
 

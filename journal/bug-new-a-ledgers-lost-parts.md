@@ -94,8 +94,17 @@ Each has an expected failure.
 So take two runs in which the lost single gave the buyer money, from Ann in one and from Bob in the other. Or it made the event with 10 seats in one, and 1,000 in the other. Every disk that is left is the same in both but for hashes.
 Whatever the ledger then does is wrong in one run: it takes from someone who never paid, or makes money or seats up. Either breaks promise 3.
 
-Only more copies would prevent it. Singles could stay final at once, if a ledger sent each block's singles to another group, and voted for no bundle until they were saved there. That has not been tried.
-It would put every single through a second log, and would not help in the usual case, in which the same hosts have taken that group's majority too. Five replicas keep the same copies more simply.
+**No design keeps the single itself.** By promise 5 it is final while one of its three replicas and all other groups are down. It is then on two disks, and those are the two that are lost.
+
+**Could a design keep the purchase from being split?** That argument does not say, since a purchase needs other groups to be up. Take the run in which one replica of the ticket ledger is cut off, the event is made, and a purchase comes. A design has three choices.
+
+| choice | what comes of it |
+| --- | --- |
+| It commits nothing until every replica has the single. | **Tried, and it failed.** On the branch `vote-only-on-what-all-replicas-have`, a ledger takes no offer until then. Nobody pays for the lost event (`nobody_pays_for_an_event_that_a_lost_single_made`). But one replica that is down, and one single, stop all that ledger's bundles until the replica is back or replaced (`tickets_are_sold_while_one_replica_is_down` fails). To wait only for the singles that a part needs would still sell no seat of a new event, and none to a buyer who has just been paid. |
+| It commits, and takes the payment back after the loss. | The purchase was told as applied, so that breaks promise 4. The seller may have spent the money. |
+| It commits, once the single is on every disk that may be left with the payment. | This is possible, and singles would still be final at once. **It was not built.** A part may need any earlier single, so each ledger would keep the log of every ledger that it trades with: that is more replicas of each ledger, in other owners' hands. A copy at the builder group alone is not enough, since the same hosts usually take its majority too. |
+
+So with the copies that a ledger has, a design either stops selling when one replica is down, or can split a purchase when the other two are lost. An operator who wants more copies can run five replicas.
 
 A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
 
@@ -185,6 +194,7 @@ A ledger's chain has a beginning of what one leader wrote, or none of it, so the
 More breaks only make the search ask more. What a ledger takes is checked as before.
 
 **The tests.** `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed` was the expected failure. `lost_parts_come_back_from_every_history_...` goes back and forth among backups at random.
+With `STORY_SEEDS=0..60` it passes, and without the fix two of those seeds lose a ticket.
 
 **The cost.** Both formats are at version 8. A vote in the log has one more number, and so has a link for each of its ledgers. An overridden ledger is asked one more question for each of its changes of leader that is kept.
 If it changed its leader around an override of a builder group, its own overrides read that group's lost links again, as they did if it had missed a slot.

@@ -164,6 +164,6 @@ With this fix it took none until that override, since no lead could check so old
 A mark within one of those is of this log's past, by the same test as for a recent lead. No other mark is believed that was not before.
 
 **Tests.** `a_ledger_that_was_asked_just_before_it_was_down_…` was the expected failure. It now also has a ledger that has heard later leads, and a second restart.
-In `a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared`, the backups are from the middle of a lead that is kept.
+In `a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared`, the backups are from the middle of a lead that is kept. It splits a purchase if a kept lead counts beyond its end.
 
 **Cost.** A field in the builder's checkpoint, as part of format 8. It grows by three numbers for each election, until every ledger is cleared. It has no bound, since any bound would bring the stop back.
