@@ -51,7 +51,12 @@ The second is now given only after a second or more without any leader. `a_leade
 
 **A second attempt** measured the two edges of that rule on the same bench, with those tests' numbers changed.
 A burst of 16,000 met a new leader that answered nothing for 500 ms. After an outage of 1.4 s none was refused. After one of 0.1 to 1.2 s, 11,899 were, so that is what timing a quick failover costs.
-An overloaded leader that is silent for 1.5 s at a time still gets the second each time. If it was so in every 2 s, 13,250 bundles waited at once; with 1.2 s in every 2 s it was 6,300.
+An overloaded leader that was silent for 1.5 s at a time still got the second each time. If it was so in every 2 s, 13,250 bundles waited at once; with 1.2 s in every 2 s it was 6,300.
+
+**That is fixed.** A leader that comes back gets the second again only if its group had been back for 2 s, so that it was timed. Another replica gets it as before, since that one really takes office.
+Now 9,150 wait, of which 7,500 are sent during the silence. The test is `a_leader_that_is_silent_for_most_of_an_overload_has_bundles_refused_whenever_it_is_back`, and `a_burst_of_bundles_is_not_refused_after_two_outages_in_a_row` guards the other side.
+The cost: if two outages are under 2 s apart and one replica leads after both, the second is timed like a quick failover (the expected failure `…_when_one_leader_is_back_for_the_second_time`).
+Giving the second again once nothing old was waiting was tried first, and 11,400 still waited.
 
 **The last rerun**, at `bbc6b44`. On 32 cores the scenario met every bound in three runs of three. Under `taskset -c 0-6`, as when the bug first showed, no single was refused and the longest took 1,399 ms.
 But 16,885, 18,121 and 15,061 bundles were refused, and blocks were up to 1,745 ms apart, against a bound of 1,500. Those refusals were not traced; the ordinary load alone needs about four of the seven cores.

@@ -42,9 +42,11 @@ pub(crate) struct Backlog {
     periods: VecDeque<Period>,
     /// The group's leader, if it is heard, and since when waits for it count.
     leader: Option<(NodeId, u64)>,
-    /// When it last had one.
-    led_ms: Option<u64>,
-    /// When the grace ends that followed its last long spell without one.
+    /// The last one that it had, and when.
+    last_led: Option<(NodeId, u64)>,
+    /// When it had one again after its last long spell without.
+    back_ms: u64,
+    /// When the grace ends that followed such a spell.
     grace_end_ms: u64,
     /// The most that the leader has lately answered, for a second.
     pace_per_s: u64,
@@ -91,14 +93,20 @@ impl Backlog {
 
     pub(crate) fn advance(&mut self, leader: Option<NodeId>, grace_ms: u64, now_ms: u64) {
         // Little piles up in a shorter gap. And a leader that is so busy as to fall silent in every slot would never be timed.
-        let was_long_without = self.led_ms.is_none_or(|led_ms| now_ms >= led_ms + grace_ms);
+        let was_long_without = self.last_led.is_none_or(|(_, led_ms)| now_ms >= led_ms + grace_ms);
         if self.leader.map(|(known, _)| known) != leader {
             if leader.is_some() && was_long_without {
-                self.grace_end_ms = now_ms + grace_ms;
+                // Nor would one that is back only briefly each time. So it gets no second grace until it has been timed for as long.
+                let is_untimed =
+                    |(last, led_ms)| Some(last) == leader && led_ms < self.back_ms + 2 * grace_ms;
+                if !self.last_led.is_some_and(is_untimed) {
+                    self.grace_end_ms = now_ms + grace_ms;
+                }
+                self.back_ms = now_ms;
             }
             self.leader = leader.map(|leader| (leader, now_ms.max(self.grace_end_ms)));
         }
-        self.led_ms = leader.map(|_| now_ms).or(self.led_ms);
+        self.last_led = leader.map(|leader| (leader, now_ms)).or(self.last_led);
         if now_ms >= self.period.start_ms + PERIOD_MS {
             self.periods
                 .push_front(mem::replace(&mut self.period, Period { start_ms: now_ms, ..Period::default() }));
