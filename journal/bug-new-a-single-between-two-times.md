@@ -1,6 +1,6 @@
 # A single that expired only by its ledger's witnesses stayed pending
 
-This is open. It costs a wait, and no wrong answer was seen.
+It cost a wait, and no wrong answer was seen. It is fixed while the witnesses are heard and the cut comes on time.
 
 **How it showed.** At `bbc6b44d`, two seeds had singles on a healthy ledger that were not final in 2 s: one in the first, and ten in the second.
 
@@ -18,9 +18,18 @@ The cut then left them out (`is_too_late`). Nor did it fail them, since witnesse
 Only singles that expire in that one second or so are hit. Earlier ones are refused, and later ones land.
 
 It is a cost of [the fix for a ledger that was founded behind](bug-21-wrong-clocks-and-expiry.md), `f2398eec`. Before it, only a ledger whose own time had stepped went by its witness groups.
-With that line taken out of `RunningTime::bounds`, the test below passes, and `a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one` fails. The fix stays, since a late landing is worse than a wait.
+With that line taken out of `RunningTime::bounds`, the first test below passed, and `a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one` failed. That fix stays, since a late landing is worse than a wait.
 
-**Test.** Expected failure: `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead`. It needs no fault but the clocks, and its round with right clocks passes.
-The simulator has no excuse for this, so a seed with `--wrong-clocks` can still fail on it.
+**Fix.** Such a single is refused before it is saved. A ledger that is over a second behind most gateways and most witness groups now refuses, as expired, what expires within 200 ms of their present time.
+The line for landing is a second before that time, so what is saved is still good at the next cut. Nothing new lands or fails, and a ledger that agrees with its witnesses does as before.
 
-**Not tried.** A leader whose witnesses are ahead of it could refuse what will have crossed the line by the cut. That refuses more good singles, also when the witnesses are right, and does not help if they are first heard after the saving.
+**Tests.** `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` was an expected failure, and passes as it was written. Both seeds pass.
+`no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it_is_sent` tries nine errors at seven moments of a slot.
+
+**A first attempt** went by the time that the witness groups believe. It passed the first test and both seeds, and failed the second test. A group tells that time as of its last housekeeping, so it is up to a second old, and can leap between the saving and the cut.
+
+**Cost.** Such a ledger refuses singles up to 2.2 s sooner. If the witnesses are right, that is at most 200 ms before their true expiry. The simulator's two excuses for witnesses that are ahead grew by those 200 ms.
+
+**What is left.** A single stays pending as before if the line passes it all the same: the witnesses are first heard after its saving, or its cut comes late, as in a failover.
+No design has it final in time and always right. The ledger has acknowledged it, and then sees the same in two worlds. In one it is behind, and to land the single is to land it after its expiry. In the other the witnesses are ahead, and `expired` is false.
+To take no single until it hears witnesses would let their outage stop it. Expected failure: `a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving`.

@@ -60,8 +60,16 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
+    /// What has expired by this time is refused, though the group's own time may be earlier. What a step forward
+    /// overtakes can neither land nor fail, and nor can a single that the witnesses' time overtakes before its cut.
+    pub(crate) fn refused_until_ms(&self) -> u64 {
+        let bounds = self.machine().0.running.bounds(self.time_ms(), &self.outside_time());
+        let ahead_ms = if self.saves_singles() { bounds.ahead_ms } else { 0 };
+        bounds.earliest_ms.max(ahead_ms).max(self.foreseen_ms())
+    }
+
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
-    pub(crate) fn foreseen_ms(&self) -> u64 {
+    fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
         foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
     }

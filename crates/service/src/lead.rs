@@ -197,8 +197,7 @@ impl<L: Leader> Lead<L> {
             Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
             Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
         };
-        // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
-        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
+        let (refused_until_ms, latest_expiry_s) = (cx.refused_until_ms(), cx.latest_expiry_s());
         let next_cut_ms = next_cut_ms(cx);
         let mut checked = verdicts.into_iter();
         let mut judge = |last_cut_ms: Result<u64, Refusal>| {
@@ -216,7 +215,7 @@ impl<L: Leader> Lead<L> {
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
             }
-            if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
+            if bundle.id.is_expired_at(refused_until_ms) && cx.is_new(&bundle.id) {
                 return Err(Refusal::Expired);
             }
             // Rule 10: its check has taken so long that it would not be final in time.

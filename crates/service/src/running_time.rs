@@ -20,6 +20,8 @@ use crate::OutsideTime;
 
 /// Times that are this close agree.
 const AGREEMENT_MS: u64 = 1000;
+/// A cut may come this much late, or hear witnesses whose readings took that much less time to come.
+const CUT_SLACK_MS: u64 = 200;
 /// A pending bundle's life may be this much off, since each change of leader loses some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
 /// Steps are gathered until they come to this much, so that drift does not make a record each second.
@@ -49,6 +51,8 @@ pub struct Tidy {
 pub(crate) struct TimeBounds {
     /// The true time has probably reached this, so what expired before it is neither saved nor landed.
     pub(crate) earliest_ms: u64,
+    /// While witnesses are well ahead of the group, `earliest_ms` may reach this by the next cut. Otherwise 0.
+    pub(crate) ahead_ms: u64,
     /// It has not passed this, so what expires after it is neither failed as expired nor retired.
     pub(crate) latest_ms: Option<u64>,
     /// Witnesses that have taken no step have reached this, so the group's own steps up to it were real.
@@ -145,10 +149,18 @@ impl RunningTime {
         let carried_ms = self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it));
         let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
         let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
+        // A group tells its believed time as of its last housekeeping, so `witnessed_ms` lags, and catches up in leaps.
+        let present_ms = (witnessed_ms.saturating_add(AGREEMENT_MS).min(gateways_ms))
+            .min(outside_time.groups_until_ms.unwrap_or(0));
         TimeBounds {
             earliest_ms: proven_ms
                 .max(witnessed_ms.saturating_sub(AGREEMENT_MS))
                 .max(carried_ms.min(gateways_ms)),
+            ahead_ms: if witnessed_ms.saturating_sub(time_ms) > AGREEMENT_MS {
+                present_ms.saturating_add(CUT_SLACK_MS)
+            } else {
+                0
+            },
             latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
             proven_ms,
         }

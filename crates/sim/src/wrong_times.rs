@@ -10,7 +10,7 @@ use sb_protocol::Name;
 use crate::{
     Change,
     world::{EPOCH_MS, World},
-    wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS},
+    wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS, REFUSED_EARLY_MS},
 };
 
 pub(crate) fn wrong_times(world: &World) -> Vec<WrongTime> {
@@ -40,7 +40,7 @@ pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
         for (&group, &told_ms) in liar.told_ahead_ms.iter().filter(|(group, _)| is_only_witness(**group)) {
             let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms;
             if !during_ms.is_empty() && liar.was_lying_after(from_ms.saturating_sub(HEARD_FOR_MS)) {
-                found.push(WrongTime { group, during_ms, ahead_ms });
+                found.push(WrongTime { group, during_ms, ahead_ms: ahead_ms + REFUSED_EARLY_MS });
             }
         }
     }

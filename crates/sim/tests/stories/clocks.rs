@@ -550,10 +550,8 @@ fn a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
     assert_good_singles_land(&mut founded_ahead(&[BUILDER, NodeId::GATEWAYS]));
 }
 
-// Known issue: a single that expires by such witnesses' time between its saving and its cut stays pending.
-// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
+/// One that would expire by their time before its cut is refused, since it could then neither land nor fail.
 #[test]
-#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
 fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead() {
     for by_ms in [0, 14_000] {
         let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
@@ -571,6 +569,53 @@ fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_b
                 "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
             );
         }
+    }
+}
+
+#[test]
+fn no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it_is_sent() {
+    for by_ms in [1400, 2003, 2500, 3100, 14_010, 14_250, 14_500, 14_750, 14_990] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        for age_ms in [0, 5, 20, 490, 510, 980, 995] {
+            let ids = Vec::from_iter((-1..4).filter_map(|more_s| {
+                story.wait_until_slot_age(age_ms);
+                let single = pay_on(&mut story, &[CASH], (by_ms / 1000 + more_s) as u32);
+                story.send(&single).ok()
+            }));
+            story.wait_ms(2000);
+            assert!(!ids.is_empty(), "the ledger serves");
+            assert!(
+                ids.into_iter().all(|id| story.status(id).is_final()),
+                "{by_ms} ms ahead, at {age_ms} ms"
+            );
+        }
+    }
+}
+
+// Known issue: a single that was saved before such witnesses were heard can stay pending.
+// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
+#[test]
+#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
+fn a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving() {
+    for by_ms in [0, 14_000] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        story.lose(|_, from, to, _| from.group == BUILDER && to.group == CASH);
+        story.wait_ms(10_000);
+        story.wait_until_slot_age(50);
+        let single = pay_on(&mut story, &[CASH], 10);
+        let id = story.send(&single).unwrap();
+        story.heal();
+        story.wait_ms(2000);
+        assert!(
+            story.status(id).is_final(),
+            "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
+        );
     }
 }
 
