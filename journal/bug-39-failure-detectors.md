@@ -37,8 +37,9 @@ No call fails at 80 ms each way, or on disks that take 600 ms (`a_far_ledger_wit
 **What is left.** Each has a story in `lossy_leader.rs` that is expected to fail. None gives a wrong answer.
 
 - A leader whose machine is heard for 25 ms in every 50 kept the lead at one phase of five, and committed nothing for the whole 30 s. Its clients get errors. Two other rhythms, and a loss of 70%, cost up to 2.06 s.
-  On the branch `waits-attempts`, a leader steps down if it has committed nothing for 200 ms longer than it may hear nobody. That passes the story, and the tests of `sb-replica`. A busy group whose disks all took 1 s kept its leader too.
-  No run has failed with it. It is not merged because it changes when every leader steps down, and has been through no seeds and no real load.
+  On the branch `waits-attempts`, a leader steps down if it has committed nothing for 200 ms longer than it may hear nobody. That passes the story, and the tests of `sb-replica`.
+  But it fails `a_leader_stays_while_all_disks_of_its_group_stall`. When a quiet group's disks all turn slow, at 500 ms to 2 s for a write, it has 3 to 6 elections in 10 s where there were none.
+  To the leader, followers that are still writing look like followers whose answers are lost. Slow disks are the more common fault, and no other leader would do better, so it is not merged.
 - With `--faults cut-leader --changes --delay-ms 50`, 4 seeds of 144 fail. In three, two cuts struck within one single's wait. In the fourth a bundle was late while several leaders were cut. With a new cut every 250 ms, bundles took up to 12 slots.
   A cut of a ledger's leader from the builders for 250 ms of every 500 held a bundle for the whole 15 s that it was watched, at each of four phases.
   No story shows the late singles at 50 ms: in 110 regular patterns of cuts the longest took 1.8 s. The story at 80 ms shows the same cause.
