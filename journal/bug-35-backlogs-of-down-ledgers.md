@@ -29,7 +29,9 @@ address would refuse a shop's own servers.
 
 No design keeps every stranger out. A backlog must have a bound, and nobody pays for a bundle that waits. A stranger who spreads 50,000 units of money over as many keys sends exactly what 50,000 honest buyers would.
 So a builder that takes the buyers takes the stranger too, and is then full. Running the backlog as a whole, and not each bundle alone, would only raise the price to that, and the stranger keeps the money.
-But that would cure the expected failure, in which one key has the money for one bundle. It has not been tried.
+That was tried, on the branch `backlog-as-a-whole`: each bundle that is screened holds what it needs, and one that depends on such a hold fails as `held`. The expected failure then passes.
+But so an honest buyer's second choice fails while the first has not been tried, and may never land (`a_second_choice_in_a_large_backlog_does_not_fail_before_the_first_is_tried`).
+That is a final failure of a good bundle, in place of a refusal that can be sent again, and a stranger with more money still fills the backlog. So it is not merged.
 
 **An attempt in the simulator** had an empty key send 18,000 heavy bundles for a ledger that was down, while the builder group restarted three times (`no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_…` in `stories/random_faults.rs`).
 In four stories a bundle of two healthy ledgers was taken after each flood, and landed within 2.5 s. That flood is about half of one backlog's bound.
