@@ -65,4 +65,8 @@ and `a_stranger_behind_the_same_proxy_…`, in `sb-node`.
 
 No design keeps every stranger out. A message cannot be judged until it has come, so its first bytes are the same from a stranger as from a client, and behind a proxy so is its address.
 With a bound on memory, enough such senders fill it, and the gateway must then refuse or drop one that may be honest. Other bounds would only change the number 70.
-But the strangers of the expected failures keep their room by sending next to nothing. A gateway that dropped the message that has stalled longest would have room for a prompt one. That has not been tried.
+But the strangers of the expected failures keep their room by sending next to nothing. So a gateway could drop the message that has stalled longest, to have room for a prompt one.
+
+That was tried, on the branch `drop-stalled-messages`, with the unit tests only. The case of 70 addresses then passes. The case of the proxy still fails, since the stranger's whole calls hold the other room, and they are not stalled.
+And it gives the stranger something new: messages that he begins between two pieces of a client's get the client's dropped, and its connection closed
+(`a_long_message_that_has_its_room_keeps_it_whatever_strangers_begin_later`). A client on a slow link would lose most. So it is not merged.

@@ -100,3 +100,20 @@ fn strangers_at_70_addresses_leave_another_room_for_the_longest_message() {
 fn a_stranger_behind_the_same_proxy_leaves_room_for_the_longest_message() {
     assert_eq!(has_room_beside(1, 0), [true; 2], "a long message has no room");
 }
+
+/// The strangers begin their messages between two pieces of a client's, which is then the one that has stalled longest.
+#[test]
+fn a_long_message_that_has_its_room_keeps_it_whatever_strangers_begin_later() {
+    for (strangers, honest) in [(1, 0), (200, 200)] {
+        let gateway = Arc::new(Room::of_gateway());
+        let addresses: Vec<_> = (0..=strangers).map(|_| Arc::new(Room::of_address())).collect();
+        let begin = |address: &Arc<Room>| {
+            let mut incoming = Incoming::new([address.clone(), gateway.clone()]);
+            incoming.resize(1 << 20).then_some(incoming)
+        };
+        let mut message = begin(&addresses[honest]).unwrap();
+        let others = addresses[..strangers].iter().flat_map(|address| (0..64).filter_map(|_| begin(address)));
+        let _others = Vec::from_iter(others);
+        assert!(message.resize(1 << 20), "it was dropped for strangers at {strangers} addresses");
+    }
+}
