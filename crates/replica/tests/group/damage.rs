@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngCore;
 use sb_host::{Disk, Fatal, MemoryDisk, Point};
 use sb_protocol::Name;
-use sb_replica::{Replica, ReplicaConfig, probe::Loss};
+use sb_replica::{Operation, Replica, ReplicaConfig, probe::Loss};
 
 use crate::{
     storm::for_seeds,
@@ -16,6 +16,15 @@ use crate::{
 /// The name and length of the last file whose name begins so.
 fn last_file(world: &mut World, number: u16, prefix: &str) -> (String, u64) {
     world.node(number).disk.list().unwrap().into_iter().rfind(|(file, _)| file.starts_with(prefix)).unwrap()
+}
+
+/// Alters a command in the log of a replica that is down.
+fn damage_command(world: &mut World, number: u16, command: &[u8]) {
+    let (file, length) = last_file(world, number, "log-");
+    let mut bytes = vec![0; length as usize];
+    world.node(number).disk.read(&file, 0, &mut bytes).unwrap();
+    let offset = bytes.windows(command.len()).position(|window| window == command).unwrap();
+    world.node(number).disk.flip_byte(&file, offset as u64);
 }
 
 /// Stops a group in which `holders` alone hold the last command, and damages it on `victims`.
@@ -29,13 +38,7 @@ fn damage_last_command(holders: u16, victims: &[u16]) -> World {
     world.run(20);
     assert_eq!(world.history.applied.last().unwrap().0 == command, holders >= 2);
     world.numbers().for_each(|number| world.kill(number));
-    for &number in victims {
-        let (file, length) = last_file(&mut world, number, "log-");
-        let mut bytes = vec![0; length as usize];
-        world.node(number).disk.read(&file, 0, &mut bytes).unwrap();
-        let offset = bytes.windows(command.len()).position(|window| window == command).unwrap();
-        world.node(number).disk.flip_byte(&file, offset as u64);
-    }
+    victims.iter().for_each(|&number| damage_command(&mut world, number, &command));
     world.numbers().for_each(|number| world.start(number));
     world.load_every_ms = Some(20);
     world
@@ -50,6 +53,34 @@ fn a_damaged_entry_comes_back_from_its_one_other_holder() {
 #[test]
 fn a_damaged_entry_that_cannot_have_been_committed_is_given_up() {
     damage_last_command(1, &[0]).assert_recovers();
+}
+
+/// The voters that are left have not heard that it was added, and still wait for the end of its log.
+#[test]
+fn a_new_replica_that_its_group_has_forgotten_gives_up_a_damaged_entry_too() {
+    let mut world = World::running(1, 3);
+    world.load_every_ms = None;
+    world.listed = 4;
+    let new = world.add_node();
+    world.run(1_000);
+    world.isolate(2);
+    let added_at = world.status(0).last_index + 1;
+    world.operate(0, Operation::AddMember(new)).unwrap();
+    world.run_until(100, |world| world.status(1).last_index >= added_at).unwrap();
+    world.cuts.extend([(0, 1), (new, 1)]);
+    world.run_until(100, |world| world.status(0).commit_index >= added_at).unwrap();
+    world.kill(1);
+    let command = b"the last command".to_vec();
+    world.node(0).process.as_mut().unwrap().propose(command.clone(), 0);
+    world.run(100);
+
+    [0, new].into_iter().for_each(|number| world.kill(number));
+    world.node(0).disk.wipe();
+    damage_command(&mut world, new, &command);
+    world.cuts.clear();
+    [0, 1, new].into_iter().for_each(|number| world.start(number));
+    world.load_every_ms = Some(20);
+    world.assert_recovers();
 }
 
 #[test]
