@@ -1024,6 +1024,26 @@ fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
     }
 }
 
+/// The ledger asks only once a slot, and serves nothing meanwhile.
+#[test]
+fn a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    let (fees, builders) = (sale.story.members(FEES), sale.story.members(BUILDER));
+    fees.iter().chain(&builders).for_each(|&id| sale.story.kill(id));
+    builders.into_iter().for_each(|id| sale.story.boot(id));
+    sale.override_on(survivor, 1000);
+    assert!(sale.lists().is_empty(), "it has searched before it had heard every ledger");
+
+    sale.story.wait_until_slot_age(0);
+    fees.into_iter().for_each(|id| sale.story.boot(id));
+    sale.story.wait_ms(999);
+    assert_eq!(sale.lists(), [true], "the search has not ended");
+    sale.story.wait_ms(3000);
+    sale.assert_whole();
+}
+
 /// Each of the two ledgers is cleared only after those that have lost nothing, and waits until all are cleared.
 #[test]
 fn two_overridden_ledgers_get_their_parts_back_from_a_builder_group_that_has_restarted() {

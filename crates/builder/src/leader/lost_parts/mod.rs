@@ -85,16 +85,23 @@ struct Search {
 
 #[derive(Default)]
 pub(super) struct LostParts {
+    /// The ledgers that have asked, and whose search has yet to begin, each with its epoch.
+    waiting: BTreeMap<Name, u64>,
     searches: BTreeMap<Name, Search>,
 }
 
 impl LostParts {
     /// `ledger` waits for what it has lost by the override into this `epoch`. It asks again in each slot.
-    ///
+    pub(super) fn asked(&mut self, ledger: Name, epoch: u64) {
+        if !self.searches.contains_key(&ledger) {
+            self.waiting.insert(ledger, epoch);
+        }
+    }
+
     /// After a restart, the group may have forgotten links with any ledger that is not cleared.
-    pub(super) fn begin(&mut self, cx: &mut Context, ledger: Name, epoch: u64) {
-        if !self.searches.contains_key(&ledger)
-            && !cx.core().has_uncleared()
+    fn begin(&mut self, cx: &mut Context) {
+        while !cx.core().has_uncleared()
+            && let Some((ledger, epoch)) = self.waiting.pop_first()
             && let Some(ticket) = cx.propose(QueueCommand::Confirm)
         {
             let search = Search {
@@ -124,6 +131,7 @@ impl LostParts {
 
     /// Returns the uptime of the next step.
     pub(super) fn advance(&mut self, cx: &mut Context, ledgers: &mut Ledgers) -> u64 {
+        self.begin(cx);
         let (now_ms, index) = (cx.host.uptime_ms(), cx.applied_index());
         for (&ledger, search) in &mut self.searches {
             if search.due_ms.is_some_and(|due_ms| due_ms <= now_ms) {
