@@ -1,6 +1,6 @@
 //! Answers the builder groups while they bring an overridden ledger its lost parts.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, ops::Range, sync::Arc};
 
 use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status, Veto};
 use sb_replica::Ticket;
@@ -150,10 +150,16 @@ fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
     let is_coming = |id| standing.binary_search(id).is_ok() || chain.lost_part(id).is_some();
     let known: Vec<_> = ids.iter().map(|id| (*id, cx.statuses().in_memory(id), is_coming(id))).collect();
     let (statuses, kept_height) = (cx.statuses().reader(cx.store()), chain.kept_height());
+    let history = chain.history(cx.store());
     cx.answer_from_disk(call, move || {
-        let (mut lacks, mut is_older) = (Vec::new(), true);
+        let (mut lacks, mut is_older, block) =
+            (Vec::new(), true, LazyCell::new(|| history.bundles(link.height)));
         for (id, in_memory, is_coming) in known {
-            let status = statuses.get(&id, in_memory)?;
+            // An override leaves no peer to mend a damaged status. The link's block can still show that a part is there.
+            let status = statuses.get(&id, in_memory).or_else(|error| match &*block {
+                Ok(landed) if landed.contains_key(&id) => Ok(Status::Applied { at: link.height }),
+                _ => Err(error),
+            })?;
             lacks.push(status == Status::Unknown && !is_coming);
             is_older &=
                 status == Status::Pruned || matches!(status, Status::Applied { at } if at <= kept_height);

@@ -12,6 +12,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetCertificate, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
+use sb_host::Disk;
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
     BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, PartStatus, Refusal, Share, SignedBundle,
@@ -1022,6 +1023,44 @@ fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
         sale.override_on(builder, 3000);
         sale.assert_whole();
     }
+}
+
+/// Overrides `TICKETS` on a disk whose files of these streams are damaged, long after the last purchase.
+fn override_on_damaged_history(streams: &[u8]) {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    sale.story.wait_ms(100_000);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    let disk = sale.story.back_up(survivor);
+    for (file, length) in disk.list().unwrap() {
+        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
+            (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
+        }
+    }
+    sale.story.swap_disk(survivor, &disk);
+    sale.story.boot(survivor);
+    sale.override_on(survivor, 1000);
+    assert_eq!(sale.lists(), [true], "the search has not ended");
+    // The statuses of the old purchases cannot be read.
+    sale.ids.drain(..302);
+    assert_eq!(sale.missing_on(TICKETS), [].into());
+}
+
+const STATUSES: u8 = 1;
+const LINKED_SECTIONS: u8 = 20;
+
+#[test]
+fn a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back() {
+    override_on_damaged_history(&[STATUSES]);
+}
+
+// Known issue: nothing is left to tell it whether it has those parts.
+#[test]
+#[should_panic(expected = "the search has not ended")]
+fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again() {
+    override_on_damaged_history(&[STATUSES, LINKED_SECTIONS]);
 }
 
 /// The ledger asks only once a slot, and serves nothing meanwhile.
