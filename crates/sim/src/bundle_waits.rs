@@ -35,8 +35,9 @@ pub(crate) struct BundleWaits {
     /// When each ledger last vetoed parts at will or was off the time, and each builder group was misled about the slots.
     excused_ms: BTreeMap<Name, u64>,
     clock_errors: ClockErrors,
-    /// What ailed each replica at the last look, and whether it ran.
-    conditions: BTreeMap<NodeId, (Conditions, bool)>,
+    /// What ailed each replica at the last look, whether it ran, and since when it had been left alone.
+    /// The last shows a fault that has begun and ended between two looks.
+    conditions: BTreeMap<NodeId, (Conditions, bool, Option<u64>)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
 }
@@ -89,7 +90,7 @@ impl BundleWaits {
             self.excused_ms.insert(builder, world.now_ms);
         }
         for node in world.ids().into_iter().map(|id| world.node(id)) {
-            let now = (node.conditions.clone(), node.role().is_some());
+            let now = (node.conditions.clone(), node.role().is_some(), node.undisturbed_since_ms);
             if self.conditions.insert(node.id, now.clone()) != Some(now) {
                 self.changed_ms.insert(node.id.group, world.now_ms);
             }
