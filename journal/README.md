@@ -61,6 +61,7 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
+- new: [A group waited for the damaged entry of a replica that it had forgotten](bug-new-a-forgotten-replicas-damaged-entry.md)
 - new: [A builder group on snapshots of running machines split its open link](bug-new-snapshots.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
 - new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)

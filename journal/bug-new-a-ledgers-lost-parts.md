@@ -77,6 +77,27 @@ The simulator's check is unchanged, so other seeds with a lying ledger, a deny l
 
 **The test** is an expected failure: `an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies`.
 
+## A survivor with damaged statuses
+
+**How it showed.** In `superbuilder sim --seed 1010200085 --disaster --liar nobody`, four of a ledger's five disks were emptied and the fifth was damaged. That one was overridden, and never served again.
+
+**The cause.** Two builder groups asked it about their last links with it. Those statuses had left memory, and their frames were damaged. No peer was left to mend them, so it answered *unavailable* for ever.
+
+**The fix.** If a status cannot be read, the ledger looks in its block at the link's height. A part that has landed there is not lacking. It concludes nothing from one that has not.
+The test is `a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back`. It costs one read of a block, and only after damage.
+
+**What is left.** It still waits if that block is damaged too, or if the part is not in it. No record then says whether the part has landed: to restore it could run it twice, and to skip it could split its bundle.
+`a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again` is expected to fail.
+
+## A slot that the search lost
+
+**How it showed.** Seed 1010400150, in `failed-seeds.txt`: four singles missed the 2 s on an overridden ledger, though every group that it needed was back.
+
+**The cause.** A builder group that has restarted searches only once it has cleared every ledger. It dropped the requests that came before that, and a ledger asks only once a slot.
+
+**The fix.** The leader keeps the request, and begins as soon as the last ledger is cleared. The condition is the same. The test is `a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too`.
+A search of many links can still take longer than the 2 s, which is the known wait of an overridden ledger.
+
 ## What is left
 
 Each has an expected failure.

@@ -147,3 +147,29 @@ fn is_off(world: &World, clock_errors: &ClockErrors, group: Name, way: Way) -> b
 fn is_far(world: &World, error_ms: u64) -> bool {
     error_ms * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
 }
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::action::kind::PAYMENTS;
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_restart_between_two_looks_is_a_fault_and_a_quiet_second_is_none() {
+        let network = Story::network(&[(PAYMENTS, 0)]);
+        let ledger = network.ledgers[0].name;
+        let (mut story, mut waits) = (Story::start(0, network, Story::genesis(1, 1)), BundleWaits::default());
+        waits.note_faults(&story.world);
+        let leader = story.leader(ledger);
+        story.kill(leader);
+        story.wait_ms(10);
+        story.boot(leader);
+        let restarted_ms = story.now_ms();
+        for _ in 0..2 {
+            waits.note_faults(&story.world);
+            assert_eq!(waits.changed_ms[&ledger], restarted_ms);
+            story.wait_ms(1000);
+        }
+    }
+}
