@@ -67,3 +67,6 @@ By reading only:
 
 A ledger's height was bounded in its headers, but not in its base. So a lie of 2^53 or more got into the other ledgers' certificates, where a JSON reader would round it and find the vote forged.
 A builder now takes such a base for a missed read, which costs only that ledger's own bundles. `no_certificate_has_a_height_that_json_cannot_hold` failed before.
+
+An independent check found a second way in. After an override of the builder group, a ledger could show a lost link at such a height, and sign its vote for that. The vote went into another ledger's certificate.
+Such a section now counts as no answer. `no_certificate_of_a_lost_link_has_a_height_that_json_cannot_hold` failed before.

@@ -45,6 +45,21 @@ To refuse such a bundle would be simpler, but ledgers that had once been far ahe
 Tests: `a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_…` and `new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock`.
 
 **Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. The same holds if the survivor and most gateways were ahead at such an override. Bundles that land are told as ever.
+That is a known issue: `a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too`. No fix was tried. Going by the ledgers' time alone would trust their clocks, and *pruned* is the safer error.
+
+**An independent check** took out each half of this fix, and its test failed. A second override, on a slow clock and with the gateways an hour behind, kept the bundle *pruned* through a send and a cancellation
+(`…_stays_pruned_through_two_overrides_…`). But the rule was too narrow, even with right clocks.
+
+### One ledger had pruned it, and the other had lost it
+
+**How it showed.** A builder group and the ticket's ledger were both overridden, on replicas that were older than the retention. The payment had landed. The purchase **was told as failed**, as `overridden`, or read as *unknown* if the survivor never had it.
+
+**Cause.** One ledger that had neither the part nor pruned blocks ruled the bundle out. An overridden ledger cannot rule anything out.
+
+**Fix.** Once one ledger may have pruned a bundle, an overridden one counts as if it had too. The same already held beside a ledger that is silent. It only turns a failure or *unknown* into *pruned*.
+The ticket is still missing, as is every part that the other groups have pruned. Test: `a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_…`, which failed before in all its four cases.
+
+**Cost.** Once a builder group and any ledger have been overridden, one ledger that has pruned, or says so, is enough to make an id read as *pruned* where it took two.
 
 ## A ledger that was overridden on a slow clock kept a bundle half applied
 

@@ -214,7 +214,12 @@ impl<L: Leader> Context<'_, L> {
 
     /// The same, even if the disk turns out to have a final status for it.
     pub fn doubts_if_final(&self, id: &BundleId) -> bool {
-        self.core().doubts(self.epoch(), id, || true, self.machine().0.witness.overridden())
+        self.core().doubts(self.epoch(), id, || true, self.overridden())
+    }
+
+    /// Those of the groups that it witnesses whose logged marks show an override.
+    pub fn overridden(&self) -> impl Iterator<Item = Name> {
+        self.machine().0.witness.overridden()
     }
 
     /// Whether this group has made `mark`, and this leader's log may lack what it marks, having resumed from `end`.

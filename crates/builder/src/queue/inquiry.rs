@@ -105,10 +105,14 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// The status of a `bundle` that ends in this `failure`. If all its ledgers may have pruned it, it may have landed
-    /// in a lost link. That holds for one that was saved since, too: a group that is behind takes it again.
-    pub(super) fn status_after(&self, bundle: &CheckedBundle, failure: Failure) -> Status {
-        let is_pruned = bundle.bundle.steps.iter().all(|step| self.may_have_pruned(&step.ledger, &bundle.id));
+    /// The status of a `bundle` that ends in this `failure`. If one of its ledgers may have pruned it, and each other has
+    /// too or was overridden, it may have landed in a lost link. That holds for one that was saved since, too: a group
+    /// that is behind takes it again.
+    pub(super) fn status_after(&self, change: &Change, bundle: &CheckedBundle, failure: Failure) -> Status {
+        let ledgers = || bundle.bundle.steps.iter().map(|step| &step.ledger);
+        let has_pruned = |ledger| self.may_have_pruned(ledger, &bundle.id);
+        let is_pruned = ledgers().any(has_pruned)
+            && ledgers().all(|it| has_pruned(it) || change.overridden().any(|loser| loser == *it));
         if is_pruned { Status::Pruned } else { Status::Failed(failure) }
     }
 
@@ -231,7 +235,7 @@ impl Queue {
         let ending = |Pending { bundle, .. }: &Pending| {
             let failure =
                 inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
-            (bundle.id, inquiry.status_after(bundle, failure))
+            (bundle.id, inquiry.status_after(change, bundle, failure))
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
         let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));
@@ -297,10 +301,16 @@ impl Queue {
         u64::from(id.expiry_s()) <= self.head.inquiry.last_lost_expiry_s
     }
 
-    /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked.
-    pub(crate) fn is_pruned_on_ledgers(&self, id: &BundleId) -> bool {
+    /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked. One is enough if
+    /// another has been `overridden`, and may have lost its part.
+    pub(crate) fn is_pruned_on_ledgers(
+        &self,
+        id: &BundleId,
+        mut overridden: impl Iterator<Item = Name>,
+    ) -> bool {
         let inquiry = &self.head.inquiry;
-        inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count() > 1
+        let pruned = inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count();
+        pruned > 1 || pruned == 1 && overridden.any(|it| !inquiry.may_have_pruned(&it, id))
     }
 
     /// The ledgers that may have parts of those links open.

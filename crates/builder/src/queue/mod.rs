@@ -337,7 +337,8 @@ impl Queue {
 
     /// Gives its final status to a bundle that has been taken out of the line.
     fn end_unapplied(&mut self, change: &mut Change, pending: Pending, failure: Failure) {
-        change.finish(pending.bundle.id, self.head.inquiry.status_after(&pending.bundle, failure));
+        let status = self.head.inquiry.status_after(change, &pending.bundle, failure);
+        change.finish(pending.bundle.id, status);
         self.head.tail.note_end(pending, Some(failure));
     }
 
