@@ -127,6 +127,8 @@ An added group now goes back to the first round every 3 s. A restart does the sa
 **Cost.** A field in what a witness logs. A group that was added before its oldest witness group's override, and first starts after it, needs `admin vouch`, as its status says. An overridden ledger waits for such a builder group meanwhile.
 `lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override` now gives that word in one of its four cases. So does the simulator's operator, for just those groups.
 
+**An independent check** took the fix out, and both tests failed. A ledger that is added after a builder group's override, while another ledger is down, begins with no word from the operator (`a_ledger_that_is_added_while_another_is_awaited_…`).
+
 **What is left.** The survivor's network file may lack the added group too, and be brought up to date only after the override. Then every disk and message is as at a true addition after an override.
 `an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_that_had_lost_its_name` is the expected failure.
 

@@ -47,3 +47,5 @@ and the other bundles that waited for their funds failed.
 An independent reading found that it looked after 3 s, before the reprieves run out. It now looks after 10 s, and passes.
 
 **Cost.** More bundles without funds can wait up to five slots for their failure, if their own ledger misses its reads.
+
+**An independent check** took the fix out, and the test failed. The bundles also outlast five changes of leader in a row, and one that has no lender still fails (`bundles_that_wait_for_their_funds_outlast_many_changes_…`).

@@ -42,6 +42,8 @@ What it saved before that lands before the step, unless something else holds it 
 of 2 s to the other two clocks got good singles refused. Each replica now tells its peers the step that it foresees, in one more field of its pong.
 Test: `a_leader_that_is_ahead_with_the_gateways_foresees_no_step_to_its_own_time`.
 
+Another check put the first version back, and that test failed. It found no flaw in the second. A replica that dies after it has told of a step costs no refusal (`a_step_that_a_dead_replica_has_foreseen_…`).
+
 ## What is left
 
 After an outage of the whole network, or a restart that corrects all its clocks, what has expired stays pending for the life that it had left. Every node then sees what it sees when all

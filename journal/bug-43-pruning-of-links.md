@@ -81,7 +81,8 @@ That is what no retention means, and it is the default. With none, or with one t
 - An honest ledger that takes over 64 links while it is not cleared (100 at slots of 200 ms), and loses their blocks before it is cleared, is slowed. No list of its reaches their heights, and it gets no later link until its next turn.
   With 200 links, that turn can be 10,000 slots away. Its bundles wait or expire meanwhile. It ends sooner if the ledger has as many blocks again. No fix was tried.
   Expected failure, on the builder's test bench: `a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_…`. Two tests beside it pass: one turn ends it, and a loss of 100 blocks does not slow it.
-- By reading, 64 links of about 15,000 bundles fill the room too, and so do about ten liars.
+- 64 links of about 15,000 bundles fill the room too, and by reading so do about ten liars. Expected failure: `a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_…`.
+  Its links have 16,000 bundles. With 12,000 it passes. No fix was tried.
 
 No link is lost in these cases.
 

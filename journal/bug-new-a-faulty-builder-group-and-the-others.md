@@ -12,6 +12,9 @@ A first version let the later offer's own order pick its share in every slot. Le
 
 **Cost.** In a full block, a share whose parts are then vetoed stays empty. A limit that is smaller than the number of offers has no shares, and still goes to each group in turn.
 
+**An independent check** took the shares out, and the test failed. It ran three builder groups on three ledgers, with limits of 1 to 7 parts and orders drawn at random. In 60 stories every bundle landed:
+`STORY_SEEDS=0..60 cargo test -p sb-sim --test stories whatever_the_limits`.
+
 An independent reading found no bundle that can never fit: a share counts parts and not their weight, and the first of a group's line has room on all its ledgers in some slot of every two rounds. Replicas cannot differ, since the vetoes are in the logged seal.
 
 ## What is left

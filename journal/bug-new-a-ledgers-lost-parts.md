@@ -200,7 +200,7 @@ It is [fixed since](#two-changes-of-disks).
 
 **What held.** Lost links are shown after 24 pauses of the builder group's leader, with or without marks getting through: `lost_links_are_shown_after_many_changes_of_the_builders_leader`.
 No part lands twice when they are read again, before or after they are pruned: `no_part_lands_twice_when_old_lost_links_are_read_again`.
-With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more.
+With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more. [That was not too early](#nothing-is-pruned-early).
 
 **The simulator's excuse** was read again. A builder group's override excuses no more than it did before it was narrowed, and an uncleared ledger now excuses only by its own trouble.
 The narrow rule would be wrong now: after an override on an empty disk, a ledger that had kept a later part waited for a third ledger that was down.
@@ -221,6 +221,17 @@ With `STORY_SEEDS=0..60` it passes, and without the fix two of those seeds lose 
 If it changed its leader around an override of a builder group, its own overrides read that group's lost links again, as they did if it had missed a slot.
 
 **Not chosen.** Asking about the first link after each break needs no new format. But with a retention that link is often pruned, and a pruned id reads as one that the ledger has had.
+
+### Nothing is pruned early
+
+With a retention of 5 s, a lost ticket came back after overrides 3.5 to 5 s after it had landed, and was missing from 5.5 s on (`a_lost_part_comes_back_if_the_override_is_just_within_the_retention`).
+In 300 stories, with leaders that failed or paused, a receipt was pruned 5.0 to 6.2 s after its bundle had landed: `STORY_SEEDS=0..300 cargo test -p sb-sim --test stories what_restores_a_part`.
+So a loss after 6 s is the known case of `lost_parts_come_back_after_the_retention`. Pruning does not wait for a search, so the override needs a margin.
+
+### The lost links are read again
+
+A builder group loses about 40 links. A ledger that later loses one part is asked about 44 links. No fix was tried: the group cannot tell which of them are of a history that the ledger has given up.
+Expected failure: `an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago`.
 
 ## Earlier attempts
 

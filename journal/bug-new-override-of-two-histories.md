@@ -134,6 +134,10 @@ Both only doubt more. A ledger that makes a revision up is merely never cleared,
 
 **Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, its last link stays held, and unknown ids are in doubt, until it has. New bundles go on: `a_power_cut_while_a_revision_goes_round_…`.
 
+**An independent check** took out each half of the fix, and the test failed. A ledger that is added while another is awaited takes bundles and fails them as ever (`a_ledger_that_is_added_while_another_is_awaited_…`).
+But the cost is larger than was said. If the group was down during any change, **no bundle of the ledgers that have the new file fails or expires** until `admin finish` brings the group that file. Without the fix they do.
+The fix stays, since the old bug was a wrong answer. A pulse does not say what a revision has changed, and no narrower rule was tried. Expected failure: `a_builder_group_that_was_down_during_a_change_fails_a_bundle`.
+
 **What is left.** Every ledger that is up may have missed that revision too: `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown`. If the gateways have as well, every node that runs sees just what it would
 after a power cut with one ledger down, in a network that has never grown. With two new ledgers, not even one is down. So any design either says *unknown* here, or never does after a restart.
 

@@ -17,3 +17,6 @@ So a replica only ever steps sooner than it did, and only to a clock that has st
 **The check was wrong too.** The promise counts its 30 s from when the clocks are right. In the seed all three were 2.3 s behind until 18.5 s, and the simulator counted from 5.2 s.
 With an error of 14 s in place of 50 years, such a jump still begins the wait again, as it should. So bundles of a group that an episode has misled are now timed from 30 s after
 most of those same clocks last jumped. Jumps of other clocks excuse nothing, and singles are timed as before (`an_episode_is_prolonged_only_by_jumps_of_most_clocks_of_a_group_that_it_misled`).
+
+**An independent check** took the fix out, and the first test failed. It trimmed the clocks by 400 ms while they were on their way to a correction of an hour.
+The step came, and was foreseen, so nothing stayed pending (`a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow`).

@@ -20,3 +20,5 @@ Five runs had 230 rounds, with 677 commands of which 289 were killed, and 8,738 
 Each test fails without its fix. With the fixes, two more runs of 40 rounds passed, with no old key and no draft left.
 
 **Cost.** `replace-replica` onto the same host gives the new replica the next free ports, where it sometimes got the old one's.
+
+**An independent check** of these fixes ran the attack again, with seed 77031 and 25 rounds. It found nothing, and all 1,199 bundles were on both ledgers. By reading, no key of a group in service can be drawn anew: its name is refused first.

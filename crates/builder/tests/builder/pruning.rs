@@ -1,9 +1,9 @@
 //! A link is kept until its own ledgers have settled it, and no other ledger has a say in that.
 
-use sb_protocol::LinkAt;
+use sb_protocol::{LinkAt, Veto, Vote};
 use sb_service::{Request, Response, Trouble};
 
-use crate::stage::{LEDGERS, Stage};
+use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 
 /// Enough for a link to be released, and to outlive its retention.
 const LONG_MS: u64 = 15_000;
@@ -298,4 +298,34 @@ fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
     stage.replace_builder();
     stage.wait_ms(2 * LONG_MS);
     assert_eq!([settled, open, later].map(|link| is_kept(&mut stage, link)), [false, true, false]);
+}
+
+/// It puts the same bundles off in every link, so that the test need not sign a million.
+// Known issue: a ledger that lies can stop the pruning of links.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    let ([a, b, c], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    stage.ledger(c).lie = Box::new(move |request, response| {
+        if let (Request::Offer { number, base, parts, .. }, Response::Vote(vote)) = (request, response) {
+            let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::NotNow)).collect();
+            *vote = Vote::sign(
+                &key(),
+                (NETWORK, c, LinkAt::on(base, BUILDER.group, *number)),
+                vetoes,
+                Vec::new(),
+            );
+        }
+    });
+    assert!(stage.save_many([c, b], 16_000).iter().all(Result::is_ok));
+    stage.wait_ms(90_000);
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(2000);
+    let other = stage.ledger(a).certificates[0].link;
+    let is_own = stage.ledger(c).certificates.iter().any(|it| it.link.number == other.number);
+    assert!(!is_own, "the test needs a link without it");
+    // Links of that size are set aside two at a time.
+    stage.wait_ms(12 * LONG_MS);
+    assert!(!is_kept(&mut stage, other), "the others' link is still kept");
 }

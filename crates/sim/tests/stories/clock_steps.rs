@@ -334,3 +334,83 @@ fn new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock() {
         assert_eq!(story.tally(&ids), [("applied", 1), ("seat_taken", 1)].into(), "{by_ms} ms off");
     }
 }
+
+// Known issue: after an override while the gateways were ahead too, failures read as pruned.
+#[test]
+#[should_panic(expected = "its failure is not told")]
+fn a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too() {
+    let ahead = [BUILDER, NodeId::GATEWAYS];
+    let (mut story, ..) = override_after_pruning(|it| purchase(it, 1, 5), &ahead, HOUR_MS);
+    set_clocks(&mut story, &ahead, -HOUR_MS);
+    story.wait_ms(30_000);
+    let rival = purchase(&mut story, 1, 60);
+    let id = story.send(&rival).unwrap();
+    story.wait_ms(3000);
+    let status = story.status(id);
+    assert!(matches!(status, Status::Failed(_)), "its failure is not told: {status:?}");
+}
+
+/// The gateways alone are behind, so only the ledgers can say what they have pruned. The group then loses its log again.
+#[test]
+fn a_bundle_that_has_landed_stays_pruned_through_two_overrides_while_the_gateways_are_behind() {
+    let (mut story, signed, id) =
+        override_after_pruning(|it| purchase(it, 1, 5), &[NodeId::GATEWAYS], -HOUR_MS);
+    assert_eq!(story.status(id), Status::Pruned);
+    let survivor = story.leader(BUILDER);
+    let backup = story.back_up(survivor);
+    let later = purchase(&mut story, 2, 60);
+    story.send(&later).unwrap();
+    story.wait_ms(20_000);
+    story.kill(survivor);
+    story.swap_disk(survivor, &backup);
+    story.move_clock(survivor, -100_000);
+    story.boot(survivor);
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+    let _saved_or_refused = story.send(&signed);
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    let _cancelled_or_not = story.ask(0, Cancel { cancellation });
+    story.wait_ms(3000);
+    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(2)));
+}
+
+/// All clocks are ahead for 18 s, so each replica has told of its step. One is then silent, and never takes that back.
+#[test]
+fn a_step_that_a_dead_replica_has_foreseen_costs_no_refusal() {
+    let mut story = three_ledgers();
+    let leader = story.leader(CASH);
+    let dead = story.members(CASH).into_iter().find(|&id| id != leader).unwrap();
+    set_clocks(&mut story, &[CASH, NodeId::GATEWAYS], HOUR_MS);
+    story.wait_ms(18_000);
+    story.kill(dead);
+    set_clocks(&mut story, &[CASH], -HOUR_MS);
+    for second in 0..25 {
+        story.wait_ms(1000);
+        let single = pay_on(&mut story, &[CASH], 60);
+        assert_eq!(story.send(&single).err(), None, "after {second} s");
+    }
+}
+
+/// A time service trims all clocks while they are on their way to a correction, so the step comes as it was foreseen.
+#[test]
+fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() {
+    let mut story = three_ledgers();
+    let all = members(&story, &ALL);
+    reboot(&mut story, &all, 0, -HOUR_MS);
+    story.wait_ms(5000);
+    set_clocks(&mut story, &ALL, HOUR_MS);
+    let mut ids = Vec::new();
+    for turn in 0..100 {
+        for ledgers in [&[CASH][..], &[CASH, FEES]] {
+            let mut bundle = pay_on(&mut story, ledgers, 300).bundle;
+            bundle.expires_at -= 3600;
+            ids.extend(story.send(&Story::user(1).sign(bundle)));
+        }
+        story.move_clock(all[turn % all.len()], [400, -400][turn / all.len() % 2]);
+        story.wait_ms(220);
+    }
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", ids.len())].into());
+    assert!(ids.len() < 180, "the story needs a step");
+}

@@ -1967,3 +1967,78 @@ fn after_random_overrides_of_a_ledger_each_bundle_is_whole_and_has_its_receipt()
     let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
     assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
 }
+
+/// A purchase lands at some moment of a second, and leaders fail or pause. Its receipt is asked for until it is pruned.
+#[test]
+fn what_restores_a_part_is_kept_for_the_whole_retention() {
+    crate::tell_all(0..6, |seed| {
+        let (mut dice, slot_ms) = (Dice(seed), [1000, 300, 700][seed as usize % 3]);
+        let network = Network { retention_s: Some(5), slot_ms, ..Story::network(&THREE_LEDGERS) };
+        let (mut story, buyer) = (Story::start(seed, network, genesis(2, 100)), Story::user(1));
+        story.wait_ms(7000 + dice.below(3000));
+        let purchase = story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 1, 1));
+        let id = story.send(&purchase).unwrap();
+        while story.ask(0, GetPart { ledger: TICKETS, id }) == Ok(PartStatus::Absent) {
+            story.wait_ms(5);
+        }
+        let landed_ms = story.now_ms();
+        story.wait_ms(dice.below(2000));
+        let leader = story.leader([BUILDER, CASH][dice.below(2) as usize]);
+        match dice.below(3) {
+            0 => story.kill(leader),
+            1 => story.pause(leader, dice.below(1500)),
+            _ => {}
+        }
+        while story.ask(0, GetReceipt { id }).err() != Some(ApiError::Pruned) {
+            assert!(story.now_ms() < landed_ms + 60_000, "the story needs it pruned");
+            story.wait_ms(20);
+        }
+        let kept_ms = story.now_ms() - landed_ms;
+        assert!(kept_ms >= 5000, "it was kept for {kept_ms} ms");
+    });
+}
+
+#[test]
+fn a_lost_part_comes_back_if_the_override_is_just_within_the_retention() {
+    for after_ms in [3500, 4000, 4500] {
+        let mut sale = Sale::start(Network { retention_s: Some(5), ..Story::network(&THREE_LEDGERS) });
+        let ([survivor], buyer) = (sale.leave_behind([TICKETS]), Story::user(1));
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 3, 1));
+        let id = sale.story.send(&purchase).unwrap();
+        while !matches!(sale.story.status(id), Status::Applied { .. }) {
+            sale.story.wait_ms(5);
+        }
+        sale.story.wait_ms(1500);
+        sale.override_on(survivor, after_ms - 1500);
+        let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 }).unwrap();
+        assert_eq!(owner.value, Some(buyer.address()), "after {after_ms} ms");
+    }
+}
+
+/// The ledger loses one part, long after the builder group has lost 40 links.
+// Known issue: each override of a ledger reads all the links again that a builder group has once lost.
+#[test]
+#[should_panic(expected = "it is asked about old links")]
+fn an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    (0..20).for_each(|_| sale.sell(1));
+    sale.override_builder_on_nothing();
+    sale.sell(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(1);
+    sale.kill_peers(survivor);
+    let asked = Arc::new(Mutex::new(BTreeSet::new()));
+    let links = asked.clone();
+    sale.story.lose(move |_, _, _, message| {
+        if let Some(Request::Lacks { link, .. }) = request(message) {
+            links.lock().unwrap().insert(link.number);
+        }
+        false
+    });
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::Override));
+    sale.story.wait_ms(15_000);
+    sale.assert_whole();
+    let count = asked.lock().unwrap().len();
+    assert!(count < 10, "it is asked about old links: {count} in all");
+}

@@ -842,3 +842,66 @@ fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
     override_the_leader(&mut story);
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
 }
+
+/// The operator makes a change while the builder group is down, which then starts with its old network file.
+fn miss_a_revision() -> Story {
+    let mut story = start();
+    kill(&mut story, &[BUILDER]);
+    story.revise(|network| network.retention_s = Some(86_400));
+    story.wait_ms(1000);
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(3000);
+    story
+}
+
+fn order_with_no_money(story: &mut Story) -> BundleId {
+    let id = order(story, 100, CASH);
+    story.wait_ms(60_000);
+    id
+}
+
+// Known issue: a restarted builder group that has missed a revision fails no bundle.
+#[test]
+#[should_panic(expected = "it is still pending")]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    assert!(matches!(story.status(id), Status::Failed(_)), "it is still pending");
+}
+
+#[test]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle_once_it_has_the_file() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(3000);
+    assert!(matches!(story.status(id), Status::Failed(_)));
+}
+
+/// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
+#[test]
+fn a_ledger_that_is_added_while_another_is_awaited_takes_bundles_and_fails_them() {
+    for is_overridden in [false, true] {
+        let mut story = start();
+        order(&mut story, 1, FEES);
+        story.wait_ms(2000);
+        kill(&mut story, &[FEES]);
+        if is_overridden {
+            let survivor = story.leader(BUILDER);
+            override_on(&mut story, survivor);
+        } else {
+            kill(&mut story, &[BUILDER]);
+            boot(&mut story, &[BUILDER]);
+            story.wait_ms(3000);
+        }
+        let added = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+        let name = added.name;
+        story.revise(|network| network.ledgers.push(added));
+        story.wait_ms(5000);
+        let ids = [2, 100].map(|number| order(&mut story, number, name));
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("insufficient_funds", 1)].into());
+        let unknown = BundleId([7; 32]);
+        assert_ne!(story.ask(0, GetStatus { id: unknown }), Err(ApiError::InDoubt), "two are awaited");
+    }
+}
