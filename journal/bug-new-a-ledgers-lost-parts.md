@@ -211,7 +211,7 @@ After an override on a follower, with no break, it did not wait. There the excus
 **The cause.** The search stops at a link that the ledger has, and goes on before the last break. That is right only if all the votes between two breaks are of one history. Heights alone do not show that.
 
 **The fix.** A ledger cannot change its disks and keep its leader, and each spell as leader has a random session number, which is in every answer. A builder group now logs it with each vote, and a vote from another session is a break.
-A ledger's chain has a beginning of what one leader wrote, or none of it, so the search can stop as before. The breaks by height stay, for snapshots, which keep their leader until their clocks are set.
+A ledger's chain has a beginning of what one leader wrote, or none of it, so the search can stop as before. The breaks by height stay, for snapshots, which keep their leader.
 More breaks only make the search ask more. What a ledger takes is checked as before.
 
 **The tests.** `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed` was the expected failure. `lost_parts_come_back_from_every_history_...` goes back and forth among backups at random.
@@ -232,6 +232,18 @@ So a loss after 6 s is the known case of `lost_parts_come_back_after_the_retenti
 
 A builder group loses about 40 links. A ledger that later loses one part is asked about 44 links. No fix was tried: the group cannot tell which of them are of a history that the ledger has given up.
 Expected failure: `an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago`.
+
+### An attempt to break the search at each change of leader
+
+**Two returns to snapshots.** A ledger keeps its leader, and so its session, when its machines go on from snapshots with their memory. An independent check took it to older snapshots and then to newer ones, unnoticed.
+When both returns went back equally far, nothing showed the second. The buyer of the history between **had no ticket, and the search was called complete**.
+
+Now a leader's answers also say to what time its wall clock last leapt forward, by over a second, and a change in that is a break too. Snapshots whose clocks are not set show no leap, but they are behind, and took no bundle in 50 s.
+The story is `lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed`, which fails without the fix.
+It costs one more number in each answer, as part of format 8, and a reading of the clock in each turn of a leader. A pause or a step of over a second makes a later search ask one more question.
+
+**What held.** After 300 changes of the ledger's leader, each with a link, its override took 7.5 s in the simulator, and 0.25 s after none. That is 24 ms for each that is kept, and it grows with the round trip. Every part was in its chain once.
+A ledger that names another session in every vote gets its parts back once, too: `lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote`.
 
 ## Earlier attempts
 

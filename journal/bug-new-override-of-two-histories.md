@@ -171,3 +171,5 @@ A mark within one of those is of this log's past, by the same test as for a rece
 In `a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared`, the backups are from the middle of a lead that is kept. It splits a purchase if a kept lead counts beyond its end.
 
 **Cost.** A field in the builder's checkpoint, as part of format 8. It grows by three numbers for each election, until every ledger is cleared. It has no bound, since any bound would bring the stop back.
+
+An independent check emptied each replica's disk in turn, so that all three had the leads from a checkpoint alone. The ledger was cleared: `replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard`.

@@ -22,7 +22,7 @@ use sb_protocol::{
 };
 use sb_replica::{Operation, Standing};
 use sb_service::{Message, Request, Response};
-use sb_sim::Story;
+use sb_sim::{ResumedClocks, Story};
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
 use crate::{
@@ -1866,6 +1866,77 @@ fn lost_parts_come_back_from_every_history_that_the_ledger_has_had() {
         sale.override_on(survivor, 3000);
         sale.assert_whole();
     });
+}
+
+/// Tells so many of these steps: a sale, a return to snapshots from before it, and a return to snapshots from after it.
+/// A sale follows each return.
+fn go_between_snapshots(steps: usize, wait_s: u64, clocks: ResumedClocks) -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    if steps > 0 {
+        sale.sell(1);
+        sale.story.wait_ms(1000 * wait_s);
+    }
+    for step in 1..steps {
+        let (mut snapshot, story) = (go_between_snapshots(step - 1, wait_s, clocks), &mut sale.story);
+        story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+        for id in story.members(TICKETS) {
+            story.resume_machine(id, &mut snapshot.story, clocks);
+        }
+        story.wait_ms(4000);
+        sale.sell(1);
+    }
+    sale
+}
+
+/// The ledger keeps its leader throughout. For one of the waits, both returns take it back equally far, so only the leap
+/// of its clock shows the second.
+#[test]
+fn lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed() {
+    for wait_s in 0..8 {
+        let mut sale = go_between_snapshots(3, wait_s, ResumedClocks::RanOn);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
+    }
+}
+
+/// The lies cost only its own search more questions.
+#[test]
+fn lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (story, buyer) = (&mut sale.story, Story::user(1));
+    let survivor = NodeId { group: TICKETS, number: (story.leader(TICKETS).number + 1) % 3 };
+    let lies = Arc::new(Mutex::new(Vec::new()));
+    for turn in 0..20 {
+        let caught = lies.clone();
+        story.lose(move |_, from, to, message| match message {
+            Some(vote @ Message::Answer { stamp, .. }) if from.group == TICKETS && is_vote(message) => {
+                if stamp.session != turn {
+                    caught.lock().unwrap().push((from, to, vote.clone()));
+                }
+                stamp.session != turn
+            }
+            _ => turn >= 15 && [from, to].contains(&survivor),
+        });
+        let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100 + turn as u32, 1));
+        sale.ids.push(story.send(&purchase).unwrap());
+        let mut told = 0;
+        for _ in 0..150 {
+            story.wait_ms(10);
+            let votes = std::mem::take(&mut *lies.lock().unwrap());
+            for (from, to, mut vote) in votes {
+                if let Message::Answer { stamp, .. } = &mut vote {
+                    stamp.session = turn
+                }
+                story.forge(from, to, &vote);
+                told += 1;
+            }
+        }
+        assert!(told > 0, "the story needs a lie");
+    }
+    sale.override_on(survivor, 3000);
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.

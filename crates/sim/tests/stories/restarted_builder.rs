@@ -814,6 +814,30 @@ fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certific
     }
 }
 
+/// Each replica loses its disk in turn, so the leads that the ledger has heard of reach them all in checkpoints.
+#[test]
+fn replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    (0..3).for_each(|_| pass_the_lead(&mut story));
+    kill(&mut story, &[CASH]);
+    story.heal();
+    for id in story.members(BUILDER) {
+        story.wait_ms(120_000);
+        story.kill(id);
+        story.wait_ms(100);
+        story.wipe(id);
+        story.boot(id);
+        story.wait_ms(5000);
+        (0..45).for_each(|_| pass_the_lead(&mut story));
+    }
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(5000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
 /// The backups are from the lead that has resumed, so the group keeps the end of that lead. `CASH` has seen more of it.
 #[test]
 fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
