@@ -123,6 +123,15 @@ impl Role {
         matches!(self, Self::Builder(builder) if builder.core().is_some_and(|it| it.uncleared().any(|it| it == ledger)))
     }
 
+    /// Whether it is a replica that has logged a mark of `group`.
+    pub(crate) fn has_mark_of(&self, group: sb_protocol::Name) -> bool {
+        match self {
+            Self::Ledger(ledger) => ledger.has_mark_of(group),
+            Self::Builder(builder) => builder.has_mark_of(group),
+            Self::Gateway(_) => false,
+        }
+    }
+
     pub(crate) fn keys_held(&self) -> usize {
         match self {
             Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::Chain::keys_held),
