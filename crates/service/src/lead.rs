@@ -80,8 +80,13 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         let mut witness = cx.machine().0.witness.clone();
         witness.enter(cx.network, cx.group, cx.epoch());
+        let role = L::new(cx);
+        // An override is logged at once. A later leader would take the groups that are added meanwhile for lost ones.
+        if witness != cx.machine().0.witness {
+            cx.propose_any(&Command::Witness(witness.clone()));
+        }
         Self {
-            role: L::new(cx),
+            role,
             witness,
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
