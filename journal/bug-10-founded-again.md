@@ -129,6 +129,10 @@ An added group now goes back to the first round every 3 s. A restart does the sa
 
 **An independent check** took the fix out, and both tests failed. A ledger that is added after a builder group's override, while another ledger is down, begins with no word from the operator (`a_ledger_that_is_added_while_another_is_awaited_…`).
 
+**A later fix.** In seed 1011800136 a ledger was added after the override, and never began. The builder group's list waited for its next housekeeping, up to a second later, and the group restarted first.
+Its next leader made the list again, with the new ledger in it. The first leader now logs it at once, which costs one entry for each override.
+The test is `a_ledger_that_is_added_after_an_override_begins_though_the_builder_group_has_restarted_at_once`.
+
 **What is left.** The survivor's network file may lack the added group too, and be brought up to date only after the override. Then every disk and message is as at a true addition after an override.
 `an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_that_had_lost_its_name` is the expected failure.
 
