@@ -29,6 +29,27 @@ It did not loop, or stop a group. All replicas leapt or slept five times in a ro
 They also did with such a clock and another replica down. Those stories are in `snapshots`. `the_seeds_that_ever_failed_…` and `service_is_normal_within_30_s_…` passed.
 On real processes, all three replicas were paused for 3 s six times, under 100 transactions a second. Each noticed just those six, each pause cost one election, and nothing was lost or failed.
 
+## A ledger on snapshots
+
+**How it showed.** A ledger's machines were put back with their memory, and it called a payment *unknown* that it had applied. It was thought that a witness would soon stop it. None did, in a story of 20 s.
+
+**Cause.** The same leader went on under the same lead, and a witness showed a mark only to another lead. Once the new log was as long as the forgotten one, no mark could tell them apart.
+
+**Fix.** It has three parts. None waits for a witness, so a ledger serves through a pause or a step of its clocks as before.
+
+1. A gateway's call carries the mark of that ledger which the gateway holds. A leader whose log lacks it stops the group when it next confirms its lead, and so before it answers.
+2. After a leap of over 2 s, a ledger's leader logs a new number for its lead before anything else. It stays leader. No mark of a forgotten past then fits its log, however long that grows.
+3. If the clocks are not set there is no leap. But the leader's next mark is lower than its last, and a witness then shows it the last. This stops a builder group too.
+
+Only a mark that the group has signed and that its confirmed log lacks can stop it, as before.
+
+**Tests**, in `snapshots`. `a_ledger_on_snapshots_does_not_call_a_payment_unknown_…` was the expected failure, and now covers three kinds of clock. `…_is_stopped_by_a_witness_that_it_hears_only_later` needs the second part,
+and `an_idle_ledger_on_snapshots_…` the third. `a_ledger_whose_clocks_keep_leaping_…` draws 200 leads in one term, which is more than a group remembers.
+
+**Cost.** About 100 bytes in each call of a gateway to a ledger, and one log entry for each leap. That was not timed.
+
+A first version showed builder groups their marks too. Eight stories of `two_histories` then could not make their second history. A builder group asks its ledgers in any case, so that was left out.
+
 ## What is left
 
 **Machines that run before their clocks are set.** Some hypervisors leave that to the guest. `snapshots_split_no_link_though_their_clocks_are_not_set` is the expected failure.
@@ -38,5 +59,8 @@ At the fourth the link closed before the time was told. Telling it more often on
 and at the place of the forgotten one, so the ledger's mark is taken for it. Every entry would have to wait for a word from outside, or marks would have to cover what the entries say. The attempt was not kept, since it
 deposes the leader whenever most ledgers' clocks step, and does not close the case.
 
-**Ledgers.** `a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied` is the expected failure. To its own replicas that is a pause, or a step of their clocks. They would have to wait for a witness
-after each of those, and promise 5 has a ledger serve through them with the builder down. That was not tried.
+**A ledger that hears no witness who has seen more.** Every node that it hears then says what it would after a pause of the ledger's machines, and promise 5 has a ledger serve through that with the builder down.
+So no design stops it: these are [the two runs of old disks](bug-05-old-disks.md#why-the-rest-cannot-be-fixed). `a_ledger_on_snapshots_calls_no_payment_unknown_though_its_witnesses_are_down_or_have_restarted` is the expected failure.
+
+If its clocks are not set either, and its log outgrows the forgotten one before it hears a witness, it is never stopped. The three parts above were tried on that, and do not catch it:
+`a_ledger_on_snapshots_whose_clocks_are_not_set_is_stopped_by_a_witness_that_it_hears_only_later`. A mark would have to cover what the entries say, and a leader keep that for every index.

@@ -65,7 +65,8 @@ impl Lineage {
     }
 
     pub(crate) fn is_too_old(&self, mark: &Mark) -> bool {
-        self.0.len() == MAX_LEADS && mark.progress.position.term < self.0[0].1.term
+        // A term has several leads if its leader has slept.
+        self.0.len() == MAX_LEADS && mark.lead != self.0[0].0 && mark.progress.position < self.0[0].1
     }
 
     /// The last entry that a leader wrote before `term`.

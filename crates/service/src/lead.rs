@@ -10,8 +10,8 @@ use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, e
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, NoStatus, Pulse, Request, Response,
-    Route, Tidy, Trouble, Verdicts, Witness,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, LatestMarks, Leader, NoStatus, Pulse, Request,
+    Response, Route, Tidy, Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
@@ -55,6 +55,7 @@ enum Awaited {
 pub(crate) struct Lead<L> {
     pub(crate) role: L,
     pub(crate) witness: Witness,
+    pub(crate) latest_marks: LatestMarks,
     senders: Senders,
     gathered: Gathered,
     /// The weight that has been taken in, and is not yet in the core.
@@ -88,6 +89,7 @@ impl<L: Leader> Lead<L> {
         Self {
             role,
             witness,
+            latest_marks: LatestMarks::default(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,

@@ -1,7 +1,7 @@
 //! Machines are put back from snapshots with their memory, so that no process sees a restart.
 
 use sb_client::{ApiError, api::GetStatus};
-use sb_protocol::{BundleId, NodeId, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, SignedBundle, Status, Step};
 use sb_service::Message;
 use sb_sim::{ResumedClocks, Story};
 
@@ -65,18 +65,113 @@ fn snapshots_split_no_link_though_their_clocks_are_not_set() {
     assert_ne!(seated, Ok(false), "she has paid and has no seat");
 }
 
-// Known issue: a ledger that goes on from snapshots answers before any witness has stopped it.
-#[test]
-#[should_panic(expected = "it was applied")]
-fn a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied() {
-    let (mut snapshot, mut story, payer) = (start(), start(), Story::user(1));
-    let payment = story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+/// A payment is applied after the snapshots of its ledger. The groups that are `down` stop before those are put back.
+fn resume_without_a_payment(clocks: ResumedClocks, down: &[Name]) -> (Story, BundleId) {
+    let (mut snapshot, mut story) = (start(), start());
+    let payment = payment(&mut story, 1);
     let id = story.send(&payment).unwrap();
     story.wait_ms(3000);
     assert!(matches!(story.status(id), Status::Applied { .. }));
-    for it in story.members(CASH) {
-        story.resume_machine(it, &mut snapshot, ResumedClocks::WallIsSet);
+    kill(&mut story, down);
+    story.members(CASH).into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, clocks));
+    (story, id)
+}
+
+fn payment(story: &mut Story, number: u64) -> SignedBundle {
+    let payer = Story::user(number);
+    story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)])
+}
+
+fn has_stopped(story: &mut Story) -> bool {
+    story.members(CASH).into_iter().any(|id| story.replica(id).unwrap().stoppage.is_some())
+}
+
+#[test]
+fn a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied() {
+    for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn, ResumedClocks::Stale] {
+        for down in [&[][..], &[BUILDER]] {
+            let (mut story, id) = resume_without_a_payment(clocks, down);
+            let status = story.ask(0, GetStatus { id }).map(|it| it.status);
+            assert_eq!(status, Err(ApiError::Unavailable), "it was applied, with {clocks:?}");
+            assert!(has_stopped(&mut story));
+        }
     }
+}
+
+#[test]
+fn a_ledger_on_snapshots_acknowledges_no_single_to_a_gateway_that_has_seen_more() {
+    for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn, ResumedClocks::Stale] {
+        let (mut story, _) = resume_without_a_payment(clocks, &[BUILDER]);
+        let payment = payment(&mut story, 2);
+        assert!(story.send(&payment).is_err(), "{clocks:?}");
+    }
+}
+
+/// By then its log is longer than the one that it has forgotten.
+#[test]
+fn a_ledger_on_snapshots_is_stopped_by_a_witness_that_it_hears_only_later() {
+    for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn] {
+        for (witness, down) in [(BUILDER, NodeId::GATEWAYS), (NodeId::GATEWAYS, BUILDER)] {
+            let (mut story, _) = resume_without_a_payment(clocks, &[down]);
+            story.lose(move |_, from, to, _| {
+                [(CASH, witness), (witness, CASH)].contains(&(from.group, to.group))
+            });
+            story.wait_ms(20_000);
+            story.heal();
+            story.wait_ms(2000);
+            assert!(has_stopped(&mut story), "it goes on without the payment, with {clocks:?} and {witness}");
+        }
+    }
+}
+
+/// More often than a group remembers leads, and while a witness holds a mark from before.
+#[test]
+fn a_ledger_whose_clocks_keep_leaping_keeps_its_leader_and_needs_no_builder() {
+    let mut story = start();
+    let leader = story.leader(CASH);
+    story.lose(|_, from, to, _| [(CASH, BUILDER), (BUILDER, CASH)].contains(&(from.group, to.group)));
+    for number in 1..5 {
+        let payment = payment(&mut story, number);
+        let id = story.send(&payment).unwrap();
+        for step in 0..100 {
+            story.move_clock(leader, if step % 2 == 0 { 5000 } else { -5000 });
+            story.wait_ms(20);
+        }
+        assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+    }
+    story.heal();
+    story.wait_ms(3000);
+    assert_eq!((has_stopped(&mut story), story.leader(CASH)), (false, leader));
+}
+
+// Known issue: a ledger on snapshots serves until it hears a witness that has seen more.
+#[test]
+#[should_panic(expected = "it was applied")]
+fn a_ledger_on_snapshots_calls_no_payment_unknown_though_its_witnesses_are_down_or_have_restarted() {
+    let (mut story, id) = resume_without_a_payment(ResumedClocks::WallIsSet, &[BUILDER, NodeId::GATEWAYS]);
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|it| story.boot(it));
+    story.wait_ms(1000);
+    assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
+}
+
+#[test]
+fn an_idle_ledger_on_snapshots_is_stopped_though_its_clocks_are_not_set() {
+    for down in [BUILDER, NodeId::GATEWAYS] {
+        let (mut story, _) = resume_without_a_payment(ResumedClocks::Stale, &[down]);
+        story.wait_ms(1000);
+        assert!(has_stopped(&mut story), "it goes on without the payment, with {down} down");
+    }
+}
+
+// Known issue: if its clocks are not set, a ledger on snapshots goes unnoticed once its log is as long as the forgotten one.
+#[test]
+#[should_panic(expected = "it was applied")]
+fn a_ledger_on_snapshots_whose_clocks_are_not_set_is_stopped_by_a_witness_that_it_hears_only_later() {
+    let (mut story, id) = resume_without_a_payment(ResumedClocks::Stale, &[]);
+    story.lose(|_, from, to, _| (from.group == CASH) != (to.group == CASH));
+    story.wait_ms(20_000);
+    story.heal();
+    story.wait_ms(2000);
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
 }
 
