@@ -230,13 +230,29 @@ Every replica checks them, works out what is committed, and signs the certificat
 
 A fix is not impossible. Each answer would have to name its question under the checksum, and the replicas would have to keep each ledger's search themselves. That is a rewrite of `inheritance.rs`, and was not tried.
 
+## Searching twice
+
+A smaller change mends both of those stories.
+
+- A ledger puts a checksum on each section that it shows. One that fails it counts as no answer. The builder's leader checks it again just before it decides the link, and otherwise searches that ledger anew.
+- The leader searches each ledger twice, and keeps what either search finds. So does the deeper search for a link of another history. One wrong height or one garbled *none* then hides no section.
+
+Neither allows anything that was refused. A second search can only add sections, or show them as they were settled later.
+
+**Tests**, in `lost_links`. `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle` and `no_wrong_byte_in_where_a_search_goes_on_splits_a_bundle` were expected to fail.
+The first now garbles five things, and the second each of four questions in turn. No story garbles a section after it is filed, or a question of the deeper search.
+The stories' liars mend the checksum, so that their lies still reach the other checks. The simulator's liar mends it when it mends signatures.
+
+**Cost.** After an override each ledger is heard about twice as late, and statuses are in doubt for that long. A section has four more bytes. The formats are at version 8.
+
 ## What is left
 
 - **Reads.** A leader alone reads a value from its memory. If that is damaged, a client or a builder is shown a wrong one, and a good bundle can fail. [A majority would have to serve each read.](#reads-through-the-log)
   Expected failure: `no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle`.
 - **After an override**, the leader alone hears the ledgers, and signs the certificates of lost links. A ledger's leader alone shows its open parts, and vouches for them.
   The whole inquiry would have to move into the replicated state, with every answer in the log. [Moving only its conclusions](#the-inquiry-through-the-log) was not enough.
-  Expected failures: `no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle` and `no_wrong_byte_in_where_a_search_goes_on_splits_a_bundle`.
+  [Searching twice](#searching-twice) does not catch an error that is repeated, or one in the conclusion. The search for a ledger's lost parts is made only once.
+  Expected failure: `no_error_that_a_leader_repeats_in_both_searches_splits_a_bundle`.
 - **A wrong offer** can leave parts held. Where nodes are over a twelfth of a slot apart, offers do not wait: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed` is expected to fail.
   [Waiting there](#offers-where-nodes-are-far-apart) kept all bundles from landing.
 - A leader can refuse a good transaction. Nothing is saved then.
