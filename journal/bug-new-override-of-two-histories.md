@@ -138,7 +138,10 @@ Both only doubt more. A ledger that makes a revision up is merely never cleared,
 But the cost is larger than was said. If the group was down during any change, **no bundle of the ledgers that have the new file fails or expires** until `admin finish` brings the group that file. Without the fix they do.
 The fix stays, since the old bug was a wrong answer. A pulse does not say what a revision has changed, and no narrower rule was tried. Expected failure: `a_builder_group_that_was_down_during_a_change_fails_a_bundle`.
 
-**What is left.** Every ledger that is up may have missed that revision too: `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown`. If the gateways have as well, every node that runs sees just what it would
+**A gateway may be the only one that knows.** Every ledger that is up may have missed that revision too. So a gateway says *in doubt* in place of *unknown* or *never* while the builder group's revision is older than its own.
+`what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown` was the expected failure. The cost is that unknown ids are in doubt while any revision has reached the gateway and not that group.
+
+**What is left.** The gateway may lack it as well: `what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown`. Then every node that runs sees just what it would
 after a power cut with one ledger down, in a network that has never grown. With two new ledgers, not even one is down. So any design either says *unknown* here, or never does after a restart.
 
 ## A late certificate of a lead that nobody had heard of

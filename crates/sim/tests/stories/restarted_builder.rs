@@ -547,12 +547,14 @@ fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_hav
 }
 
 /// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
-/// the group comes back. The ledgers `uninformed` have missed that revision too.
+/// the group comes back. Those `uninformed` lack that revision then too.
 fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
     let (backups, informed) = (back_up(&story), story.leader(BUILDER));
     let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
-    others.extend(uninformed.iter().flat_map(|&it| story.members(it)));
+    others.extend(uninformed.iter().filter(|&&it| it != GATEWAYS).flat_map(|&it| story.members(it)));
+    let gateways = story.members(GATEWAYS).into_iter().filter(|_| uninformed.contains(&GATEWAYS));
+    let old_gateways: Vec<_> = gateways.map(|id| (id, story.back_up_machine(id))).collect();
     story.revise_without(&others, |network| {
         network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
     });
@@ -564,6 +566,7 @@ fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) 
 
     kill(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
     story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    old_gateways.iter().for_each(|(id, backup)| story.restore_machine(*id, backup));
     // The one replica with the newer file is not to lead.
     story.wipe(informed);
     story.heal();
@@ -589,11 +592,17 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
-// Known issue: a builder group on backups does not ask a ledger that neither it nor any ledger that answers has heard of.
 #[test]
-#[should_panic(expected = "it has landed")]
 fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_not_unknown(&mut story, id);
+}
+
+// Known issue: a builder group on backups does not ask a ledger that neither it, nor the gateway, nor any ledger that answers has heard of.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS, GATEWAYS]);
     assert_not_unknown(&mut story, id);
 }
 
