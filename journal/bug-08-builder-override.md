@@ -238,6 +238,22 @@ The changed tests were read a second time, and are as strict as they were. `a_bu
 With these fixes `OVERRIDE_SEEDS=0..60` passed, and so did 80 fresh seeds with overrides. Of 20 with `--liar builder --changes override,add-ledger`, seed 772800007 failed: the added ledger never began.
 By its log and by reading, the liar had altered its oath, which sent the founders to their second round, where an overridden builder group never swears. That is a matter of founding, and was not fixed here.
 
+## A failed bundle read as unknown
+
+A bundle was cancelled, and the survivor never had it. It read as *unknown* until it was sent again.
+
+**The cause.** A ledger kept its id, but told the group only when it was staged again.
+
+**The fix.** The inquiry asks each ledger for the unexpired ids that the group had staged before the override. The group logs those that it lacks, and they are in doubt.
+Once every ledger is heard, those that have not landed and are not pending fail as `overridden`. With honest ledgers that is what sending each again would have come to.
+An id does not show whose it is, so a ledger may list any. The answer is still true, since the group logs the failure and then never links that bundle.
+
+**Tests**, in `lost_links`. `a_cancelled_bundle_that_the_survivor_never_had_still_reads_as_failed` was the expected failure. `thousands_of_bundles_…` needs several pages, of staged and of dropped ids.
+`a_ledger_that_lists_what_it_never_staged_…` tries to fail a purchase that a silent ledger has applied.
+
+**The cost.** A request, a log command and a field in a builder's checkpoint: the formats are at version 8. An inquiry takes one more round trip for every 16,384 ids that a ledger has in memory. That was not timed.
+Such a bundle is in doubt while any ledger is silent. A lying ledger can fail an id that it knows before the bundle is sent, during an inquiry. At most 262,144 ids are taken, and a liar can use that room up.
+
 ## What it cost
 
 - The disk's format and the wire: three requests, four log commands, and fields in both kinds of checkpoint.
@@ -247,9 +263,7 @@ By its log and by reading, the liar had altered its oath, which sent the founder
 
 ## What is left
 
-- **A bundle that the survivor never had, and that did not land, reads as *unknown*** until it is sent again, even if it was acknowledged or told as failed. Its reason for failing is lost.
-  To keep it, each bundle and each failure would have to be saved outside the group before it is told. No bundle could then be acknowledged while its ledgers are down.
-  To answer *failed* without a resend, the group would have to ask all ledgers about each unknown id, since an id does not name them. That was not built.
+- **A bundle that the survivor never had reads as *unknown* if [no ledger lists it](#a-failed-bundle-read-as-unknown)**, even if it was acknowledged or told as failed. Its reason for failing is lost in any case.
 - **A failed bundle can land if the ledgers that had staged it lose that too.** One ledger is enough for a failure, and after both losses no disk that is left has a trace of it.
   To wait for all its ledgers would only make that rarer, and nothing could be cancelled while one is down.
 - **A bundle that was told as applied is void if no ledger had settled it, and one has lost its part too.** What is left is the same as if that ledger had vetoed it, and then it was told as failed. It is not split.
@@ -265,7 +279,8 @@ In 300 stories nothing that had landed was called unknown or failed, and no bund
 Each argument takes two runs that no surviving disk can tell apart.
 
 - **Acknowledged, and then unknown.** A bundle is acknowledged while its ledgers are down, and the replicas that have it are lost. What is left is the same as if it had never been sent. So no design can know it.
-  For one that was told as failed, a ledger does keep the id. To use that, the inquiry would have to fetch every such id. A ledger's word at the time of the question is not enough, since nothing shows that the bundle is one of its own. That was not tried.
+  For one that was told as failed, a ledger keeps the id, and [the group now asks for it](#a-failed-bundle-read-as-unknown). That fix does not reach an id that has expired and left the ledger's memory:
+  `a_cancelled_bundle_that_has_expired_by_the_override_still_reads_as_failed`. Such a bundle can never land, so nobody who acts on *unknown* is harmed. Nor does it reach a ledger that is silent. Only doubting every unknown id meanwhile would.
 - **Cancelled, and then it lands.** While one ledger is cut off, only the builder group and the other ledger can hold a cancellation. Once both have lost it, the bundle looks new, and only its expiry shows that it could be old.
   An attempt failed every bundle that could be, once both had been overridden (`X_DOUBLE`, on the branch `attempts-snapshots-overrides`). The cancelled bundle then did not land. But nor did new ones on that ledger, for up to ten minutes and
   even if nothing was lost: `a_cancelled_bundle_does_not_land_after_its_ledgers_are_overridden_without_a_loss` and `a_builder_group_that_has_lost_every_disk_restores_the_parts_…` failed. It was not kept.

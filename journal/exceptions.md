@@ -15,7 +15,7 @@ An exception of which any part remains, and might be cured, counts as **open**. 
 | X6 | A single or a bundle fails as `held` | **open** | A single is held only if some fate of the open parts changes what it does: [20](bug-20-false-held.md). One that needs exactly what an undecided bundle holds can only wait, fail, or risk spending it twice. | Issue 12: `a_single_with_too_many_fates_to_try_lands_while_the_link_is_open`. Issue 25: `no_rival_fails_as_held_by_a_bundle_that_never_lands` |
 | X7 | A linked section is in doubt while its builder group cannot be reached | **impossible** | A ledger that has voted, and then hears nobody, sees the same whether the bundle was committed on the other ledgers or voided. Either guess can split it. Every protocol for atomic commit blocks there. | |
 | X8 | Old disks on half of a group lose the last moments, or make two histories | **open** | A restarted group waits for a witness: [5](bug-05-old-disks.md), [6](bug-06-restored-machine.md), [9](bug-09-marks-not-relayed.md). Every answer carries a mark. True disks are kept: [13](bug-13-true-disk-diverged.md). | Issue 1: `old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart` |
-| X9 | After an override, bundles vanish, change status or stay half applied | **open** | A builder group asks its ledgers what it has lost: [8](bug-08-builder-override.md). A ledger [gets its lost parts back](bug-new-a-ledgers-lost-parts.md). What only the lost disks held cannot be brought back. | Issues 3 and 4: `a_lost_part_comes_back_though_a_lost_single_paid_for_it`, `a_cancelled_bundle_that_the_survivor_never_had_still_reads_as_failed` |
+| X9 | After an override, bundles vanish, change status or stay half applied | **open** | A builder group asks its ledgers what it has lost: [8](bug-08-builder-override.md). A ledger [gets its lost parts back](bug-new-a-ledgers-lost-parts.md). What only the lost disks held cannot be brought back. | Issues 3 and 4: `a_lost_part_comes_back_though_a_lost_single_paid_for_it`, `a_bundle_that_neither_the_survivor_nor_a_ledger_had_is_not_called_unknown` |
 | X10 | A leader that diverges answers wrongly for a moment; a liar can split a bundle | **open** | [A leader now waits for a majority to confirm its state](bug-new-a-leader-that-diverges.md): `a_leader_with_another_rule_never_tells_its_outcome`. No design can make a ledger apply its own part, or [outlast a lying builder without stalling on a silent ledger](bug-new-a-builder-that-decides-twice.md). | Issue 6: `a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed`. Issue 7: `a_builder_that_tells_two_ledgers_different_decisions_splits_no_bundle` |
 | X11 | Blocks come too fast under clock steps; a slot comes twice | **open** | Too fast: [40](bug-40-blocks-and-clock-steps.md), `blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps` | Issue 22: `no_ledger_has_two_blocks_for_one_slot`. While the lead keeps moving: `blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving` |
 | X12 | Wrong clocks give refusals, early `expired`, late landings and long waits | **open** | One group's wrong clocks give no wrong outcome while it hears gateways that are right, but for the cases in [21](bug-21-wrong-clocks-and-expiry.md); see also [41](bug-41-expired-stays-pending.md). If all clocks are wrong alike, no design can tell. | Issue 8: `nothing_lands_after_its_expiry_though_all_clocks_are_behind`; and issues 18 to 20. Issue 17: `a_ledger_that_boots_an_hour_ahead_takes_good_singles`, `a_ledger_whose_clocks_are_600_ms_off_takes_bundles` |

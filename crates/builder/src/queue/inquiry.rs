@@ -11,11 +11,14 @@ use std::{
 };
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status};
-use sb_service::Change;
+use sb_service::{Change, Request};
 use serde::{Deserialize, Serialize};
 
 use super::{COUNTER_BITS, Head, Pending, Queue};
 use crate::Link;
+
+/// No more forgotten bundles are taken from the ledgers. The rest read as unknown until they are sent again.
+const MAX_FORGOTTEN: usize = Request::MAX_LINK_WEIGHT;
 
 /// The end of the log, which is not yet known to be committed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,6 +87,8 @@ pub(super) struct Inquiry {
     pruned: BTreeMap<Name, u32>,
     /// The failures that the survivor's last entries gave. One may have been told, so it stands unless the bundle has landed.
     failures: BTreeMap<BundleId, Failure>,
+    /// The bundles that a ledger had staged before the override, and that this log lacked. None would be linked again.
+    forgotten: BTreeSet<BundleId>,
     /// The last link at each override, unless its decisions were known to be committed.
     unconfirmed_links: BTreeSet<u64>,
 }
@@ -244,6 +249,30 @@ impl Queue {
             self.head.inquiry.failures.remove(&id);
             change.finish(id, status);
         }
+        if self.in_question().is_none() {
+            for id in std::mem::take(&mut self.head.inquiry.forgotten) {
+                let is_pruned = self.is_pruned_on_ledgers(&id, change.overridden());
+                if self.turn(&id).is_none() && change.is_unknown(&id) && !is_pruned {
+                    change.finish(id, Status::Failed(Failure::whole(Reason::Overridden)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn forgotten(&mut self, ids: Vec<BundleId>) {
+        for id in ids {
+            if self.may_note_as_forgotten(&id) {
+                self.head.inquiry.forgotten.insert(id);
+            }
+        }
+    }
+
+    pub(crate) fn may_note_as_forgotten(&self, id: &BundleId) -> bool {
+        let Inquiry { ledgers, forgotten, .. } = &self.head.inquiry;
+        !ledgers.is_empty()
+            && forgotten.len() < MAX_FORGOTTEN
+            && !forgotten.contains(id)
+            && self.may_have_lost(id)
     }
 
     /// Whether the status of `id`, which `is_final` here or not, may be other than a lost leader has told.
@@ -261,7 +290,9 @@ impl Queue {
                     Some(&turn) => {
                         inquiry.doubts_pending(Some(turn), &self.head.line[&turn].bundle, overridden)
                     }
-                    None => !is_final && inquiry.doubts_id(id, overridden),
+                    None => {
+                        !is_final && (inquiry.forgotten.contains(id) || inquiry.doubts_id(id, overridden))
+                    }
                 }
     }
 

@@ -96,6 +96,8 @@ pub enum QueueCommand {
     Certify { ledger: Name, link: LinkAt },
     /// Keeps no more links for `ledger` than it may lack, by what it has `shown`.
     LetGo { ledger: Name, shown: OpenLinks },
+    /// A ledger had staged these bundles before the override, and this log lacks them. They fail once all ledgers are heard.
+    Forgotten(Vec<BundleId>),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -293,6 +295,7 @@ impl Core for Queue {
             QueueCommand::SentAgain(ids) => {
                 ids.iter().for_each(|id| self.try_to_fail(change, id, Failure::whole(Reason::Overridden)));
             }
+            QueueCommand::Forgotten(ids) => self.forgotten(ids),
             QueueCommand::Release(ledgers) => self.release(ledgers),
             QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
             QueueCommand::SetAside { ledger, links } => self.set_aside(ledger, links),

@@ -49,6 +49,12 @@ impl Staged {
         self.bundles.get(id).map(|it| it.epoch)
     }
 
+    /// Those from this `place` on, each with its place and epoch.
+    pub(super) fn epochs_from(&self, place: u32) -> impl Iterator<Item = (u32, BundleId, u64)> {
+        let later = self.bundles.get_range(place as usize..).into_iter().flatten();
+        later.zip(place..).map(|((&id, it), place)| (place, id, it.epoch))
+    }
+
     pub(super) fn remove(&mut self, id: &BundleId) {
         self.weight -= self.bundles.swap_remove(id).map_or(0, |it| it.bundle.bundle.weight());
     }

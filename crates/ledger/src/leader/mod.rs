@@ -115,6 +115,7 @@ impl Leader for LedgerLeader {
             _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
+            Request::StagedBefore { epoch, from } => staging::list_earlier(cx, call, epoch, from),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
             Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
                 let (group, epoch) = (call.from.group, cx.epoch());
