@@ -3,10 +3,14 @@
 //! If the builder group loses the link, such a certificate is the only proof of what it had committed.
 //! A retention may be shorter than a lifetime. Then one is also kept while its bundles could be sent again.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use sb_protocol::{BundleId, Certificate, Decision, LinkAt};
-use sb_service::Request;
+use sb_service::{Request, SealedSection};
 use serde::{Deserialize, Serialize};
 
 /// The most parts that are kept for one builder group. One that releases nothing loses its oldest.
@@ -33,13 +37,18 @@ enum Need {
 pub(crate) struct Unreleased {
     /// By height, each with the latest expiry of what it commits.
     certificates: BTreeMap<u64, (Arc<Certificate>, u32)>,
+    /// By height, what one of those commits and the ledger has not applied, if anything.
+    unapplied: BTreeMap<u64, BTreeSet<BundleId>>,
     parts: usize,
     /// The highest number of a link whose certificate is kept only with its block.
     pub(crate) forgotten: u64,
 }
 
 impl Unreleased {
-    pub(super) fn keep(&mut self, certificate: Arc<Certificate>) {
+    pub(super) fn keep(&mut self, unapplied: BTreeSet<BundleId>, certificate: Arc<Certificate>) {
+        if !unapplied.is_empty() {
+            self.unapplied.insert(certificate.link.height, unapplied);
+        }
         self.parts += certificate.parts.len() + CERTIFICATE_COST;
         let expiry_s = certificate.ids(Decision::Committed).map(BundleId::expiry_s).max().unwrap_or(0);
         self.certificates.insert(certificate.link.height, (certificate, expiry_s));
@@ -55,6 +64,7 @@ impl Unreleased {
     pub(super) fn release(&mut self, height: u64) {
         if let Some((certificate, _)) = self.certificates.remove(&height) {
             self.parts -= certificate.parts.len() + CERTIFICATE_COST;
+            self.unapplied.remove(&height);
             self.pass_over(certificate.link);
         }
     }
@@ -86,16 +96,19 @@ impl Unreleased {
     }
 
     /// The last one below that `height` with one of these `numbers`.
-    pub(crate) fn before(&self, height: u64, numbers: &Range<u64>) -> Option<&Arc<Certificate>> {
+    pub(crate) fn before(&self, height: u64, numbers: &Range<u64>) -> Option<SealedSection> {
         self.certificates
             .range(..height)
             .rev()
             .map(|(_, (it, _))| it)
             .find(|it| numbers.contains(&it.link.number))
+            .and_then(|it| self.of(it.link))
     }
 
-    pub(crate) fn of(&self, link: LinkAt) -> Option<&Arc<Certificate>> {
-        self.certificates.get(&link.height).map(|(it, _)| it).filter(|it| it.link == link)
+    pub(crate) fn of(&self, link: LinkAt) -> Option<SealedSection> {
+        let (certificate, _) = self.certificates.get(&link.height).filter(|(it, _)| it.link == link)?;
+        let unapplied = self.unapplied.get(&link.height).cloned().unwrap_or_default();
+        Some(SealedSection::new(link, Some((**certificate).clone()), unapplied, Vec::new()))
     }
 }
 
@@ -112,7 +125,10 @@ mod tests {
         let link = |number| LinkAt { height: number, slot: number, group: name, number };
         for number in 1..=2 * (MAX_PARTS / CERTIFICATE_COST) as u64 {
             let (parts, votes, signature) = Default::default();
-            unreleased.keep(Certificate { link: link(number), ledger: name, parts, votes, signature }.into());
+            unreleased.keep(
+                BTreeSet::new(),
+                Certificate { link: link(number), ledger: name, parts, votes, signature }.into(),
+            );
             if number % 100 == 0 {
                 let heights = unreleased.unneeded(&[1..2, 2..u64::MAX], |_| 0);
                 heights.into_iter().for_each(|height| unreleased.release(height));

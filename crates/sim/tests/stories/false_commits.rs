@@ -2,65 +2,92 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use sb_client::api::GetSeatOwner;
 use sb_ledger::StandardPolicy;
-use sb_protocol::{BundleId, Decision, Name, NodeId};
+use sb_protocol::{
+    Decision::{self, Committed, Open, Void},
+    Network, NodeId, Status,
+};
 use sb_replica::Operation;
 use sb_service::{Message, Request};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
-    lost_links::{assert_applied, buy, ending, override_on, start},
+    BUILDER, CASH, GIG, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
+    lost_links::{assert_applied, buy, override_on, start},
 };
+
+/// No true call has a serial this high.
+const FORGED: u64 = u64::MAX - 100;
 
 fn deny(story: &mut Story, replica: NodeId, user: u64) {
     let deny = [Story::user(user).address()].into();
     story.change_policy(replica, StandardPolicy { deny, ..StandardPolicy::default() });
 }
 
-/// Two purchases are in one link, and `TICKETS` vetoes the second. The builder group tells it that both are committed,
-/// and tells `CASH` nothing. The group's survivor hears none of this.
-fn commit_a_vetoed_part(story: &mut Story, survivor: NodeId, network: Name) -> [BundleId; 2] {
-    let ids = [buy(story, 1), buy(story, 2)];
+/// Two purchases are in one link, and `TICKETS` vetoes the second if `is_vetoed`. The builder group tells it each of these
+/// `lies` about them and about a third, and tells `CASH` nothing. After `wait_ms` it is overridden on a replica that has
+/// heard none of this. The second purchase must then be on no ledger, and hold nothing up.
+fn lie_before_an_override(network: Network, is_vetoed: bool, lies: &[[Decision; 3]], wait_ms: u64) {
+    let (mut story, survivor) = start(network.clone());
+    let ids = [1, 2, 3].map(|number| buy(&mut story, number));
     story.wait_ms(200);
-    story.members(TICKETS).into_iter().for_each(|replica| deny(story, replica, 2));
+    if is_vetoed {
+        story.members(TICKETS).into_iter().for_each(|replica| deny(&mut story, replica, 2));
+    }
     let caught = Rc::new(RefCell::new(None));
     let held_up = caught.clone();
-    story.lose(move |_, from, to, message| {
-        if let Some(Message::Call { request, .. }) = message
-            && let Request::Settle(certificate) = &**request
-            && to.group == TICKETS
-        {
-            held_up.replace(Some((from, to, certificate.clone())));
+    story.lose(move |_, from, to, message| match message {
+        Some(Message::Call { serial, request, .. }) if *serial < FORGED && is_certificate(message) => {
+            if let Request::Settle(certificate) = &**request
+                && to.group == TICKETS
+            {
+                held_up.replace(Some((from, to, certificate.clone())));
+            }
+            true
         }
-        [from, to].contains(&survivor) || is_certificate(message)
+        _ => [from, to].contains(&survivor),
     });
     story.wait_ms(1000);
     let (from, to, mut certificate) = caught.take().unwrap();
-    assert_eq!(certificate.parts, [(ids[0], Decision::Committed), (ids[1], Decision::Void)]);
-    certificate.parts[1].1 = Decision::Committed;
-    certificate.signature = Story::key(BUILDER).sign(&certificate.digest(network));
-    story.lose(move |_, from, to, message| {
-        [from, to].contains(&survivor)
-            || is_certificate(message) && !matches!(message, Some(Message::Call { serial: u64::MAX, .. }))
-    });
-    let request = Request::Settle(certificate).into();
-    story.forge(from, to, &Message::Call { serial: u64::MAX, request, mark: None });
-    story.wait_ms(100);
-    ids
+    assert!(certificate.parts.iter().map(|it| it.0).eq(ids), "the story needs one link");
+    for (serial, lie) in (FORGED..).zip(lies) {
+        certificate.parts = ids.into_iter().zip(*lie).collect();
+        certificate.signature = Story::key(BUILDER).sign(&certificate.digest(network.name));
+        let request = Request::Settle(certificate.clone()).into();
+        story.forge(from, to, &Message::Call { serial, request, mark: None });
+        story.wait_ms(100);
+    }
+    story.wait_ms(wait_ms);
+    override_on(&mut story, survivor);
+
+    let status = story.status(ids[1]);
+    assert!(!matches!(status, Status::Applied { .. }), "it believes its own lie");
+    assert_eq!(story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 2 }).unwrap().value, None);
+    let balances = [1, 2, 3].map(|number| story.balance(CASH, Story::user(number).address()));
+    assert_eq!(balances, [Ok(99), Ok(100), Ok(99)]);
+    assert_eq!(story.tally(&[ids[0], ids[2]]), [("applied", 2)].into());
 }
 
-// Known issue: after an override, a builder group believes its own false commit of a part that the ledger had vetoed.
 #[test]
-#[should_panic(expected = "it believes its own lie")]
 fn a_builder_group_that_has_lied_finishes_its_links_after_an_override() {
-    let network = Story::network(&THREE_LEDGERS);
-    let (mut story, survivor) = start(network.clone());
-    let [good, vetoed] = commit_a_vetoed_part(&mut story, survivor, network.name);
-    override_on(&mut story, survivor);
-    assert_eq!(ending(&mut story, vetoed, [CASH, TICKETS]), ([false; 2], false), "it believes its own lie");
-    assert_applied(&mut story, good);
-    assert_eq!(story.balance(CASH, Story::user(2).address()), Ok(100));
+    lie_before_an_override(Story::network(&THREE_LEDGERS), true, &[[Committed; 3]], 0);
+}
+
+#[test]
+fn a_false_commit_in_an_instalment_is_not_believed_after_an_override() {
+    lie_before_an_override(Story::network(&THREE_LEDGERS), true, &[[Committed, Committed, Open]], 0);
+}
+
+#[test]
+fn a_false_commit_that_has_outlasted_its_block_is_not_believed_after_an_override() {
+    let network = Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) };
+    lie_before_an_override(network, true, &[[Committed; 3]], 30_000);
+}
+
+#[test]
+fn a_commit_that_takes_back_a_void_is_not_believed_after_an_override() {
+    lie_before_an_override(Story::network(&THREE_LEDGERS), false, &[[Open, Void, Open], [Committed; 3]], 0);
 }
 
 /// The leader of `TICKETS` logs a seal that vetoes the second purchase, and is deposed. The next leader accepts both.
