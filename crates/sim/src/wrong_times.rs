@@ -18,7 +18,8 @@ pub(crate) fn wrong_times(world: &World) -> Vec<WrongTime> {
 }
 
 /// When a group's only witness group has lied that the time is ahead, and most gateways' clocks bore that out.
-/// The group then refuses what has expired by those clocks: a known issue.
+/// While it goes by that lie, the group refuses what has expired by both: a known issue. It must, since it hears the same
+/// after its own machines have stood still.
 pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
     let (Some(liar), Some(lying)) = (&world.liar, world.plan.lying_group()) else { return Vec::new() };
     let is_only_witness = |group| {
@@ -37,10 +38,10 @@ pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
             continue;
         };
         let until_ms = changes_ms.get(at + 1).map_or(u64::MAX, |next_ms| EPOCH_MS + next_ms + HEARD_FOR_MS);
-        for (&group, &told_ms) in liar.told_ahead_ms.iter().filter(|(group, _)| is_only_witness(**group)) {
-            let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms;
-            if !during_ms.is_empty() && liar.was_lying_after(from_ms.saturating_sub(HEARD_FOR_MS)) {
-                found.push(WrongTime { group, during_ms, ahead_ms: ahead_ms + REFUSED_EARLY_MS });
+        for &(group, told_ms, lie_ms) in liar.told_ahead.iter().filter(|it| is_only_witness(it.0)) {
+            let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms.min(EPOCH_MS + told_ms + HEARD_FOR_MS);
+            if !during_ms.is_empty() {
+                found.push(WrongTime { group, during_ms, ahead_ms: ahead_ms.min(lie_ms) + REFUSED_EARLY_MS });
             }
         }
     }
@@ -131,23 +132,34 @@ mod tests {
     }
 
     #[test]
-    fn a_liar_excuses_a_refusal_only_once_it_has_told_a_time_that_most_gateways_bear_out() {
-        let excuses = |wrong_gateways: usize, told_ms: Option<u64>| {
+    fn a_liar_excuses_a_refusal_only_while_it_has_just_told_a_time_that_most_gateways_bear_out() {
+        let excuses = |wrong_gateways: usize, told: Option<(u64, i64)>| {
             let focus = Focus { liar: Some(LiarRole::Builder), ..Focus::default() };
             let mut plans = (0..).map(|seed| Plan::draw(seed, &focus));
             let plan = plans.find(|it| it.network.builders.len() == 1 && it.network.gateways.len() == 3);
             let mut world = World::new(plan.unwrap().into());
             let ledger = world.network.ledgers[0].name;
-            world.liar.as_mut().unwrap().told_ahead_ms.extend(told_ms.map(|it| (ledger, it)));
+            world
+                .liar
+                .as_mut()
+                .unwrap()
+                .told_ahead
+                .extend(told.map(|(at_ms, ahead_ms)| (ledger, at_ms, ahead_ms)));
             for (at_ms, by_ms) in [(1000, HOUR_MS), (5000, -HOUR_MS)] {
                 world.now_ms = at_ms;
                 let wrong = world.members(NodeId::GATEWAYS).into_iter().take(wrong_gateways);
                 wrong.for_each(|id| world.move_clock(id, by_ms));
             }
-            Vec::from_iter(misled_by_the_liar(&world).into_iter().map(|it| it.during_ms))
+            Vec::from_iter(misled_by_the_liar(&world).into_iter().map(|it| {
+                (it.during_ms.start - EPOCH_MS..it.during_ms.end - EPOCH_MS, it.ahead_ms - REFUSED_EARLY_MS)
+            }))
         };
-        assert_eq!(excuses(2, Some(2000)), vec![EPOCH_MS + 2000..EPOCH_MS + 8000; 1]);
-        assert_eq!([excuses(1, Some(2000)), excuses(2, None), excuses(2, Some(9000))].concat(), []);
+        assert_eq!(excuses(2, Some((2000, 4000))), [(2000..5000, 4000)]);
+        assert_eq!(excuses(2, Some((6000, i64::MAX))), [(6000..8000, HOUR_MS)]);
+        assert_eq!(
+            [excuses(1, Some((2000, 4000))), excuses(2, None), excuses(2, Some((9000, 4000)))].concat(),
+            []
+        );
     }
 
     #[test]

@@ -89,8 +89,8 @@ pub(crate) struct Liar {
     outbox: BTreeMap<u64, Vec<Letter>>,
     /// What a lying gateway has sent as it lied, and when.
     passed_on: Vec<(u64, Bytes)>,
-    /// When it first told each group that it believes a time that is ahead.
-    pub(crate) told_ahead_ms: BTreeMap<Name, u64>,
+    /// Each time that it told a group that it believes a time that is ahead: that group, when, and how far ahead.
+    pub(crate) told_ahead: Vec<(Name, u64, i64)>,
     /// The last that its group's calls have truly carried. A ledger takes no call of an earlier epoch, and no certificate of an earlier term.
     mark: Option<SignedMark>,
     forger: Forger,
@@ -111,7 +111,7 @@ impl Liar {
             examples: BTreeMap::new(),
             outbox: BTreeMap::new(),
             passed_on: Vec::new(),
-            told_ahead_ms: BTreeMap::new(),
+            told_ahead: Vec::new(),
             mark: None,
             forger: Forger::default(),
             scripts: Scripts::new(plan.group),
@@ -162,7 +162,8 @@ impl Liar {
             && let Ok(Message::Time(reading)) = wire::decode(&letter.bytes)
             && reading.believed_ms > EPOCH_MS + now_ms
         {
-            self.told_ahead_ms.entry(letter.to.group).or_insert(now_ms);
+            let ahead_ms = i64::try_from(reading.believed_ms - EPOCH_MS - now_ms).unwrap_or(i64::MAX);
+            self.told_ahead.push((letter.to.group, now_ms, ahead_ms));
         }
     }
 

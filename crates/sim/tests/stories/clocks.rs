@@ -3,7 +3,7 @@
 use sb_client::api::{GetHead, Simulate};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_service::{Message, TimeReading};
-use sb_sim::Story;
+use sb_sim::{ResumedClocks, Story};
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
 
@@ -329,6 +329,26 @@ fn a_ledger_whose_clocks_stood_still_in_its_outage_takes_no_expired_single_and_e
     story.wait_ms(3000);
     assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
     assert_good_singles_land(&mut story);
+}
+
+/// The gateways go 90 s ahead. Then their machines and the ledger's stand still for 90 s, as paused virtual machines do.
+/// No process restarts. The ledger hears what the liar's victim hears in the next story, but here the time is true.
+#[test]
+fn a_ledger_whose_machines_stood_still_takes_no_expired_single() {
+    let until_the_pause = || {
+        let mut story = three_ledgers();
+        story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, 90_000));
+        story.wait_ms(1000);
+        story
+    };
+    let (mut story, mut paused) = (until_the_pause(), until_the_pause());
+    let single = pay_on(&mut story, &[CASH], 60);
+    let machines = members(&story, &[CASH, NodeId::GATEWAYS]);
+    machines.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(90_000);
+    machines.iter().for_each(|&id| story.resume_machine(id, &mut paused, ResumedClocks::Stale));
+    story.wait_ms(1000);
+    assert_eq!(story.send(&single), Err(Refusal::Expired.into()), "an expired single is taken");
 }
 
 // Known issue: a lying builder group gets a ledger's good singles refused, while most gateways' clocks are ahead.
