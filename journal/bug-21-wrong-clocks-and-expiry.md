@@ -55,8 +55,9 @@ Expected failure: `a_ledger_takes_good_singles_though_its_witnesses_have_always_
 
 **An independent check** met that cost in `no_liar_closes_the_way_back_from_wrong_clocks`, seed 8, once another change had redrawn it. The gateways were 8 s ahead, the builder group lied about its time, and a right ledger refused a good single.
 The fix stays, since the bug was worse and needs no liar. A ledger whose clocks stand still through an outage sees no step either, and took expired singles though all its witnesses were right
-(`a_ledger_whose_clocks_stood_still_in_its_outage_…`). One whose machines are suspended sees just what the liar's victim sees. Expected failure: `…though_the_builder_group_lies_that_the_gateways_are_right`.
-The simulator now excuses such a refusal, but only after the only builder group has told that ledger a time that is ahead, and only as far as most gateways' clocks are ahead then.
+(`a_ledger_whose_clocks_stood_still_in_its_outage_…`). One whose virtual machines are paused sees just what the liar's victim sees. Expected failure: `…though_the_builder_group_lies_that_the_gateways_are_right`.
+The simulator now excuses such a refusal, but only for 3 s after the only builder group has told that ledger a time that is ahead, and only as far as both that lie and most gateways' clocks go.
+[An attempt to do without the excuse failed](review-of-changed-checks.md#the-excuse-for-a-liars-time).
 
 ## A tie about the slots
 

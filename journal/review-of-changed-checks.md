@@ -89,3 +89,25 @@ Read by someone who wrote none of them. A verdict is by reading unless it gives 
   Put back, it fails: the good bundle is refused as expired. So that fix has widened the known issue of witnesses that are ahead. The README's entry needs no outage, so it is true.
 - `lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override` needs the operator's `vouch` in one case. [That cost is recorded](bug-10-founded-again.md).
 - `a_builder_that_takes_its_word_back_…` has lost the case of a certificate that leaves a settled part open. That no longer counts as taking a word back, and has a test of its own.
+
+## The excuse for a liar's time
+
+When seed 8 of `no_liar_closes_the_way_back_from_wrong_clocks` failed, the simulator got an excuse (`misled_by_the_liar`) and the system was not changed. An independent check asked whether it could have been.
+
+**The attempt.** An honest group doubts its own steps, so the time that it believes does not jump. The branch `distrusting-a-witness-that-jumps` ignores such a jump, if `DISTRUST_JUMPS` is set.
+Of the 40 stories in `clocks.rs`, two changed. `a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_are_right` no longer refused its single.
+But the new `a_ledger_whose_machines_stood_still_takes_no_expired_single` failed with "an expired single is taken". That needs no liar, so the attempt was not kept.
+
+**Why no rule can do both.** Take any run in which most gateways are ahead by some amount, and the only builder group then claims that time. In a second run nobody lies: just before that claim, the machines of the ledger and the gateways
+stand still for that amount, uptime and all, as paused virtual machines do. The ledger's clocks, its disk and the times that it hears are the same in both, and a liar can send whatever else the honest group would. In the second run the single has expired, and must be refused.
+So it is refused in the first. The new story is that second run.
+
+**The excuse was wider than that case, and is narrowed.**
+
+| it excused | now |
+| --- | --- |
+| Any refusal from the first such lie until the liar stopped lying | Only for the 3 s in which a ledger goes by each lie |
+| All that had expired by the gateways' clocks, even if the lie was one millisecond | Only what has expired by both the lie and those clocks |
+
+It still goes by the builder groups with which a run begins, so it also holds after a second one has been added. Its unit test now checks the length and the amount.
+`no_liar_closes_…` passes with its seeds unchanged, and so does `superbuilder sim --from 0 --seeds 60 --wrong-clocks --liar builder --faults`.
