@@ -89,6 +89,9 @@ The test is `a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_p
 **What is left.** It still waits if that block is damaged too, or if the part is not in it. No record then says whether the part has landed: to restore it could run it twice, and to skip it could split its bundle.
 `a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again` is expected to fail.
 
+An independent check showed the second case. A part that an earlier override has restored is in a later block, so damage to its status alone makes the ledger wait: `a_ledger_whose_only_copy_of_the_status_of_a_restored_part_...`
+is expected to fail too. There a search of the later blocks could tell, and that was not tried. Damage of any age can matter, since the search asks about the last link before each break that is kept.
+
 ## A slot that the search lost
 
 **How it showed.** Seed 1010400150, in `failed-seeds.txt`: four singles missed the 2 s on an overridden ledger, though every group that it needed was back.
@@ -244,6 +247,7 @@ It costs one more number in each answer, as part of format 8, and a reading of t
 
 **What held.** After 300 changes of the ledger's leader, each with a link, its override took 7.5 s in the simulator, and 0.25 s after none. That is 24 ms for each that is kept, and it grows with the round trip. Every part was in its chain once.
 A ledger that names another session in every vote gets its parts back once, too: `lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote`.
+On real processes, a node refused a folder in format 7, and named both versions.
 
 ## Earlier attempts
 

@@ -1025,6 +1025,17 @@ fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
     }
 }
 
+fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
+    let disk = story.back_up(survivor);
+    for (file, length) in disk.list().unwrap() {
+        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
+            (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
+        }
+    }
+    story.swap_disk(survivor, &disk);
+    story.boot(survivor);
+}
+
 /// Overrides `TICKETS` on a disk whose files of these streams are damaged, long after the last purchase.
 fn override_on_damaged_history(streams: &[u8]) {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -1033,14 +1044,7 @@ fn override_on_damaged_history(streams: &[u8]) {
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.sell(3);
     sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
-    let disk = sale.story.back_up(survivor);
-    for (file, length) in disk.list().unwrap() {
-        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
-            (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
-        }
-    }
-    sale.story.swap_disk(survivor, &disk);
-    sale.story.boot(survivor);
+    boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
     assert_eq!(sale.lists(), [true], "the search has not ended");
     // The statuses of the old purchases cannot be read.
@@ -1061,6 +1065,36 @@ fn a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back(
 #[should_panic(expected = "the search has not ended")]
 fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again() {
     override_on_damaged_history(&[STATUSES, LINKED_SECTIONS]);
+}
+
+/// An earlier override has restored the old purchases, so they are in later blocks than their link's.
+fn override_again_with_damage_in(streams: &[u8]) {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.sell(300);
+    sale.override_on(survivor, 3000);
+    sale.story.revise(|network| {
+        let tickets = network.ledgers.iter_mut().find(|it| it.name == TICKETS).unwrap();
+        tickets.members = vec![survivor.number, 3];
+    });
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::AddMember(3)));
+    sale.story.wait_ms(100_000);
+    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    boot_damaged(&mut sale.story, survivor, streams);
+    sale.override_on(survivor, 1000);
+    assert_eq!(sale.lists(), [true, true], "the second search has not ended");
+}
+
+#[test]
+fn a_ledger_serves_again_after_a_second_override_long_after_the_first() {
+    override_again_with_damage_in(&[]);
+}
+
+// Known issue: only the link's block stands in for a damaged status, and a restored part is not in that.
+#[test]
+#[should_panic(expected = "the second search has not ended")]
+fn a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_again() {
+    override_again_with_damage_in(&[STATUSES]);
 }
 
 /// The ledger asks only once a slot, and serves nothing meanwhile.
