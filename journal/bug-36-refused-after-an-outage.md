@@ -55,7 +55,9 @@ An overloaded leader that was silent for 1.5 s at a time still got the second ea
 
 **That is fixed.** A leader that comes back gets the second again only if its group had been back for 2 s, so that it was timed. Another replica gets it as before, since that one really takes office.
 Now 9,150 wait, of which 7,500 are sent during the silence. The test is `a_leader_that_is_silent_for_most_of_an_overload_has_bundles_refused_whenever_it_is_back`, and `a_burst_of_bundles_is_not_refused_after_two_outages_in_a_row` guards the other side.
-The cost: if two outages are under 2 s apart and one replica leads after both, the second is timed like a quick failover (the expected failure `…_when_one_leader_is_back_for_the_second_time`).
+The cost: if two outages are under 2 s apart, the second is under 3.4 s, and one replica leads after both, the second is timed like a quick failover (the expected failure `…_when_one_leader_is_back_for_the_second_time`).
+An independent attack found that this had at first held for a second outage of any length, and for the first one that a gateway met within 2 s of its own start. A silence of 3 s now always earns the second:
+`a_burst_of_bundles_is_not_refused_after_a_long_outage_of_a_leader_that_had_only_just_begun`. So a leader that is silent for that long each time is still not timed in its first second back.
 Giving the second again once nothing old was waiting was tried first, and 11,400 still waited.
 
 **The last rerun**, at `bbc6b44`. On 32 cores the scenario met every bound in three runs of three. Under `taskset -c 0-6`, as when the bug first showed, no single was refused and the longest took 1,399 ms.

@@ -24,6 +24,8 @@ const LONGEST_PAUSE_MS: u64 = 350;
 /// After an outage, a builder group's new leader meets all that piled up without it, while it takes office and has shown no pace.
 /// That is no overload, so waits for it count only once it has been timed for a whole second. Singles have no such time to spare.
 pub(crate) const TAKING_OFFICE_MS: u64 = PERIODS as u64 * PERIOD_MS;
+/// A longer silence is an outage whoever ends it. So much has piled up by then that a grace adds little.
+const LONGEST_STALL_MS: u64 = 3000;
 /// A queue that takes up a burst would stay full in an overload, and keep the machines too busy for
 /// a slot's own work. So as the share that is refused rises from the one to the other of these...
 const OVERLOAD_PERCENT: Range<u64> = 10..35;
@@ -97,8 +99,11 @@ impl Backlog {
         if self.leader.map(|(known, _)| known) != leader {
             if leader.is_some() && was_long_without {
                 // Nor would one that is back only briefly each time. So it gets no second grace until it has been timed for as long.
-                let is_untimed =
-                    |(last, led_ms)| Some(last) == leader && led_ms < self.back_ms + 2 * grace_ms;
+                let is_untimed = |(last, led_ms)| {
+                    Some(last) == leader
+                        && led_ms < self.back_ms + 2 * grace_ms
+                        && now_ms < led_ms + LONGEST_STALL_MS
+                };
                 if !self.last_led.is_some_and(is_untimed) {
                     self.grace_end_ms = now_ms + grace_ms;
                 }
