@@ -20,15 +20,24 @@ Only singles that expire in that one second or so are hit. Earlier ones are refu
 It is a cost of [the fix for a ledger that was founded behind](bug-21-wrong-clocks-and-expiry.md), `f2398eec`. Before it, only a ledger whose own time had stepped went by its witness groups.
 With that line taken out of `RunningTime::bounds`, the first test below passed, and `a_ledger_that_was_founded_behind_takes_no_expired_single_and_every_good_one` failed. That fix stays, since a late landing is worse than a wait.
 
-**Fix.** Such a single is refused before it is saved. A ledger that is over a second behind most gateways and most witness groups now refuses, as expired, what expires within 200 ms of their present time.
-The line for landing is a second before that time, so what is saved is still good at the next cut. Nothing new lands or fails, and a ledger that agrees with its witnesses does as before.
+**Fix.** Such a single is refused before it is saved. While the line for landing may be over a second ahead of a ledger, it refuses as overloaded what that line may pass by 200 ms after the next cut.
+Sent again, it is soon refused as expired. Nothing new lands or fails, and a ledger that agrees with its witnesses does as before.
 
 **Tests.** `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` was an expected failure, and passes as it was written. Both seeds pass.
 `no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it_is_sent` tries nine errors at seven moments of a slot.
 
 **A first attempt** went by the time that the witness groups believe. It passed the first test and both seeds, and failed the second test. A group tells that time as of its last housekeeping, so it is up to a second old, and can leap between the saving and the cut.
 
-**Cost.** Such a ledger refuses singles up to 2.2 s sooner. If the witnesses are right, that is at most 200 ms before their true expiry. The simulator's two excuses for witnesses that are ahead grew by those 200 ms.
+**An independent attack** broke the second attempt, which refused *as expired* what expired within 200 ms of the witnesses' present time. Each of these failed on it, and passes now.
+
+- `a_single_that_is_in_time_and_lands_is_not_refused_as_expired_when_it_is_sent_twice`. The ledger is behind, and its witnesses are right. A second copy was told `expired` while the first was on its way to the disks, and then landed.
+- `no_single_is_left_pending_by_witnesses_that_are_ahead_after_an_outage_of_its_ledger`. After a step of its own, a ledger's line has no second to spare, and still overtook singles.
+- `no_single_is_left_pending_on_a_ledger_whose_clocks_have_gone_back`. So did the line that a ledger carries forward by running time.
+
+The simulator's two excuses for witnesses that are ahead had grown by 200 ms for that attempt. They are as they were before it.
+
+**Cost.** Such a ledger refuses singles up to 2.2 s sooner, with slots of a second. If the witnesses are right, they would have expired by 200 ms after their cut. Gateways count these refusals as overload.
+By reading, a ledger whose time has fallen a little behind its running time does so too, in part of each second, while most gateways are over a second ahead. That hits only singles with about 2 s to live.
 
 **What is left.** A single stays pending as before if the line passes it all the same: the witnesses are first heard after its saving, or its cut comes late, as in a failover.
 No design has it final in time and always right. The ledger has acknowledged it, and then sees the same in two worlds. In one it is behind, and to land the single is to land it after its expiry. In the other the witnesses are ahead, and `expired` is false.

@@ -89,3 +89,14 @@ Read by someone who wrote none of them. A verdict is by reading unless it gives 
   Put back, it fails: the good bundle is refused as expired. So that fix has widened the known issue of witnesses that are ahead. The README's entry needs no outage, so it is true.
 - `lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override` needs the operator's `vouch` in one case. [That cost is recorded](bug-10-founded-again.md).
 - `a_builder_that_takes_its_word_back_…` has lost the case of a certificate that leaves a settled part open. That no longer counts as taking a word back, and has a test of its own.
+
+## The checks that e75cd7ae and a8362acd changed
+
+Read by someone who wrote neither.
+
+| check | verdict |
+| --- | --- |
+| The two excuses for `expired` under witnesses that are ahead | Kinder by 200 ms. That is undone: such a single is now refused as overloaded, which needs no excuse. |
+| A seed does not wait for a new builder group's share | Kinder: it excuses a known issue, which has its own expected failure. Such a seed puts no load on the new group; every other check runs. It had held after any wrong clock, even one of a gateway. Now a builder group's time must have been that far ahead, since only then can it save such an expiry. A share that is too late by less than the seed's patience, on top of that, still passes. |
+| `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` | Its body is unchanged, and it must now pass. |
+| `most_waiting_in_an_overload` | As strict: its old caller passes the old period. |

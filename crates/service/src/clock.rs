@@ -60,16 +60,16 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
-    /// What has expired by this time is refused, though the group's own time may be earlier. What a step forward
-    /// overtakes can neither land nor fail, and nor can a single that the witnesses' time overtakes before its cut.
-    pub(crate) fn refused_until_ms(&self) -> u64 {
+    /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
+    /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
+    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
         let bounds = self.machine().0.running.bounds(self.time_ms(), &self.outside_time());
-        let ahead_ms = if self.saves_singles() { bounds.ahead_ms } else { 0 };
-        bounds.earliest_ms.max(ahead_ms).max(self.foreseen_ms())
+        let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
+        bounds.ahead_ms.filter(|_| self.saves_singles()).map_or(0, |it| it.saturating_add(wait_ms))
     }
 
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
-    fn foreseen_ms(&self) -> u64 {
+    pub(crate) fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
         foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
     }

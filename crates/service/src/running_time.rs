@@ -51,8 +51,8 @@ pub struct Tidy {
 pub(crate) struct TimeBounds {
     /// The true time has probably reached this, so what expired before it is neither saved nor landed.
     pub(crate) earliest_ms: u64,
-    /// While witnesses are well ahead of the group, `earliest_ms` may reach this by the next cut. Otherwise 0.
-    pub(crate) ahead_ms: u64,
+    /// The most that `earliest_ms` may be for a cut that is due now, if that is well ahead of the group's time.
+    pub(crate) ahead_ms: Option<u64>,
     /// It has not passed this, so what expires after it is neither failed as expired nor retired.
     pub(crate) latest_ms: Option<u64>,
     /// Witnesses that have taken no step have reached this, so the group's own steps up to it were real.
@@ -150,17 +150,18 @@ impl RunningTime {
         let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
         let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
         // A group tells its believed time as of its last housekeeping, so `witnessed_ms` lags, and catches up in leaps.
+        // So does `carried_ms`.
         let present_ms = (witnessed_ms.saturating_add(AGREEMENT_MS).min(gateways_ms))
             .min(outside_time.groups_until_ms.unwrap_or(0));
+        let spared_ms = if has_stepped { 0 } else { AGREEMENT_MS };
+        let earliest_by = |witnessed_ms: u64, carried_ms: u64| {
+            witnessed_ms.saturating_sub(spared_ms).max(carried_ms.min(gateways_ms))
+        };
         TimeBounds {
-            earliest_ms: proven_ms
-                .max(witnessed_ms.saturating_sub(AGREEMENT_MS))
-                .max(carried_ms.min(gateways_ms)),
-            ahead_ms: if witnessed_ms.saturating_sub(time_ms) > AGREEMENT_MS {
-                present_ms.saturating_add(CUT_SLACK_MS)
-            } else {
-                0
-            },
+            earliest_ms: earliest_by(witnessed_ms, carried_ms),
+            ahead_ms: Some(earliest_by(present_ms, carried_ms.saturating_add(AGREEMENT_MS)))
+                .filter(|it| it.saturating_sub(time_ms) > AGREEMENT_MS)
+                .map(|it| it.saturating_add(CUT_SLACK_MS)),
             latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
             proven_ms,
         }

@@ -13,7 +13,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
-    wrong_times::clocks_needed,
+    wrong_times::{self, clocks_needed},
 };
 
 /// How soon after the clocks are right again service must be normal.
@@ -26,8 +26,6 @@ const GAUGE_LAG_MS: u64 = 2000;
 /// A group goes by a gateway's last word on the time for this long.
 pub(crate) const HEARD_FOR_MS: u64 = 3000;
 
-/// A ledger that is behind its witnesses refuses a single this long before it expires by their time (rule 8).
-pub(crate) const REFUSED_EARLY_MS: i64 = 200;
 /// A new builder group's share begins at most this long after the longest lifetime, under right clocks.
 const USUAL_NOTICE_MS: u64 = 10_000;
 /// A seed waits for a share that is put off by less than this.
@@ -165,11 +163,7 @@ impl WrongClocks {
         let until_ms = EPOCH_MS + from_ms + for_ms + HEARD_FOR_MS;
         let of_group = |(&group, &seen_ms): (&Name, &u64)| {
             let since_ms = seen_ms.saturating_sub(GAUGE_LAG_MS).max(from_ms);
-            WrongTime {
-                group,
-                during_ms: EPOCH_MS + since_ms..until_ms,
-                ahead_ms: ahead_ms + REFUSED_EARLY_MS,
-            }
+            WrongTime { group, during_ms: EPOCH_MS + since_ms..until_ms, ahead_ms }
         };
         self.outvoted_ms.iter().map(of_group).collect()
     }
@@ -275,9 +269,11 @@ impl WrongClocks {
 }
 
 /// Whether a new builder group's share begins minutes later than it would have, but no later than what could be
-/// saved while the clocks were ahead: a known issue.
+/// saved while a builder group's time was ahead: a known issue.
 pub(crate) fn is_put_off_by_wrong_clocks(world: &World, from_expiry_s: u32) -> bool {
-    let Some(Episode::Wrong { error_ms, .. }) = world.plan.episode else { return false };
+    let is_wrong = matches!(world.plan.episode, Some(Episode::Wrong { .. }));
+    let of_builders = world.network.builders.iter().flat_map(|it| wrong_times::of_group(world, it.name));
+    let Some(error_ms) = of_builders.map(|it| it.ahead_ms).max().filter(|_| is_wrong) else { return false };
     let usual_ms = EPOCH_MS + world.now_ms + u64::from(world.network.max_lifetime_s) * 1000 + USUAL_NOTICE_MS;
     (LONG_DELAY_MS..=error_ms).contains(&(i64::from(from_expiry_s) * 1000 - usual_ms as i64))
 }

@@ -10,7 +10,7 @@ use sb_protocol::Name;
 use crate::{
     Change,
     world::{EPOCH_MS, World},
-    wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS, REFUSED_EARLY_MS},
+    wrong_clocks::{HEARD_FOR_MS, NORMAL_WITHIN_MS},
 };
 
 pub(crate) fn wrong_times(world: &World) -> Vec<WrongTime> {
@@ -40,14 +40,14 @@ pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
         for (&group, &told_ms) in liar.told_ahead_ms.iter().filter(|(group, _)| is_only_witness(**group)) {
             let during_ms = EPOCH_MS + from_ms.max(told_ms)..until_ms;
             if !during_ms.is_empty() && liar.was_lying_after(from_ms.saturating_sub(HEARD_FOR_MS)) {
-                found.push(WrongTime { group, during_ms, ahead_ms: ahead_ms + REFUSED_EARLY_MS });
+                found.push(WrongTime { group, during_ms, ahead_ms });
             }
         }
     }
     found
 }
 
-fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
+pub(crate) fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
     let clocks = world.clock_moves.iter().filter(|(id, _)| id.group == group).map(|(_, moves)| moves);
     let changes_ms = clocks.clone().flatten().flat_map(|&(at_ms, _)| [at_ms, at_ms + NORMAL_WITHIN_MS]);
     let changes_ms = Vec::from_iter(changes_ms.collect::<BTreeSet<_>>());

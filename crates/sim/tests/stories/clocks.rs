@@ -1,6 +1,6 @@
 //! Clocks that go wrong, and are put right.
 
-use sb_client::api::{GetHead, Simulate};
+use sb_client::api::{GetHead, SendBundle, Simulate};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_service::{Message, TimeReading};
 use sb_sim::Story;
@@ -593,6 +593,73 @@ fn no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it
             );
         }
     }
+}
+
+/// Sends singles that expire about when the time is `ahead_ms` ahead of the true one, at several moments of a slot.
+fn assert_no_single_is_left_pending(story: &mut Story, ahead_ms: i64, case: &str) {
+    for age_ms in [5, 250, 490, 750, 995] {
+        story.wait_until_slot_age(age_ms);
+        let lifetimes_s = (-1..6).filter_map(|more_s| u32::try_from(ahead_ms / 1000 + more_s).ok());
+        let singles = Vec::from_iter(lifetimes_s.map(|lifetime_s| pay_on(story, &[CASH], lifetime_s)));
+        let ids = story.send_all(&singles);
+        story.wait_ms(2000);
+        assert!(!ids.is_empty(), "the ledger serves");
+        assert!(
+            ids.into_iter().all(|id| story.status(id).is_final()),
+            "{case}: pending, sent at {age_ms} ms"
+        );
+    }
+}
+
+/// After a step of its own, a ledger goes by its witnesses with no second to spare.
+#[test]
+fn no_single_is_left_pending_by_witnesses_that_are_ahead_after_an_outage_of_its_ledger() {
+    for by_ms in [1400, 1900, 2500, 14_010, 14_250, 14_500, 14_750] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        reboot(&mut story, &replicas, 15_000, 0);
+        story.wait_ms(5000);
+        assert_no_single_is_left_pending(&mut story, by_ms, &format!("{by_ms} ms ahead"));
+    }
+}
+
+/// It goes by the gateways, as far as its running time bears them out.
+#[test]
+fn no_single_is_left_pending_on_a_ledger_whose_clocks_have_gone_back() {
+    for by_ms in [1400, 1900, 2500, 14_010, 14_250, 14_500, 14_750] {
+        let mut story = three_ledgers();
+        let replicas = story.members(CASH);
+        reboot(&mut story, &replicas, 0, -by_ms);
+        story.wait_ms(10_000);
+        assert_no_single_is_left_pending(&mut story, 0, &format!("{by_ms} ms behind"));
+    }
+}
+
+/// The ledger is behind, and its witnesses are right. The first copy is on its way to the disks when the second comes.
+#[test]
+fn a_single_that_is_in_time_and_lands_is_not_refused_as_expired_when_it_is_sent_twice() {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 0, -14_100);
+    story.wait_ms(10_000);
+    replicas.iter().for_each(|&id| story.slow_disk(id, 150));
+    let mut landed = 0;
+    for (age_ms, lifetime_s) in (500..900).step_by(50).flat_map(|age_ms| [(age_ms, 1), (age_ms, 2)]) {
+        story.wait_until_slot_age(age_ms);
+        let single = pay_on(&mut story, &[CASH], lifetime_s);
+        let first = story.begin(0, SendBundle { bundle: single.clone().into() });
+        story.wait_ms(90);
+        let second = story.ask(1, SendBundle { bundle: single.into() });
+        let first = story.answer::<SendBundle>(first);
+        story.wait_ms(2000);
+        if first.is_ok_and(|id| matches!(story.status(id), Status::Applied { .. })) {
+            landed += 1;
+            assert_ne!(second, Err(Refusal::Expired.into()), "sent at {age_ms} ms, it has landed");
+        }
+    }
+    assert!(landed > 0);
 }
 
 // Known issue: a single that was saved before such witnesses were heard can stay pending.
