@@ -111,3 +111,14 @@ So it is refused in the first. The new story is that second run.
 
 It still goes by the builder groups with which a run begins, so it also holds after a second one has been added. Its unit test now checks the length and the amount.
 `no_liar_closes_…` passes with its seeds unchanged, and so does `superbuilder sim --from 0 --seeds 60 --wrong-clocks --liar builder --faults`.
+
+## The checks that e75cd7ae and a8362acd changed
+
+Read by someone who wrote neither.
+
+| check | verdict |
+| --- | --- |
+| The two excuses for `expired` under witnesses that are ahead | Kinder by 200 ms. That is undone: such a single is now refused as overloaded, which needs no excuse. |
+| A seed does not wait for a new builder group's share | Kinder: it excuses a known issue, which has its own expected failure. Such a seed puts no load on the new group; every other check runs. It had held after any wrong clock, even one of a gateway. Now a builder group's time must have been that far ahead, since only then can it save such an expiry. A share that is too late by less than the seed's patience, on top of that, still passes. |
+| `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` | Its body is unchanged, and it must now pass. |
+| `most_waiting_in_an_overload` | As strict: its old caller passes the old period. |
