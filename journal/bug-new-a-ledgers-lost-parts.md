@@ -241,13 +241,13 @@ Expected failure: `an_overridden_ledger_does_not_wait_for_links_that_a_builder_g
 **Two returns to snapshots.** A ledger keeps its leader, and so its session, when its machines go on from snapshots with their memory. An independent check took it to older snapshots and then to newer ones, unnoticed.
 When both returns went back equally far, nothing showed the second. The buyer of the history between **had no ticket, and the search was called complete**.
 
-Now a leader's answers also say to what time its wall clock last leapt forward, by over a second, and a change in that is a break too. Snapshots whose clocks are not set show no leap, but they are behind, and took no bundle in 50 s.
+A ledger's leader [draws a new number for its lead](bug-new-snapshots.md) when its clock has leapt by over 2 s, and that is in the mark of every answer. Now a change in it is a break too. Snapshots whose clocks are not set show no leap, but they are behind, and took no bundle in 50 s.
 The story is `lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed`, which fails without the fix.
-It costs one more number in each answer, as part of format 8, and a reading of the clock in each turn of a leader. A pause or a step of over a second makes a later search ask one more question.
+No format changed. A pause or a step of over 2 s makes a later search ask one more question.
 
 **What held.** After 300 changes of the ledger's leader, each with a link, its override took 7.5 s in the simulator, and 0.25 s after none. That is 24 ms for each that is kept, and it grows with the round trip. Every part was in its chain once.
 A ledger that names another session in every vote gets its parts back once, too: `lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote`.
-On real processes, a node refused a folder in format 7, and named both versions.
+On real processes, a node refused a folder and peers of format 7, and named both versions.
 
 ## Earlier attempts
 

@@ -19,8 +19,6 @@ const MAX_REMEMBERED_CALLS: usize = 8192;
 const MAX_NOTICE_OUTCOMES: usize = 4096;
 /// With so much held for one caller, further answers to it are dropped, as the network might drop them.
 const MAX_HELD: usize = 1 << 15;
-/// A wall clock that has moved on by more than this between two turns has leapt.
-const LEAST_LEAP_MS: u64 = 1000;
 
 /// A call that awaits its answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -67,9 +65,6 @@ enum Held {
 
 pub(crate) struct Desk {
     session: u64,
-    /// The wall clock in the last turn.
-    wall_ms: u64,
-    leapt_to_ms: u64,
     /// Goes into every stamp. [`Context::renew_mark`](crate::Context::renew_mark) keeps it up to date.
     pub(crate) mark: Option<SignedMark>,
     /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.
@@ -90,8 +85,6 @@ impl Desk {
     pub(crate) fn new(host: &mut dyn Host) -> Self {
         Self {
             session: host.random(),
-            wall_ms: host.wall_ms(),
-            leapt_to_ms: 0,
             mark: None,
             held: BTreeMap::new(),
             points: VecDeque::new(),
@@ -101,14 +94,6 @@ impl Desk {
             notices: BTreeMap::new(),
             routes: BTreeMap::new(),
         }
-    }
-
-    /// Call it in each turn, before the role advances.
-    pub(crate) fn notice_leap(&mut self, wall_ms: u64) {
-        if wall_ms.saturating_sub(self.wall_ms) > LEAST_LEAP_MS {
-            self.leapt_to_ms = wall_ms;
-        }
-        self.wall_ms = wall_ms;
     }
 
     pub(crate) fn accept(&mut self, call: Call, route: Route, epoch: u64) {
@@ -206,7 +191,7 @@ impl Desk {
 
     fn stamp(&self, caller: NodeId) -> Stamp {
         let notices = self.notices.get(&caller).copied().unwrap_or(0);
-        Stamp { session: self.session, leapt_to_ms: self.leapt_to_ms, notices, mark: self.mark }
+        Stamp { session: self.session, notices, mark: self.mark }
     }
 
     pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {
