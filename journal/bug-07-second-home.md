@@ -48,8 +48,7 @@ It is not new. At `81a320e` these options pass, but the same seed fails in the s
 By reading, the real command would have refused twice: a node's time is over a minute from the operator's, and the share would be put off by over a day. The simulator's operator makes neither check.
 The refusal is no cure, though: one bundle saved a year ahead means that no builder group can be added for a year. And if the operator's own clock is as wrong, neither check refuses, and the share is confirmed for a year later.
 
-The simulator keeps that bolder operator, since it tests more: the group is added, and every other check runs. But a seed no longer waits for the share if it is over a minute late, and no later than a builder group's clocks were ahead.
-So this seed passes. That is an excuse for the known issue, and no fix of it.
+The simulator keeps that bolder operator, since it tests more. So such seeds still fail. An excuse for them was added, and taken out again, since it only hid the bug.
 
 **Not fixed.** A share is every expiry from one second on, so an earlier start moves saved ids to a second home. That is the bug above, which three stories show when the gauge is ignored. A fix needs shares that leave out the expiries that were saved ahead. That changes the network file and every lookup of a home, and a mistake in it gives an id two outcomes. It has not been tried.
 

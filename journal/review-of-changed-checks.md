@@ -119,6 +119,6 @@ Read by someone who wrote neither.
 | check | verdict |
 | --- | --- |
 | The two excuses for `expired` under witnesses that are ahead | Kinder by 200 ms. That is undone: such a single is now refused as overloaded, which needs no excuse. |
-| A seed does not wait for a new builder group's share | Kinder: it excuses a known issue, which has its own expected failure. Such a seed puts no load on the new group; every other check runs. It had held after any wrong clock, even one of a gateway. Now a builder group's time must have been that far ahead, since only then can it save such an expiry. A share that is too late by less than the seed's patience, on top of that, still passes. |
+| A seed does not wait for a new builder group's share | Kinder: it excused a known issue, which has its own expected failure. It is taken out again, so such seeds fail. |
 | `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` | Its body is unchanged, and it must now pass. |
 | `most_waiting_in_an_overload` | As strict: its old caller passes the old period. |

@@ -17,7 +17,7 @@ use crate::{
     monitor::{self, Monitor},
     operator::Operator,
     world::{EPOCH_MS, World},
-    wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks, is_put_off_by_wrong_clocks},
+    wrong_clocks::{NORMAL_WITHIN_MS, WrongClocks},
     wrong_times::{misled_by_the_liar, wrong_times},
 };
 
@@ -178,8 +178,7 @@ impl Run {
         // A change is under load to its end, and a new builder group gets its share.
         let is_changing = |run: &Self| {
             let newest_s = run.world.network.builders.last().map_or(0, |builder| builder.from_expiry_s);
-            let is_idle = (EPOCH_MS + run.world.now_ms) / 1000 + 2 < newest_s.into()
-                && !is_put_off_by_wrong_clocks(&run.world, newest_s);
+            let is_idle = (EPOCH_MS + run.world.now_ms) / 1000 + 2 < newest_s.into();
             run.operator.unfinished().or(is_idle.then(|| "the new builder group's turn".into()))
         };
         self.wait(Self::tick_with_traffic, is_changing);

@@ -26,11 +26,6 @@ const GAUGE_LAG_MS: u64 = 2000;
 /// A group goes by a gateway's last word on the time for this long.
 pub(crate) const HEARD_FOR_MS: u64 = 3000;
 
-/// A new builder group's share begins at most this long after the longest lifetime, under right clocks.
-const USUAL_NOTICE_MS: u64 = 10_000;
-/// A seed waits for a share that is put off by less than this.
-const LONG_DELAY_MS: i64 = 60_000;
-
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
 const WEEK_MS: u64 = 7 * DAY_MS as u64;
@@ -266,16 +261,6 @@ impl WrongClocks {
             reboot(world, &self.nodes);
         }
     }
-}
-
-/// Whether a new builder group's share begins minutes later than it would have, but no later than what could be
-/// saved while a builder group's time was ahead: a known issue.
-pub(crate) fn is_put_off_by_wrong_clocks(world: &World, from_expiry_s: u32) -> bool {
-    let is_wrong = matches!(world.plan.episode, Some(Episode::Wrong { .. }));
-    let of_builders = world.network.builders.iter().flat_map(|it| wrong_times::of_group(world, it.name));
-    let Some(error_ms) = of_builders.map(|it| it.ahead_ms).max().filter(|_| is_wrong) else { return false };
-    let usual_ms = EPOCH_MS + world.now_ms + u64::from(world.network.max_lifetime_s) * 1000 + USUAL_NOTICE_MS;
-    (LONG_DELAY_MS..=error_ms).contains(&(i64::from(from_expiry_s) * 1000 - usual_ms as i64))
 }
 
 /// One, a majority or all of the machines of one group or of several. A real host runs a replica of each.
