@@ -150,9 +150,11 @@ mod tests {
                 let wrong = world.members(NodeId::GATEWAYS).into_iter().take(wrong_gateways);
                 wrong.for_each(|id| world.move_clock(id, by_ms));
             }
-            Vec::from_iter(misled_by_the_liar(&world).into_iter().map(|it| {
-                (it.during_ms.start - EPOCH_MS..it.during_ms.end - EPOCH_MS, it.ahead_ms - REFUSED_EARLY_MS)
-            }))
+            Vec::from_iter(
+                misled_by_the_liar(&world)
+                    .into_iter()
+                    .map(|it| (it.during_ms.start - EPOCH_MS..it.during_ms.end - EPOCH_MS, it.ahead_ms)),
+            )
         };
         assert_eq!(excuses(2, Some((2000, 4000))), [(2000..5000, 4000)]);
         assert_eq!(excuses(2, Some((6000, i64::MAX))), [(6000..8000, HOUR_MS)]);
