@@ -4,7 +4,8 @@ How the system came to be as it is. [`docs/`](../docs) says what is true now, an
 
 ## Bugs
 
-Each says how the bug showed, its cause, the fix, the test, what the fix cost and what is left.
+Each says who or what found the bug, how it showed, its cause, the fix, the test, what the fix cost and what is left.
+The numbered ones come from separate reviews of each part of `bc5612f`, and from an independent check of its promises on real processes.
 
 - 1: [Checks that passed by a lucky seed](bug-01-lucky-seeds.md)
 - 2: [A test failed whenever the machine was quiet](bug-02-a-histogram-that-came-late.md)

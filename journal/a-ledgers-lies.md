@@ -65,6 +65,8 @@ By reading only:
 
 ## A height that JSON cannot hold
 
+Found by: not recorded for the first way in, and an independent check for the second.
+
 A ledger's height was bounded in its headers, but not in its base. So a lie of 2^53 or more got into the other ledgers' certificates, where a JSON reader would round it and find the vote forged.
 A builder now takes such a base for a missed read, which costs only that ledger's own bundles. `no_certificate_has_a_height_that_json_cannot_hold` failed before.
 

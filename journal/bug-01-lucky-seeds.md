@@ -1,5 +1,7 @@
 # Checks that passed by a lucky seed
 
+Found by: CI, where `scripts/deliberate-bugs` failed; a review of the documents against the code's history then counted the seeds.
+
 **How it showed.** `scripts/deliberate-bugs` missed `decide-by-own-file` after a change that had nothing to do with it.
 
 **Cause.** Any change to the nodes redraws the seeds. Two rows were caught by 4 seeds of 2,400 and by 3 of 1,680, and the script gives up after 2,400.

@@ -1,5 +1,7 @@
 # A test failed whenever the machine was quiet
 
+Found by: a review of the nodes and the operator's tools, which ran the test on quiet cores.
+
 **How it showed.** `every_alert_watches_metrics…` failed 5 runs of 6 on quiet cores: "gave up waiting until a node serves superbuilder_long_turn_ms".
 
 **The cause.** That histogram existed only once some turn had taken 10 ms. So a healthy node had no such series, and the test, which looks for every documented metric, waited for a slow turn.

@@ -1,5 +1,7 @@
 # The driver called a bundle refused that then landed
 
+Found by: an independent check of the promises, in a run of `builder-outage.toml` on real processes.
+
 **How it showed.** In one run of three of `builder-outage.toml`: "lost: it was saved, and never seen to be final", of a bundle that was in both its chains.
 
 **Cause.** One attempt got no answer and the next was refused. The driver read status 0 and ended the bundle as refused, while the first attempt still waited in the leader's queue of checks.

@@ -1,5 +1,7 @@
 # A failed fsync left data that a restarted replica took for durable
 
+Found by: a review of the replicas and their storage, on real processes and a real ext4 volume.
+
 **How it showed.** Three replicas shared a thin ext4 volume whose pool was full for a moment. Each stopped and was started again, and all
 2,428 singles became final. After a clean reboot the group stopped: "no replica has a sound copy of entry 321". That was 2 runs of 3.
 

@@ -1,5 +1,8 @@
 # A group that started on two old disks answered before any witness was heard
 
+Found by: a review of the replicas and their storage, on real processes and in the simulator. An earlier form was already on the list of open issues.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** Six hosts started at once, with two of a ledger's three disks from a backup and the third behind. A payment that had been
 *applied* read *unknown*, in 4 runs of 4. In the simulator, with the witnesses a second late, one balance was spent twice.
 

@@ -1,5 +1,7 @@
 # One machine that was restored to just after an override served alone
 
+Found by: a review of the documents against the code's history, on real processes and in the simulator.
+
 **How it showed.** A group was overridden, its survivor's machine was backed up, and it grew to three. After a power loss that machine was
 restored, and started first. It served alone though two intact disks existed, and a whole balance was spent twice, on real processes too.
 

@@ -1,5 +1,7 @@
 # A new builder group became the home of bundles that an old one had saved
 
+Found by: three separate reviews, on real processes: of the operator's tools, of the builder, and of the documents. The last section's case: simulator seed 996000026.
+
 ## How it showed
 
 On real processes, bundles were applied while the clocks were ahead, or under a lifetime that was then lowered. After `add-builder-group`, about half of them read *unknown*.

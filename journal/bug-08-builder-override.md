@@ -1,5 +1,8 @@
 # After an override of a builder group, a payment landed without its ticket
 
+Found by: a review of the builder, in stories of the simulator. One case was already on the list of open issues.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 A builder group was overridden on a replica that was behind. Purchases were then paid with no ticket, *applied* though void, or *failed* though landed.

@@ -1,5 +1,8 @@
 # A leader that was reached through its followers had no witnesses
 
+Found by: a review of the replicas and their storage.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** A leader that is cut off from gateways and other groups keeps the lead, and serves through its followers. A single that
 was applied 20 s before the disks went back read *unknown* afterwards, though every witness had kept running. And a group that had gone
 back was served for a minute by the very gateway that held its mark.

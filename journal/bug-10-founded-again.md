@@ -1,5 +1,8 @@
 # One replica founded again and one empty lost data in silence
 
+Found by: a review of the replicas and their storage.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** Two of three replicas lost their disks while the third was behind. One was started empty, and one with `--found`.
 The group went on without 100 acknowledged commands.
 

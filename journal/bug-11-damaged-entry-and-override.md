@@ -1,5 +1,7 @@
 # One damaged entry made an override drop every entry since the checkpoint
 
+Found by: a review of the replicas and their storage.
+
 **How it showed.** One byte flipped in the survivor's last entry, and the other replicas were gone. The override dropped 30 acknowledged
 commands that were intact in its log. On a real node that is up to 30 s of blocks and votes.
 

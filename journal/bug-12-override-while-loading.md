@@ -1,5 +1,7 @@
 # An override discarded entries that a loading replica held
 
+Found by: a review of the nodes and the operator's tools, on real processes.
+
 **How it showed.** After a power cut, `override` went ahead while the replica with the newer log answered but was still reading it. An applied payment became *unknown*.
 
 **Cause.** A replica that is loading reports an empty log, and the command compared that.

@@ -1,5 +1,8 @@
 # The true disks of a group with two histories were marked as diverged
 
+Found by: an independent check of the promises, on real processes.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** A group had gone on from old disks, and stopped as *two histories*. The operator started a replica on its true disk, as
 the message said. Within 40 ms that replica gave up its state as diverged, and `override` refused it: "no state to go on from".
 

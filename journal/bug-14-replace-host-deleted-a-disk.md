@@ -1,5 +1,7 @@
 # `replace-host` deleted the disk that a stopped group was waiting for
 
+Found by: a review of the nodes and the operator's tools, on real processes.
+
 **How it showed.** Where a host ran on `hosts/NAME` itself, the command advised starting the group's replicas on their own disks, and deleted one of those disks.
 
 **Cause.** It removed the whole folder of each node that the new machine was not to run.

@@ -1,5 +1,7 @@
 # `superbuilder send` said that sending again is safe, and running it again paid twice
 
+Found by: a review of the gateway and the clients; in the example, by reading.
+
 **How it showed.** After a lost answer the command printed the API's "send it again, which is safe". A shop that was to get 100 got 200.
 
 **Cause.** That advice is for the same signed bundle, but each run of the command, or of an example, signs a new one. When the *outcome* was lost, the

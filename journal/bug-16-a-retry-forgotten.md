@@ -1,5 +1,7 @@
 # The clients said "nothing was changed" of bundles that their own retry had saved
 
+Found by: a review of the gateway and the clients, in part with a scripted proxy.
+
 **How it showed.** `call('sb_sendBundles')` threw 2002 after a lost answer, or passed on one gateway's 2002 while another had saved the bundle. And a proxy's own
 JSON error, such as 504, was thrown as a refusal. Each time the bundle was applied.
 

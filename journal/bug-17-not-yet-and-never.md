@@ -1,5 +1,7 @@
 # "Never saved" was said of bundles that then landed
 
+Found by: a review of the gateway and the clients, and separately an independent check of the promises, on real processes.
+
 **How it showed.** A send was held up on its way and ended as *outcome unknown*. `wait`, `cancel`, `superbuilder status` and the documents called its
 status 0 "never saved", and seconds later it was applied. A shop that signed a new bundle paid twice.
 

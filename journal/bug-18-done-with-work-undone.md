@@ -1,5 +1,7 @@
 # Commands said "Done." with their work undone
 
+Found by: a review of the nodes and the operator's tools, on real processes. The last row: an independent attempt to break the fixes.
+
 | how it showed | cause | fix | test in `operations` |
 | --- | --- | --- | --- |
 | After a full disk, `replace-host` and `finish` revoked nothing | `deployment.toml` was saved and `network.toml` was not, so the old nodes belonged to no host | The next file is written first, saving `deployment.toml` decides, and each command completes the rest | `replace_host_revokes_the_old_machine_after…` |

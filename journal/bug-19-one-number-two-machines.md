@@ -1,5 +1,7 @@
 # A replica's number was given to two machines
 
+Found by: a review of the nodes and the operator's tools, on real processes. One way was already on the list of open issues.
+
 Two machines with one number can each vote, which is how a ledger once forked. There were three ways to it.
 
 | how | cause | fix | test in `operations` |

@@ -1,5 +1,8 @@
 # A single failed as `held` though it succeeds whichever way the open parts go
 
+Found by: a review of the ledger, and separately a review of the simulator. The case of a chain was already on the list of open issues.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** Bob has 100, is paid 100, and pays 101 chained to that. While the link was open, his single for 1 failed as `held`. And with room for ten more accounts,
 a payment to a new one failed as `held` after some singles had passed through an account that an open part might empty. The audit accepted both, since it asked only for a shared key.
 

@@ -1,5 +1,8 @@
 # One group's wrong clocks gave wrong answers about expiry
 
+Found by: a review of the documents against the code's history, in stories of the simulator. The answer of `sb_simulate`: a review of the gateway and the clients.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** With only a builder group's clocks 280 s ahead, a bundle with 300 s to live failed as `expired` within 60 s. With two of a ledger's three clocks
 400 s behind, a single that had been refused as expired landed five minutes late. And `sb_simulate` said that an expired bundle would succeed.
 

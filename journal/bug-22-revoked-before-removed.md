@@ -1,5 +1,8 @@
 # A replacement revoked a voter before its group had removed it
 
+Found by: three separate reviews (of the operator's tools, of the replicas and of the simulator) and an independent check of the promises, on real processes.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** `replace-replica` or `replace-host` of a running machine, and one restart of another replica meanwhile: the group waited for good for
 the revoked replica, with every disk intact. Commands that ran at once, or a typo in another ledger's policy, held the window open.
 

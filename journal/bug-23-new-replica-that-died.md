@@ -1,5 +1,7 @@
 # A new replica that answered once and died made any restart stop its group
 
+Found by: a review of the replicas and their storage.
+
 **How it showed.** During a replacement the new machine answered the operator, and then failed, or could not be reached by its peers. One restart of either
 voter stopped the group until that machine was back, though both voters held everything.
 

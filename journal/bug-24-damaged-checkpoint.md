@@ -1,5 +1,8 @@
 # A damaged checkpoint under the longest log stopped a group
 
+Found by: a review of the replicas and their storage.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** Replica 2 was behind and kept running, 1 lost its disk, and 0 had the whole log and one flipped byte of state. Nothing
 committed in ten minutes, and `status` offered an override, though every byte had a copy. Restarting the sound replica brought everything back.
 

@@ -1,5 +1,8 @@
 # A replica that missed a replacement stayed out
 
+Found by: [an earlier independent check](independent-check.md), and simulator seeds 430008104 and 430017098. The majority that elects nobody: a review of the simulator.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** A replica that was down during `replace-host` refused the new replica. While that one led, it stayed out; and of five replicas, a connected majority could
 elect nobody. A replaced machine that came back could lead such replicas, and the rest of the network then refused the whole group.
 

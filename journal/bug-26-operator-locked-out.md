@@ -1,5 +1,7 @@
 # The operator could be locked out
 
+Found by: a review of the nodes and the operator's tools, on real processes. The later cases: independent attempts to break the fixes, where the text says so.
+
 | how it showed | cause | fix | test in `operations` |
 | --- | --- | --- | --- |
 | After an edit of the retention while `grow` waited, every command said that the folder was out of date | The waiting command published the edited file without noting its digest | Each turn first saves a file that it has not issued | `an_edit_of_the_retention_while_a_command_waits…` |

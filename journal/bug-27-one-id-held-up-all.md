@@ -1,5 +1,7 @@
 # One id that a leader could not tell kept other subscribers from hearing
 
+Found by: a review of the gateway and the clients.
+
 **How it showed.** While a builder group was being added, a stranger watched `0xffff…ff`. After the next failover an honest subscriber never heard of its bundle.
 One wait for a status that was damaged on every replica did the same to all later ids of that group.
 

@@ -1,5 +1,7 @@
 # One faulty builder replica could stop a ledger
 
+Found by: a review of the ledger, with a faulty builder on real processes.
+
 **How it showed.** On real processes, with one builder replica's keys. Each test is in `crates/ledger/tests/costly_builder.rs`.
 
 | the replica | before | cause | fix | rerun: longest single |

@@ -1,5 +1,7 @@
 # Networks in which bundles only ever expired
 
+Found by: a review of the builder. The far ledger was already on the list of open issues; that review and one of the simulator each traced it.
+
 A fourth such network is in [two voters](bug-29-two-voters.md). The tests are stories, in `stalled_bundles.rs`, `passed_over.rs` and `far_ledger.rs`.
 
 | network | cause | fix |

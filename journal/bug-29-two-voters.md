@@ -1,5 +1,8 @@
 # One wrong clock of two stopped a ledger's bundles
 
+Found by: a review of the replicas and their storage, which tried an earlier fix again.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** A ledger has two voters while a replica is being replaced. If one's clock was set by 0.7 or 1.5 s, the group followed it in 8 of 40 cases, and every bundle expired.
 The same happened when both restarted and one was a minute slow.
 

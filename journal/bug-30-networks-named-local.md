@@ -1,5 +1,7 @@
 # Every unnamed network was named `local`
 
+Found by: a review of the gateway and the clients.
+
 **How it showed.** Two networks were made by `init`, with other keys and another issuer. Alice paid 1,000 on one. A stranger copied the bundle from its public block to the other, and got her 1,000 there.
 
 **The cause.** The name is all that binds a signature to a network, and the default name was the same for all.

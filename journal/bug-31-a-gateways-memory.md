@@ -1,5 +1,8 @@
 # A stranger could take a gateway's memory
 
+Found by: a review of the nodes and the operator's tools, on real processes. The calls for certificates: a review of the gateway and the clients.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 On real processes, with the default limits, from one address:

@@ -1,5 +1,7 @@
 # A stranger could fill a node's log
 
+Found by: a review of the gateway and the clients. The failed handshakes turned up during the fix.
+
 **How it showed.** One connection sent `sb_unsubscribeBlocks` with 3 MiB of bad parameters, again and again: 30 MiB became 180 MiB of log in 2 s. The log lies beside the
 replicas' data by default, and a full disk stops a node. A second way turned up while this was mended: each failed TLS handshake, on any port of any node, wrote a line (501 for 500).
 

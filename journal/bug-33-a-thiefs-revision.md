@@ -1,5 +1,7 @@
 # A stolen host could veto its own revocation, and end all changes to the network
 
+Found by: a review of the nodes and the operator's tools, on real processes.
+
 **How it showed.** A thief wrote `revision = 1000000` into its host's file. Every command then said that the operator's folder was out of date. If the thief's replica
 led, its group committed that file, and went on saying so after the machine was destroyed.
 

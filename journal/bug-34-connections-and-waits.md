@@ -1,5 +1,7 @@
 # A few addresses took every connection, and all room for waits
 
+Found by: a review of the nodes and the operator's tools (the connections), and an earlier independent check (the waits), which a review of the gateway and the clients repeated.
+
 **How it showed.** With the default limits, idle connections from 32 addresses kept every new client out within 1.5 s, under "All is well". Waits from 24 addresses
 got an honest subscription to 500 ids refused. One machine with an IPv6 /56 had 256 such addresses.
 

@@ -1,5 +1,8 @@
 # An empty key filled the backlogs of ledgers that were down
 
+Found by: a review of the nodes and the operator's tools, with scenarios on real processes.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** In `scenarios/empty-key-six-outages.toml`, 714 bundles between healthy ledgers were refused. In `empty-key-one-outage.toml`, 249 of one ledger's were, for 7 s after it was back.
 
 **Cause.** A bundle is not run while one of its ledgers is down, so it needs no money. Six backlogs of 200,000 are the builder group's whole bound of 1,200,000.

@@ -1,5 +1,8 @@
 # Singles and bundles were refused after a builder outage
 
+Found by: a report of `builder-outage.toml`. Reviews of the builder and of the documents, and an independent check of the promises, then each reproduced it.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** In `scenarios/builder-outage.toml` on five to seven busy cores, up to 1,097 singles of healthy ledgers and 31,321 bundles were refused as
 overloaded just after the builder came back.
 

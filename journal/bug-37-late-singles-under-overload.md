@@ -1,5 +1,7 @@
 # Acknowledged singles took over 2 s under overload
 
+Found by: runs of `overload.toml`. A review of the documents traced it, and an independent check of the promises met it too, on real processes.
+
 **This is better, and not cured.** `scenarios/overload.toml` now has `"singles.max_ms" = 2000`, and misses it.
 
 **How it showed.** In that scenario the longest single took 2.3 to 3.3 s. Late ones had waited up to 2 s for their signature check.

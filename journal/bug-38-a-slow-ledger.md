@@ -1,5 +1,7 @@
 # One slow ledger stalled bundles that do not touch it
 
+Found by: a review of the builder, in stories and tests. The chain that fails after one missed slot: a review of the documents against the code's history.
+
 The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admitted.rs`, and in the builder's `isolation.rs`. They are also where each case first showed.
 
 | the ledger | what came of it | fix |

@@ -1,5 +1,7 @@
 # Singles were late when a link flapped, lost much or turned slow
 
+Found by: a review of the simulator, with stories and seed 770001255. The cut that strikes again was already on the list of open issues.
+
 **How it showed.** In the simulator, with a sound majority and sound gateways, a single took up to 30 s: when its leader heard for 10 ms in every 100, or when the way from the gateways
 to the leader took 1.1 s. A cut that healed and struck again cost 2.2 s. Over real TCP, which turns such faults into silence, five hosts in namespaces showed none of it.
 

@@ -1,5 +1,7 @@
 # Steps of the clocks made blocks come too fast, or twice in a slot
 
+Found by: simulator seeds 15, 58, 63 and 81 (too fast), which a review of the simulator reproduced. Two blocks in a slot: a review of the documents against the code's history.
+
 ## Too fast
 
 **How it showed.** Under a staircase of steps forward, a ledger made 242 blocks in 205 s.

@@ -1,5 +1,8 @@
 # What had expired stayed pending, and clocks that were ahead closed future expiries
 
+Found by: [an earlier independent check](independent-check.md), with seeds 701 and 703. A review of the documents and an independent check of the promises reproduced it.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** After a builder outage of 20 s, bundles were pending 11 s past their expiry. What a builder group saved while it was 550 s behind stayed pending for 516 s
 after the correction. A ledger that was founded five minutes ahead refused every good single for 60 s, minutes after its clocks were right.
 

@@ -1,5 +1,7 @@
 # Subscribers waited in silence, and clients stopped at a stale gateway
 
+Found by: a review of the gateway and the clients. A subscriber's silence was already on the list of open issues, by reading.
+
 ## Subscribers
 
 **How it showed.** A gateway had lost a bundle's home, or had missed its builder group. The bundle was applied, and the subscriber heard nothing. Nor did a subscriber to blocks.

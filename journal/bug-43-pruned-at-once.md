@@ -1,5 +1,7 @@
 # A block that was long in doubt was pruned as soon as it could be read
 
+Found by: a review of the ledger.
+
 **How it showed.** A builder group was down for longer than `retentionS` with a link open, and the ledger went on. Two seconds after the link was settled, its block and its certificate
 were *pruned*, and so was the part's status. A reader of the blocks had waited at that one all along, and could never get past it.
 

@@ -1,5 +1,8 @@
 # One ledger that was cut off stopped all pruning of links
 
+Found by: a review of the nodes and the operator's tools, on real processes, which tried a weakness that `security.md` listed.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 On real processes with a retention of 3 s, one ledger was cut off with a link open. A later link between two healthy ledgers was still kept after 40 s.

@@ -1,5 +1,7 @@
 # "Stock tools sign them" was true only of viem
 
+Found by: a review of the gateway and the clients.
+
 **How it showed.** Given the types of `sb_getNetwork`, MetaMask's `eth_signTypedData_v4` signed another digest (1009), and ethers and eth-account threw.
 
 **Cause.** The types lacked `EIP712Domain`, so the first signed for an empty domain. The other two want only the types that the message uses, and no one shape suits all.

@@ -1,5 +1,7 @@
 # Heavy bundles seemed to crowd out an ordinary one
 
+Found by: an independent check of the promises, in its `limits` trial with seed 70126.
+
 **How it showed.** In two runs of the independent check's `limits`, two sends of a bundle "of weight 4" were refused, 2.0 to 2.5 s after its ledger had come back from a pause.
 No other ordinary bundle was, though the check sends about a hundred a second.
 

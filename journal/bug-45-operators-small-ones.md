@@ -1,5 +1,7 @@
 # Small faults of the operator's tools
 
+Found by: a review of the nodes and the operator's tools, on real processes. The keys that refused or killed commands left: later independent checks.
+
 | how it showed | cause, and fix | test |
 | --- | --- | --- |
 | A host whose clock said 1970 was cut off, its admin port too | Certificates were valid from 1975, and now are from 1970. Those issued earlier keep the fault | `cargo test -p sb-node --test certificates` |

@@ -1,5 +1,7 @@
 # Small faults of the API
 
+Found by: a review of the gateway and the clients.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `sb_getValues` of 1,366 listings was -32602 | The leader's bound was below an array's | The bound is raised | `e2e/edge/claims.test.mjs` |

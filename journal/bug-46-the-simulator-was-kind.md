@@ -1,5 +1,7 @@
 # The simulator excused too much
 
+Found by: a review of the simulator, and a review of the documents against the code's history.
+
 **How it showed.** Restarts during a replacement stopped real groups, and a leader that hardly heard held singles up for 30 s, while thousands of seeds passed.
 
 | it was kind | now |

@@ -1,5 +1,7 @@
 # Figures and statements in the documents were false
 
+Found by: a review of the documents against the code's history.
+
 **How it showed.** An independent check compared the documents with the history of the code, and ran some of it again. It also found eighteen limits that had been written down after a failing run, in place of a fix.
 
 **Cause.** Figures were written by hand, once, and stayed while the code changed. Later and worse runs went into the journal alone.

@@ -1,5 +1,7 @@
 # A lying builder group can split a bundle, and no protocol with these promises prevents it
 
+Found by: not recorded. `security.md` already named it as an exception to the promises ([X10](exceptions.md)).
+
 ## How it shows
 
 A builder group tells one ledger that a bundle is committed, and another that it is void. The first checks all the votes, and they are genuine.

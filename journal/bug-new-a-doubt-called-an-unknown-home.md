@@ -1,5 +1,7 @@
 # An id in doubt was said to have an unknown home
 
+Found by: [the sixth independent check of the fixes](independent-check-of-the-fixes.md#the-sixth-check), in its `fsyncs` trial on real processes.
+
 **How it showed.** [The sixth independent check](independent-check-of-the-fixes.md#the-sixth-check) failed `unknown_only_if_missed` in its `fsyncs` trial. After a restart of a builder group, subscribers and `sb_getStatuses` got
 `unknown_home` for ids that were only in doubt. That sends a client to another gateway, and an operator after a revision that nobody has missed.
 

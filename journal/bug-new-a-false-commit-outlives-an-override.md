@@ -1,5 +1,7 @@
 # After an override, a builder group believes its own false commit
 
+Found by: simulator seed 996800081, in [the seventh independent check of the fixes](independent-check-of-the-fixes.md#the-seventh-check).
+
 Fixed. It took a builder group that had lied.
 
 ## How it showed

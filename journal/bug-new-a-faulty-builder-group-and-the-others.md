@@ -1,5 +1,7 @@
 # A faulty builder group crowded the others out of a limited block
 
+Found by: not recorded. The documents already said that builder groups are not isolated ([X20](exceptions.md)).
+
 **How it showed.** A ledger's policy allows four parts in a block. One builder group offers four in every slot, and never decides them. In each slot in which it came first, the other group's only part was vetoed.
 
 **Cause.** The groups shared a block's weight equally, but the policy's limit went to whoever came first.

@@ -1,5 +1,7 @@
 # A group waited for the damaged entry of a replica that it had forgotten
 
+Found by: simulator seed 1010600238, in a sweep of fresh seeds.
+
 **How it showed.** Seed 1010600238, in `failed-seeds.txt`: after a disaster, a ledger "neither goes on nor says why". Two voters waited for a peer that had entry 243, and none raised an alarm.
 
 **The cause.** The group had just added a replica, and the disks that were left did not know that this was committed. The new replica's last entry was damaged, so it still claimed it, and the restarted voters took that claim for their floor.

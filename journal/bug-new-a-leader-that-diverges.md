@@ -1,5 +1,8 @@
 # A leader that had diverged told wrong outcomes, votes and certificates
 
+Found by: not recorded. The documents already named it as an exception to the promises ([X10](exceptions.md)).
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 One replica of three ran a program in which an overdraft succeeds. While it led, it reported the overdraft as applied, and was stopped by its followers a moment later.

@@ -1,5 +1,8 @@
 # An overridden ledger lost its parts of bundles
 
+Found by: not recorded. The documents already said that an override can leave bundles half applied ([X9](exceptions.md)).
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 A follower of the ticket ledger is cut off, and three seats are sold. The other two replicas die, and the follower is overridden. All three purchases are paid for, read as *applied*,

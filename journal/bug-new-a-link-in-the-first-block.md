@@ -1,5 +1,7 @@
 # The inquiry after an override never ended if a link in question was in a ledger's first block
 
+Found by: simulator seed 50009313.
+
 **How it showed.** Seed 50009313 with `--fault-kinds 15`, once [founders waited for a witness](bug-10-founded-again.md) and the dice were redrawn.
 A ledger was added and a builder group overridden at once. The network never came to rest.
 

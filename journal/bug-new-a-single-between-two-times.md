@@ -1,5 +1,7 @@
 # A single that expired only by its ledger's witnesses stayed pending
 
+Found by: simulator seeds 996000041 and 996100015, in [the seventh independent check of the fixes](independent-check-of-the-fixes.md#the-seventh-check).
+
 It cost a wait, and no wrong answer was seen. It is fixed while the witnesses are heard and the cut comes on time.
 
 **How it showed.** At `bbc6b44d`, two seeds had singles on a healthy ledger that were not final in 2 s: one in the first, and ten in the second.

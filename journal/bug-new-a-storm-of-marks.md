@@ -1,5 +1,8 @@
 # A failover set off a storm of marks, which caused more failovers
 
+Found by: runs of `scenarios/federation.toml` on real processes, which [timed the fixes](what-the-fixes-cost.md).
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** `scenarios/federation.toml` kills the leader of one builder group, among 40 ledgers. In about a third of the runs the gateways then refused healthy bundles, from a dozen to thousands.
 Timing each message showed the only follower busy for 100 to 700 ms with marks. Its new leader heard no majority and stepped down, the two changed places, and that went on for up to 5 s.
 

@@ -1,5 +1,7 @@
 # A group with two histories told its operator to give up the one that it had been serving
 
+Found by: an independent check that followed the runbooks of `operations.md` on real processes.
+
 **How it showed.** On real processes, by following `docs/operations.md`. A whole network was put back to a backup, and sold two tickets. One replica of
 the payments ledger was then started on a later disk from before that, and the group stopped, as it should. `status` said how to keep the earlier history,
 and that "otherwise the only way on" was to override that same replica. So both ways gave up the two payments, whose tickets had landed.

@@ -1,5 +1,7 @@
 # After a restart of a builder group, an instalment took back an earlier one
 
+Found by: [the sixth independent check of the fixes](independent-check-of-the-fixes.md#the-sixth-check), in its `panics` trial with seed 206978, on real processes.
+
 **How it showed.** In [the sixth independent check](independent-check-of-the-fixes.md), `panics` broke `certificates` with seed 206978 on `81a320e`. The faults were ordinary ones: a builder group was frozen with a link open, and restarted.
 A ledger had applied 14 parts of that link, and served a certificate that called them open. It also logged each as *may be half applied*. In that run all 14 were whole.
 

@@ -1,5 +1,7 @@
 # One garbled call shut a builder group out of a ledger for good
 
+Found by: simulator seed 771900008, with a lying builder group.
+
 **How it showed.** With the code of that day, `superbuilder sim --seed 771900008 --liar builder --changes override,add-ledger` left one of the liar's links open on a ledger after the lies had ended.
 The audit also reported a lost single and a half-applied bundle. Neither was so: the trace has both landing on that ledger, in blocks after the open one, which the audit could not read.
 Any change to the nodes redraws a seed, so this one shows nothing now.

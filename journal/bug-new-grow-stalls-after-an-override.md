@@ -1,5 +1,7 @@
 # `grow` stalled after an override of a builder group
 
+Found by: [the third independent check of the fixes](independent-check-of-the-fixes.md#the-third-check), in its `overrides` trial with seed 125306, on real processes.
+
 Nothing was lost or answered wrongly.
 
 **How it showed.** In `checks/independent/run BINARY --seed 125306`, the trial `overrides` broke `recovers`. A builder group had been overridden, and was cut off from ledgers.

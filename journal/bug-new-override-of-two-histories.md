@@ -1,5 +1,8 @@
 # An override of a builder group that had two histories split bundles
 
+Found by: [a review of the fixes together](review-of-the-fixes-together.md), by reading and then in a story.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** [A review of the fixes together](review-of-the-fixes-together.md) followed the advice for a builder group that has gone on from old disks: keep one
 history, and override. In a story, a purchase was then paid with no ticket, whichever history was kept.
 

@@ -1,5 +1,7 @@
 # After an override, the receipt of a bundle that had landed was "not found"
 
+Found by: [the medley](medley.md) of random stories in the simulator.
+
 **How it showed.** In [the medley](medley.md), a bundle had landed under a builder group's lost replicas, and its ledgers had pruned it before the override. Its status was rightly *pruned*.
 But `sb_getReceipt` said *not found*, as it does of a bundle that has not landed.
 

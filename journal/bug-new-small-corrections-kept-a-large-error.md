@@ -1,5 +1,7 @@
 # Small corrections of the clocks kept a ledger 50 years ahead
 
+Found by: simulator seed 980900021, in [the fifth independent check of the fixes](independent-check-of-the-fixes.md#the-fifth-check).
+
 **How it showed.** `superbuilder sim --seed 980900021 --wrong-clocks --changes replace-machine,add-replicas,override,replace-in-outage --liar nobody`, on `81a320e`.
 Two clocks of `payments-0` had booted 50 years ahead, and were corrected at 5.2 s. Its time went back only at 38.6 s, and until then its bundles took three slots.
 

@@ -1,5 +1,8 @@
 # A builder group on snapshots of running machines split its open link
 
+Found by: reading the code, and then a story in the simulator. Whose reading it was is not recorded.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** It was found by reading, and then told as a story. The group's machines are copied with their memory while a link is open. The group commits a purchase, and only the ledger of the payment
 settles it. That ledger goes down, and the machines are put back. The same leader goes on, voids the purchase, and the ticket ledger settles that.
 

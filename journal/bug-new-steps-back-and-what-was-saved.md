@@ -1,5 +1,8 @@
 # After a step back of the clocks, what was saved before it got wrong answers
 
+Found by: reading the code for every comparison of a time with something saved earlier, and then stories in the simulator.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 The first was found by reading. The others were found by looking at every place that compares a time with something saved earlier.
 Each has a story that failed before its fix:
 

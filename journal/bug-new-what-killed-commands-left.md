@@ -1,5 +1,7 @@
 # Killed commands left ports and keys to the wrong owner
 
+Found by: an attack that kills the operator's commands at random, on real processes (`killed_commands.py`); one case by reading.
+
 ## The attack
 
     checks/independent/.venv/bin/python checks/independent/killed_commands.py target/release/superbuilder NEW_FOLDER SEED ROUNDS

@@ -309,6 +309,9 @@ On a release build of `bbc6b44`, which has the last change to the nodes: `checks
 - **The first five trials missed time bounds**: `storm`, `limits`, `disks`, `clocks` and `wallets`. Builds and other tests ran beside them, at a load average of up to 254, and the checker itself was 1 to 2 s late. So they decide nothing about time.
   `clocks` also missed `expired_within_30_s`, which is known issue 20.
 
+Those five were run again with seed 190902, at a load average of 9 to 45. Four passed, and `clocks` met known issue 20.
+With five replicas and seed 192404, `disks`, `overrides`, `losses`, `panics` and `fsyncs` all passed.
+
 The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.** Each is traced and has an expected failure, and none is fixed.
 
 | seed | what | known issue |

@@ -1,5 +1,7 @@
 # Kind checks that were made strict
 
+Found by: simulator seed 981500183, in [the fifth independent check of the fixes](independent-check-of-the-fixes.md#the-fifth-check) (the first section). For the other sections, not recorded unless they say so.
+
 ## A restored part seemed to make blocks come too fast
 
 `superbuilder sim --seed 981500183 --stall-one-in 20 --hang-ups --changes replace-machine,override`, on `81a320e`: "payments-1 reached block 13 faster than one block a slot". That was an error of the audit.

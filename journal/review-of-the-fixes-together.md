@@ -1,5 +1,7 @@
 # A review of the fixes together
 
+Found by: an independent review of all the fixes, by reading.
+
 Each fix had been attacked alone. An independent review then read all changes to the nodes' and clients' code since `bc5612f`, for the places where two fixes meet,
 or where one allows what was refused before.
 
