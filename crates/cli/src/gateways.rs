@@ -28,6 +28,8 @@ impl Gateways {
 /// Says how to print.
 #[derive(clap::Args, Clone, Copy)]
 pub(crate) struct Format {
+    // Gain: programs can parse the output. Not measured. Off because people read plain text more easily. Turn it
+    // on in scripts. It has no journal entry.
     /// Print JSON.
     #[arg(long)]
     pub(crate) json: bool,

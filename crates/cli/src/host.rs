@@ -21,10 +21,15 @@ const MAX_RESTART_PAUSE: Duration = Duration::from_secs(10);
 pub(crate) struct Arguments {
     /// This host's folder, as `init` wrote it.
     folder: PathBuf,
+    // Gain: empty replicas begin a new history, and do not wait to be filled. Not measured. Off because on emptied
+    // disks that could replace a network's history by its genesis. Turn it on at a network's very first start
+    // only. Journal: journal/bug-10-founded-again.md.
     /// First found the groups of its nodes. Give it at a new network's first start and never again: a
     /// host that has lost its disk is filled by the others.
     #[arg(long)]
     found: bool,
+    // Gain: `--found` can be run once by hand, and stay out of a service's command line. Not measured. Off because
+    // `host` is there to run the nodes. Turn it on when a service manager runs them. It has no journal entry.
     /// With --found: do not go on to run the nodes, as a service manager is going to.
     #[arg(long, requires = "found")]
     no_start: bool,

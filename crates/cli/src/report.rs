@@ -29,9 +29,14 @@ pub(crate) struct Arguments {
     /// How far any two machines' clocks may differ.
     #[arg(long, value_name = "MS", default_value_t = drive::USUAL_CLOCK_ERROR_MS)]
     clock_error_ms: u64,
+    // Gain: no false alarm about transactions that the record lacks. Not measured. Off because the check then
+    // misses a transaction that nobody sent, and a false `held`. Turn it on only if others have used the network.
+    // Journal: journal/attacks.md.
     /// Others have used the network too, or an earlier run has.
     #[arg(long)]
     other_clients: bool,
+    // Gain: no false alarm about blocks whose time goes back. Not measured. Off because the check then accepts any
+    // date of a block. Turn it on only if a group's clocks were wrong. Journal: journal/open.md.
     /// Some group's clocks have been wrong since the network was founded, so its time may have gone back.
     #[arg(long)]
     wrong_clocks: bool,

@@ -19,6 +19,8 @@ pub(crate) struct Arguments {
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    // Gain: shows the faults that led to a failure. Not measured. Off because a search of many seeds needs only
+    // their results. Turn it on to trace one failed seed. It has no journal entry.
     /// Log the seed's faults. `--log debug` adds what nodes reach and clients see, `--log trace` each message.
     #[arg(long, requires = "seed")]
     verbose: bool,

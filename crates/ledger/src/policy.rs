@@ -65,6 +65,8 @@ pub struct StandardPolicy {
     pub block_size: BlockSize,
     /// The order of each link's parts.
     pub order: Order,
+    // Gain: shows how the network copes with a ledger that vetoes at random. Not measured. Off because it only
+    // delays good bundles. Turn it on in tests and rehearsals. It has no journal entry.
     /// The share of parts to veto as *not now*, drawn anew for each link.
     pub not_now_percent: u8,
 }

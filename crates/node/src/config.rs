@@ -28,6 +28,11 @@ pub struct NodeConfig {
     pub genesis: Option<PathBuf>,
     /// Its data directory. A gateway has none.
     pub data: Option<PathBuf>,
+    // Gain: recovering a signer takes 9.7 µs, eight at a time, against 37.7 µs (best of 200 tries on a busy Xeon).
+    // Its share in a whole network's CPU was not measured apart. Off because the curve arithmetic and the Keccak
+    // are our own and unaudited: an error could let a forger spend another's money. Turn it on if signatures limit
+    // a node, its processor has AVX-512 IFMA, and you have reviewed `crates/wide` or accept that risk. Journal:
+    // journal/vector-code-opt-in.md, journal/cpu.md.
     /// Lets our own vector code check users' signatures, if the processor can run it.
     #[serde(default)]
     pub vector_signatures: bool,
@@ -40,6 +45,9 @@ pub struct NodeConfig {
     /// A gateway's public port.
     #[serde(default, skip_serializing_if = "RpcConfig::is_default")]
     pub rpc: RpcConfig,
+    // Gain: an operator can cut, delay, skew or fail a running node, to rehearse faults. There is no gain in speed
+    // to measure. Off because whoever holds the operator's key could then break a node at will. Turn it on only in
+    // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
     pub lab: Option<Switches>,
 }

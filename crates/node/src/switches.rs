@@ -5,6 +5,9 @@ use std::collections::BTreeSet;
 use sb_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+// Gain: each injects one fault into a real process, so that scenarios can test the promises under it. There is no
+// gain in speed to measure. Off because each harms the node. Turn it on only for a test or a rehearsal, on a lab
+// node. Journal: journal/instruments.md, journal/live-page.md.
 /// The faults in force on one node. The default is none.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -16,10 +16,16 @@ use sb_protocol::{
 
 use crate::{
     dice::Dice,
+    // Gain: every seed tests the loss of most disks, and not one in five. The gain in bugs found was not measured.
+    // Off because ordinary seeds should mostly test ordinary faults. Turn it on after a change to witnesses or
+    // overrides. Journal: journal/going-back.md.
     disaster::Disaster,
     faults::FaultKind,
     liar::{LiarPlan, LiarRole, Lie},
     operator::Change,
+    // Gain: every seed tests wrong clocks, and not one in twenty. The gain in bugs found was not measured. Off
+    // because ordinary seeds should mostly test ordinary faults. Turn it on after a change to time or expiry.
+    // Journal: journal/bug-21-wrong-clocks-and-expiry.md, journal/bug-46-the-simulator-was-kind.md.
     wrong_clocks::Episode,
 };
 
@@ -46,6 +52,9 @@ pub struct Focus {
     /// the others were added.
     #[arg(long)]
     pub fault_kinds: Option<usize>,
+    // Gain: covers the quicker election that a closed connection starts. No gain was measured with this switch.
+    // Off because a silent death is the harder case. Turn it on after a change to elections or to failure
+    // detection. Journal: journal/failover.md.
     /// Have the peers of a process that ends see its connections close, as they do unless its machine
     /// fails too. Without this every death is silent, which costs more time.
     #[arg(long)]
@@ -60,6 +69,9 @@ pub struct Focus {
     /// Keep those clocks wrong for so many seconds, instead of the time that a seed draws.
     #[arg(long, requires = "wrong_clocks")]
     pub wrong_for_s: Option<u64>,
+    // Gain: every such seed has a staircase, and not one in ten. The gain in bugs found was not measured. Off
+    // because it leaves out the other ways in which clocks go wrong. Turn it on after a change to how a group
+    // doubts its clocks' steps. Journal: journal/small-steps.md.
     /// Have those clocks go wrong by a staircase of small steps, as one episode in ten does anyway.
     #[arg(long, requires = "wrong_clocks", conflicts_with = "wrong_for_s")]
     pub staircase: bool,

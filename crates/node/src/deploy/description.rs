@@ -47,10 +47,20 @@ pub struct HostSettings {
     pub base_port: u16,
     /// The folder for the nodes' data directories. By default each is in its node's folder.
     pub data: Option<PathBuf>,
+    // Gain: clients (`rpc`) or a metrics collector (`monitor`) can reach the port from other machines. Not
+    // measured. Off because these ports need no credential. Turn it on for `rpc` when clients connect with no
+    // proxy on the gateway's host, and for `monitor` only in a private network. Journal:
+    // journal/bug-45-operators-small-ones.md.
     /// Which of the ports that need no credential listen on the host's address rather than on loopback.
     pub expose: BTreeSet<OpenPort>,
+    // Gain: an operator can cut, delay, skew or fail a running node, to rehearse faults. There is no gain in speed
+    // to measure. Off because whoever holds the operator's key could then break a node at will. Turn it on only in
+    // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes every node a lab node, with fault switches. For rehearsals only.
     pub lab: bool,
+    // Gain: about a quarter of the CPU for each signature (9.7 µs against 37.7). Off because that code is
+    // unaudited, and its yes moves money. Turn it on if signatures limit the nodes and you accept that risk.
+    // Journal: journal/vector-code-opt-in.md, journal/cpu.md.
     /// Gives every node [`NodeConfig::vector_signatures`](crate::NodeConfig::vector_signatures).
     pub vector_signatures: bool,
 }

@@ -12,8 +12,13 @@ use crate::files::{InFile, SetupError, read_secret};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RpcConfig {
+    // Gain: clients' calls are encrypted, and they know which gateway answers. Neither gain nor cost was measured.
+    // Off because it needs a certificate that only the operator can supply. Turn it on when clients reach the
+    // gateway over a network with no proxy that ends TLS. It has no journal entry.
     /// Makes it speak TLS, and nothing else.
     pub tls: Option<PublicTls>,
+    // Gain: the live page gets buttons that inject faults. Not measured. Off because they kill nodes. Turn it on
+    // never by hand: `superbuilder up` sets it for its own network. Journal: journal/live-page.md.
     /// The loopback port on which `superbuilder up` serves the live page's buttons. Only a lab node heeds it.
     pub controls_port: Option<u16>,
     /// What clients may hold.
