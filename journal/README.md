@@ -1,6 +1,7 @@
 # The journal
 
 How the system came to be as it is. [`docs/`](../docs) says what is true now, and [`open.md`](open.md) what is still wrong.
+Where an entry names a branch, that held an attempt which was not merged. Its code and its tests are not in this tree.
 
 ## Bugs
 

@@ -50,7 +50,7 @@ By reading only:
 
 | tried | why not |
 | --- | --- |
-| offsets near 2^53 or 2^64 | Builders and ledgers both keep a bound (`a_ledger_that_keeps_raising_its_slot_offset_…`). |
+| offsets near 2^53 or 2^64 | Builders and ledgers both keep a bound (`a_ledger_that_keeps_raising_its_slot_offset_…`, which [went with the offsets](no-shared-numbers.md)). |
 | a renumbering that makes a ledger cut twice, expire early or keep holds | An offset changes at a slot's start, expiry goes by the offset of the cut, and certificates go by the link's own number. |
 | a mark that is replayed or stale | Marks are of committed entries, so a sound group holds them. One from before an override has a lower epoch, and one older than 128 leads is let pass. |
 | a mark of another group or network | Both names are signed. A network that is founded again with the same name and keys would be stopped by its old marks. |

@@ -1,6 +1,6 @@
 # Small faults of the operator's tools
 
-Found by: a review of the nodes and the operator's tools, on real processes. The keys that refused or killed commands left: later independent checks.
+Found by: a review of the nodes and the operator's tools, on real processes. The key that a refused command left: the second independent check, in its `commands` trial.
 
 | how it showed | cause, and fix | test |
 | --- | --- | --- |

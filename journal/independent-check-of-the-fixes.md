@@ -302,17 +302,17 @@ Safety was kept in all, and every planted lie was caught. In the second `fsyncs`
 
 ## The seventh check
 
-On a release build of `bbc6b44`, which has the last change to the nodes: `checks/independent/run BINARY --seed 190902 --at-once 5`. Twenty of the 25 trials passed.
+On a release build of `bbc6b44`, then the last change to the nodes: `checks/independent/run BINARY --seed 190902 --at-once 5`. Twenty of the 25 trials passed.
 
 - **`storm` broke `only_what_was_signed` ten times, by an error of the check.** The trial ended while one call of its flood was unanswered, and that call was left out of the record, so its ten bundles seemed never to have been sent.
-  Such a call is now recorded as unanswered. A second reading confirmed that from the record. By reading, `Clients.send` and `send_in_order` have the same gap.
+  Such a call is now recorded as unanswered. A second reading confirmed that from the record. By reading, `Clients.send` and `send_in_order` had the same gap, which has since been closed.
 - **The first five trials missed time bounds**: `storm`, `limits`, `disks`, `clocks` and `wallets`. Builds and other tests ran beside them, at a load average of up to 254, and the checker itself was 1 to 2 s late. So they decide nothing about time.
   `clocks` also missed `expired_within_30_s`, which is known issue 20.
 
 Those five were run again with seed 190902, at a load average of 9 to 45. Four passed, and `clocks` met known issue 20.
 With five replicas and seed 192404, `disks`, `overrides`, `losses`, `panics` and `fsyncs` all passed.
 
-The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.** Each is traced and has an expected failure, and none is fixed.
+The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.** Each was traced and given an expected failure. The bugs of 996800081, 996000041 and 996100015 have since been fixed.
 
 | seed | what | known issue |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ It covers every check that changed from 8c0f706 to e484064, and the change to [h
 
 | bug | test, and what it printed | fix |
 | --- | --- | --- |
-| **An override split a bundle that the survivor itself committed.** A ledger refuses an instalment that takes one decision back and leaves a part open. The builder took any refusal to mean that the link was lost, and voided the rest on that ledger alone. | `an_instalment_that_is_refused_after_an_override_…`: the bundle is applied, and its two balances are `[Ok(100), Ok(0)]` | Only the refusal of a whole certificate counts. |
+| **An override split a bundle that the survivor itself committed.** A ledger refuses an instalment that takes one decision back and leaves a part open. The builder took any refusal to mean that the link was lost, and voided the rest on that ledger alone. | The story that has since become `an_instalment_after_an_override_takes_nothing_back`: the bundle is applied, and its two balances are `[Ok(100), Ok(0)]` | Only the refusal of a whole certificate counts. |
 | **A builder could put any number into an honest ledger's header.** JavaScript rounds it above 2^53, which by reasoning spoils every receipt of that block. Slots had been kept below that. | `a_number_that_a_json_reader_would_round`: the offer was taken | The ledger refuses it. |
 
 Sending a single and a bundle again while their slot comes again lands neither, pruned or not (`nothing_lands_again_…`). A builder that decides both ways still leaves two certificates

@@ -9,7 +9,7 @@ Measured: each fix was taken out of the present code by hand, and its test run. 
 
 | bug, by seed | fix | test | what it printed without the fix |
 | --- | --- | --- | --- |
-| 2031, 2621 | 3aa14c0 | `slot_numbers_that_a_liar_made_skip_are_…` | `only the numbers skip` |
+| 2031, 2621 | 3aa14c0 | `slot_numbers_that_a_liar_made_skip_are_…`, [since removed](no-shared-numbers.md) | `only the numbers skip` |
 | 2159, 5263 | 3aa14c0 | `a_liar_that_relents_repeats_what_its_instalment_…` | `left: [[Void, Void]]`, `right: [[Void, Void], [Committed, Void]]` |
 | 2139 | 7e0a486 | `a_hold_that_began_after_the_time_went_…` | `left: [HonestFailure]`, `right: []` |
 | 70002319 | 7d4eb32 | `a_hold_that_outlasted_a_step_back_long_…` | the same |

@@ -1,6 +1,6 @@
 # What the fixes cost in time
 
-The newest runs are [at the end](#after-the-fixes-for-overrides-and-faulty-leaders), and are worse. First, `bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has the first fix of each. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
+The newest runs are [at the end](#at-format-7), and are worse. First, `bc5612f`, from before the fixes of bugs 1 to 46, against `1bd6431`, which has the first fix of each. One 32-vCPU EPYC ran nothing else, though its host had other tenants.
 Signatures were checked by `libsecp256k1`, the default, and each run drew its own seed. Every run is here, and none was repeated.
 **None had a violation, lost a transaction or left anything unchecked.**
 
@@ -121,7 +121,7 @@ Some runs take about 50 s longer than others. One that was watched spent them wa
 
 ## At format 7
 
-`bc5612f` and `17f7007` alternately, on the same kind of machine. All six runs met every bound. `on-sale` and `federation` were not timed again.
+`bc5612f` and `17f7007` alternately, on the same kind of machine. All six runs met every bound. `on-sale` and `federation` were timed later, below. The fixes of format 8 have not been timed.
 
 | `tidewell` | `bc5612f` | `17f7007` |
 | --- | --- | --- |
