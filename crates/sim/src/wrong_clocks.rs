@@ -13,7 +13,7 @@ use crate::{
     dice::Dice,
     monitor::LOOK_EVERY_MS,
     world::{EPOCH_MS, World},
-    wrong_times::{self, clocks_needed},
+    wrong_times::clocks_needed,
 };
 
 /// How soon after the clocks are right again service must be normal.

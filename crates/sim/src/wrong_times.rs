@@ -48,7 +48,7 @@ pub(crate) fn misled_by_the_liar(world: &World) -> Vec<WrongTime> {
     found
 }
 
-pub(crate) fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
+fn of_group(world: &World, group: Name) -> Vec<WrongTime> {
     let clocks = world.clock_moves.iter().filter(|(id, _)| id.group == group).map(|(_, moves)| moves);
     let changes_ms = clocks.clone().flatten().flat_map(|&(at_ms, _)| [at_ms, at_ms + NORMAL_WITHIN_MS]);
     let changes_ms = Vec::from_iter(changes_ms.collect::<BTreeSet<_>>());
