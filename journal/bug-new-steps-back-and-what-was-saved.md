@@ -47,11 +47,27 @@ an id that was never saved reads as *pruned* and not as *never*, until the true 
 To refuse such a bundle would be simpler, but ledgers that had once been far ahead would then get no bundles at all. The group's own time now counts only as far as most gateways bear it out, so a survivor that is ahead hides no failure.
 Tests: `a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_…` and `new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock`.
 
-**Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. The same holds if the survivor and most gateways were ahead at such an override. Bundles that land are told as ever.
-That is a known issue: `a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too`. No fix was tried. Going by the ledgers' time alone would trust their clocks, and *pruned* is the safer error.
+**Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. Bundles that land are told as ever.
 
 **An independent check** took out each half of this fix, and its test failed. A second override, on a slow clock and with the gateways an hour behind, kept the bundle *pruned* through a send and a cancellation
 (`…_stays_pruned_through_two_overrides_…`). But the rule was too narrow, even with right clocks.
+
+### Failures read as pruned after an override on fast clocks
+
+**How it showed.** The survivor and most gateways were an hour ahead at the override. For an hour after they were put right, every bundle that failed read as *pruned*.
+
+**Cause.** The group took it that the ledgers may have pruned whatever expires up to its own time.
+
+**An attempt that failed.** Going by the ledgers' time alone. Ledgers whose clocks have gone back prune bundles whose expiry they have not seen pass, and one that had landed then read as *unknown*:
+`a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_pruned_it_on_slow_clocks`.
+
+**Fix.** A ledger notes how far its history has come, to prune that far one retention later. It now also notes the latest expiry that had a status by then. Nothing in a pruned block expires later, whatever any clock says.
+The group's own time counts only up to that second. Test: `a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too`, which was an expected failure.
+
+**Cost.** Four bytes in that answer, in a checkpoint, and in each of its 256 notes.
+
+**What is left.** If the retention is shorter than a lifetime, that second can lie ahead by the difference. Expected failure: `a_new_bundle_fails_as_ever_after_such_an_override_though_the_retention_is_shorter_than_a_lifetime`.
+And a ledger that was ever overridden gives no such bound, since it cannot tell what was in the blocks that it has lost. *Pruned* is the safer error in both cases.
 
 ### One ledger had pruned it, and the other had lost it
 

@@ -68,6 +68,8 @@ pub struct Deadline(u64);
 pub(crate) struct Horizon {
     pub(crate) record: u64,
     pub(crate) statuses: u64,
+    /// Nothing that had a status by then expires later.
+    pub(crate) expiry_s: u32,
 }
 
 /// Since the running time `since_ms`, the group's time has been at least `ahead_ms` ahead of the running time.
@@ -211,6 +213,11 @@ impl RunningTime {
         Some(self.notes[0].1)
     }
 
+    /// No horizon that has been returned lies beyond this one.
+    pub(crate) fn oldest_note(&self) -> Option<Horizon> {
+        self.notes.front().map(|&(_, horizon)| horizon)
+    }
+
     pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64) -> Deadline {
         Deadline(self.now_ms + (u64::from(id.expiry_s()) * 1000).saturating_sub(time_ms))
     }
@@ -309,7 +316,7 @@ mod tests {
         let mut running = configured();
         for second in 1..30_000 {
             running.advance(second * 1000, &SECOND, 0);
-            let horizon = running.horizon(Horizon { record: second, statuses: 0 });
+            let horizon = running.horizon(Horizon { record: second, ..Horizon::default() });
             assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.record))));
             assert!(running.notes.len() <= 258);
         }

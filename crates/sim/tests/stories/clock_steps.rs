@@ -335,19 +335,49 @@ fn new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock() {
     }
 }
 
-// Known issue: after an override while the gateways were ahead too, failures read as pruned.
-#[test]
-#[should_panic(expected = "its failure is not told")]
-fn a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too() {
+/// The builder group is overridden while it is ahead with the gateways. The purchase that `sign` makes has been pruned.
+fn fail_a_rival_after_an_override_while_ahead(sign: fn(&mut Story) -> SignedBundle) {
     let ahead = [BUILDER, NodeId::GATEWAYS];
-    let (mut story, ..) = override_after_pruning(|it| purchase(it, 1, 5), &ahead, HOUR_MS);
+    let (mut story, _, landed) = override_after_pruning(sign, &ahead, HOUR_MS);
     set_clocks(&mut story, &ahead, -HOUR_MS);
     story.wait_ms(30_000);
     let rival = purchase(&mut story, 1, 60);
     let id = story.send(&rival).unwrap();
     story.wait_ms(3000);
     let status = story.status(id);
+    assert!(matches!(story.status(landed), Status::Pruned | Status::Applied { .. }), "it has landed");
     assert!(matches!(status, Status::Failed(_)), "its failure is not told: {status:?}");
+}
+
+#[test]
+fn a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too() {
+    fail_a_rival_after_an_override_while_ahead(|it| purchase(it, 1, 5));
+}
+
+// Known issue: after an override while the gateways were ahead too, failures read as pruned up to the latest expiry in a pruned block.
+#[test]
+#[should_panic(expected = "its failure is not told")]
+fn a_new_bundle_fails_as_ever_after_such_an_override_though_the_retention_is_shorter_than_a_lifetime() {
+    fail_a_rival_after_an_override_while_ahead(|story| {
+        let long_lived = purchase(story, 2, 500);
+        story.send(&long_lived).unwrap();
+        story.wait_ms(2000);
+        purchase(story, 1, 5)
+    });
+}
+
+/// The ledgers' clocks go back before the purchase has expired, and they then prune it. So they have not seen its expiry pass.
+#[test]
+fn a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_pruned_it_on_slow_clocks() {
+    let (mut story, survivor) = start(Network { retention_s: Some(60), ..Story::network(&THREE_LEDGERS) });
+    story.lose(move |_, from, to, _| [from, to].contains(&survivor));
+    let signed = purchase(&mut story, 1, 50);
+    let id = story.send(&signed).unwrap();
+    story.wait_ms(15_000);
+    set_clocks(&mut story, &[CASH, FEES, TICKETS], -HOUR_MS);
+    story.wait_ms(90_000);
+    override_on(&mut story, survivor);
+    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)));
 }
 
 /// The gateways alone are behind, so only the ledgers can say what they have pruned. The group then loses its log again.
