@@ -89,11 +89,14 @@ The simulator's check is unchanged, so other seeds with a lying ledger, a deny l
 **The fix.** If a status cannot be read, the ledger looks in its block at the link's height. A part that has landed there is not lacking. It concludes nothing from one that has not.
 The test is `a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back`. It costs one read of a block, and only after damage.
 
-**What is left.** It still waits if that block is damaged too, or if the part is not in it. No record then says whether the part has landed: to restore it could run it twice, and to skip it could split its bundle.
+**What is left.** It still waits if the part is in no sound block. No record then says whether the part has landed: to restore it could run it twice, and to skip it could split its bundle.
 `a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again` is expected to fail.
 
-An independent check showed the second case. A part that an earlier override has restored is in a later block, so damage to its status alone makes the ledger wait: `a_ledger_whose_only_copy_of_the_status_of_a_restored_part_...`
-is expected to fail too. There a search of the later blocks could tell, and that was not tried. Damage of any age can matter, since the search asks about the last link before each break that is kept.
+Damage of any age can matter, since the search asks about the last link before each break that is kept.
+
+**A restored part is not in its link's block.** An independent check showed that damage to its status alone made the ledger wait for good. The ledger keeps the certificates by which it has had parts restored, each under the height of its delivery.
+If one of them commits the part, it now reads its own sections from that height on until it finds it. Again it concludes nothing if it does not. The test is `a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_again`,
+which was an expected failure. That costs reads only after damage: usually a few blocks, but all later ones, at each try, for a part that was delivered and is in no sound block.
 
 ## A slot that the search lost
 

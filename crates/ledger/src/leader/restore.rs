@@ -1,6 +1,11 @@
 //! Answers the builder groups while they bring an overridden ledger its lost parts.
 
-use std::{cell::LazyCell, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, LinkAt, Name, SignedBundle, Status, Veto};
 use sb_replica::Ticket;
@@ -150,15 +155,16 @@ fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
     let is_coming = |id| standing.binary_search(id).is_ok() || chain.lost_part(id).is_some();
     let known: Vec<_> = ids.iter().map(|id| (*id, cx.statuses().in_memory(id), is_coming(id))).collect();
     let (statuses, kept_height) = (cx.statuses().reader(cx.store()), chain.kept_height());
-    let history = chain.history(cx.store());
+    let (history, ends) = (chain.history(cx.store()), (chain.last_restored(link.group), chain.height()));
     cx.answer_from_disk(call, move || {
         let (mut lacks, mut is_older, block) =
             (Vec::new(), true, LazyCell::new(|| history.bundles(link.height)));
+        let restored = LazyCell::new(|| restored_heights(&history, ends, ids));
         for (id, in_memory, is_coming) in known {
-            // An override leaves no peer to mend a damaged status. The link's block can still show that a part is there.
+            // An override leaves no peer to mend a damaged status. A block can still show that a part is there.
             let status = statuses.get(&id, in_memory).or_else(|error| match &*block {
                 Ok(landed) if landed.contains_key(&id) => Ok(Status::Applied { at: link.height }),
-                _ => Err(error),
+                _ => restored.get(&id).map(|&at| Status::Applied { at }).ok_or(error),
             })?;
             lacks.push(status == Status::Unknown && !is_coming);
             is_older &=
@@ -166,6 +172,32 @@ fn lacks(cx: &mut Context, call: Call, link: LinkAt, ids: Vec<BundleId>) {
         }
         Ok(Response::Lacking { lacks, is_older })
     });
+}
+
+/// The heights of the blocks, up to the `tip`, in which any of `ids` were restored, as far as those can be read. The
+/// certificates from that `key` back say which to look for, and from where.
+fn restored_heights(
+    history: &HistoryReader,
+    (mut key, tip): (u64, u64),
+    ids: Vec<BundleId>,
+) -> BTreeMap<BundleId, u64> {
+    let (ids, mut sought, mut first) = (BTreeSet::from_iter(ids), BTreeSet::new(), u64::MAX);
+    while let Ok(Some((certificate, before))) = history.restored(key) {
+        for &id in certificate.ids(Decision::Committed).filter(|id| ids.contains(id)) {
+            sought.insert(id);
+            first = HistoryReader::delivered_at(key);
+        }
+        key = before;
+    }
+    let mut found = BTreeMap::new();
+    for height in first..=tip {
+        let own = history.own_ids(height).unwrap_or_default();
+        found.extend(own.into_iter().filter(|id| sought.remove(id)).map(|id| (id, height)));
+        if sought.is_empty() {
+            break;
+        }
+    }
+    found
 }
 
 /// Reads whether each of `ids` has landed here, or is to be restored since it has landed on a third ledger.

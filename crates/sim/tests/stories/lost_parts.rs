@@ -1083,6 +1083,12 @@ fn override_again_with_damage_in(streams: &[u8]) {
     boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
     assert_eq!(sale.lists(), [true, true], "the second search has not ended");
+    let old = sale.ids.len();
+    sale.sell(2);
+    assert_eq!(sale.named(), [].into(), "a part was run again");
+    // The statuses of the old purchases may be damaged.
+    sale.ids.drain(..old);
+    assert_eq!(sale.missing_on(TICKETS), [].into());
 }
 
 #[test]
@@ -1090,9 +1096,7 @@ fn a_ledger_serves_again_after_a_second_override_long_after_the_first() {
     override_again_with_damage_in(&[]);
 }
 
-// Known issue: only the link's block stands in for a damaged status, and a restored part is not in that.
 #[test]
-#[should_panic(expected = "the second search has not ended")]
 fn a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_again() {
     override_again_with_damage_in(&[STATUSES]);
 }
