@@ -593,6 +593,12 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
 }
 
 #[test]
+fn what_has_landed_on_a_ledger_that_only_another_ledger_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[GATEWAYS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
 fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
     assert_not_unknown(&mut story, id);
@@ -607,7 +613,7 @@ fn what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown(
 }
 
 #[test]
-fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_group_has_it() {
+fn a_power_cut_while_a_revision_goes_round_holds_nothing_on_ledgers_that_are_up() {
     let mut story = start();
     let builders = story.members(BUILDER);
     let spare = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
@@ -617,6 +623,8 @@ fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_gr
     let new = order(&mut story, 3, FEES);
     story.wait_ms(2000);
     assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
 
     builders.into_iter().for_each(|it| story.publish(it));
     story.wait_ms(5000);
@@ -893,9 +901,7 @@ fn order_with_no_money(story: &mut Story) -> BundleId {
     id
 }
 
-// Known issue: a restarted builder group that has missed a revision fails no bundle.
 #[test]
-#[should_panic(expected = "it is still pending")]
 fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
     let mut story = miss_a_revision();
     let id = order_with_no_money(&mut story);
@@ -909,6 +915,33 @@ fn a_builder_group_that_was_down_during_a_change_fails_a_bundle_once_it_has_the_
     story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
     story.wait_ms(3000);
     assert!(matches!(story.status(id), Status::Failed(_)));
+}
+
+#[test]
+fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    let ids = open_a_link(&mut story);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&ids), [("expired", 2)].into());
+}
+
+/// The backups say that the ledgers have shown their marks, which was before the purchase landed.
+#[test]
+fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has landed");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
 /// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
