@@ -1,5 +1,7 @@
 //! Making the hosts' folders match the operator's network file. Every step can be repeated.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use sb_protocol::NodeId;
 
@@ -15,11 +17,30 @@ impl Deployment {
         let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
         // The folder is about to be copied, and must not bring an old replica to a second machine.
         let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
-        !folder.config_file(id).exists() && has_its_number && !holds_old_replica
+        let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
+        !is_written && has_its_number && !holds_old_replica
+    }
+
+    /// Where the config of `id` belongs, if it has a host.
+    fn config_file(&self, id: NodeId) -> Option<PathBuf> {
+        Some(self.folder(self.host_of(id)?.name).config_file(id))
+    }
+
+    /// Names the configs that have been written, and are gone from the hosts' folders.
+    pub(super) fn warn_of_missing_configs(&self) {
+        for &id in &self.estate.provisioned {
+            if let Some(path) = self.config_file(id).filter(|path| !path.exists()) {
+                tracing::warn!(
+                    "{} is missing, and is not written again. Unless you have renamed it, copy the folder of {id} \
+                     back from its host, without its data, or replace that node",
+                    path.display()
+                );
+            }
+        }
     }
 
     /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.
-    pub(super) fn write_folders(&self) -> Result<()> {
+    pub(super) fn write_folders(&mut self) -> Result<()> {
         let settings = &self.estate.hosts;
         for host in self.hosts() {
             let folder = self.folder(host.name);
@@ -41,6 +62,13 @@ impl Deployment {
                 })?;
                 tracing::debug!("wrote {}", folder.node_folder(id).display());
             }
+        }
+        let mut written = self.file.members();
+        written.retain(|id| !self.estate.provisioned.contains(id));
+        written.retain(|&id| self.config_file(id).is_some_and(|path| path.exists()));
+        if !written.is_empty() {
+            self.estate.provisioned.extend(written);
+            self.save_estate()?;
         }
         Ok(())
     }
