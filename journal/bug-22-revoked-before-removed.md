@@ -14,7 +14,7 @@ A replica that is not removed within 3 s and two slots may lead, and be a thief'
 (`Operation::Ignore`), and they elect another leader, which removes it. To the group that is a cut link, which is always safe. It is kept in memory only and ends after 3 s unless the command repeats it,
 so a peer that restarts still gets that replica's answer.
 An override now asks a leaving replica for its log, and may choose it, also if its log ends with its own uncommitted removal.
-An override must revoke first. If it is cut short and the others come back, `finish` now has the group remove them in turn, where it used to stop the group again.
+An override must revoke first. If it is cut short and the others come back, `finish` now has the group remove them in turn, where it used to stop the group again. (Such an override is [now taken back](bug-new-a-repeated-override.md).)
 
 **Tests.** `operations`: all of `leaving`, and `a_group_outlasts_a_restart_while_a_running_replica_is_being_replaced`.
 `group`: `a_leader_that_is_ignored_can_be_removed`, `a_group_that_ignores_its_leader_outlasts…` and `an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal`.

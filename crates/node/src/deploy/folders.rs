@@ -16,7 +16,8 @@ impl Deployment {
         // Until its group has committed a new replica's number, a backup of this folder could give that out again.
         let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
         // The folder is about to be copied, and must not bring an old replica to a second machine.
-        let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
+        let mut old = self.estate.leaving.keys().filter(|&&old| !self.may_be_reinstated(old));
+        let holds_old_replica = old.any(|&old| folder.config_file(old).exists());
         let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
         !is_written && has_its_number && !holds_old_replica
     }
@@ -75,13 +76,16 @@ impl Deployment {
 
     /// Takes out of each host's folder the keys of the nodes that it is no longer to run, and forgets those of
     /// withdrawn groups. A node that runs on that very folder keeps its keys until it is revoked.
+    /// One whose revocation may yet be taken back keeps them too, unless the folder is for a new machine.
     pub(super) fn discard_keys(&self) -> Result<()> {
         for host in self.hosts() {
             let (folder, own) = (self.folder(host.name), self.nodes_on(host));
             for (&group, &given_out) in &self.estate.numbers {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
-                    if !self.file.nodes.contains_key(&id) || !folder.has_run(id) {
+                    let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id)
+                        || self.may_be_reinstated(id) && self.new_machine != Some(host.name);
+                    if !is_kept {
                         folder.discard_keys(id)?;
                     }
                 }

@@ -60,6 +60,15 @@ impl Deployment {
         self.file.starting.remove(&id);
     }
 
+    /// Puts a node that was retired back into the file.
+    pub(super) fn reinstate(&mut self, id: NodeId, endpoint: Endpoint) {
+        if self.file.nodes.insert(id, endpoint).is_none() {
+            let members = self.members_mut(id.group);
+            members.push(id.number);
+            members.sort_unstable();
+        }
+    }
+
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
     /// replica 0, so those are spread too.
     fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {
