@@ -36,7 +36,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
-    let folder = HostFolder::at(&arguments.folder);
+    let (folder, binary) = (HostFolder::at(&arguments.folder), installed_program()?);
     let _lock = folder.lock()?;
     let nodes = nodes_to_run(&folder)?;
     make_genesis(&folder)?;
@@ -46,7 +46,22 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.no_start {
         return Ok(ExitCode::SUCCESS);
     }
-    until_stopped(supervise(&folder, nodes)).await
+    until_stopped(supervise(&binary, &folder, nodes)).await
+}
+
+/// The path by which this program was started, with its symbolic links unresolved. A node that restarts then
+/// picks up a new version, whether that has replaced the file or a link has been pointed at it.
+fn installed_program() -> Result<PathBuf> {
+    let running = std::env::current_exe()?;
+    let name = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let candidates: Vec<PathBuf> = match name.components().count() {
+        1 => std::env::split_paths(&search_path).map(|folder| folder.join(&name)).collect(),
+        _ => vec![name],
+    };
+    // Whoever starts a program may call it anything.
+    let installed = candidates.into_iter().find(|path| path.canonicalize().is_ok_and(|it| it == running));
+    Ok(std::path::absolute(installed.unwrap_or(running))?)
 }
 
 /// Those that have a config here and have not been revoked.
@@ -90,9 +105,7 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
 }
 
 /// Keeps the nodes running, and follows the folder as nodes are copied in or revoked.
-async fn supervise(folder: &HostFolder, mut nodes: Vec<NodeId>) -> Result<ExitCode> {
-    // By its path, so that a restart picks up a new version that has been put there.
-    let binary = std::env::current_exe()?;
+async fn supervise(binary: &Path, folder: &HostFolder, mut nodes: Vec<NodeId>) -> Result<ExitCode> {
     let mut wards = BTreeMap::<NodeId, Ward>::new();
     let mut scanned = Instant::now();
     loop {
@@ -100,7 +113,7 @@ async fn supervise(folder: &HostFolder, mut nodes: Vec<NodeId>) -> Result<ExitCo
             .extract_if(.., |id, _| !nodes.contains(id))
             .for_each(|(id, _)| tracing::info!("{id} is revoked: stopped it"));
         for &id in &nodes {
-            wards.entry(id).or_insert_with(Ward::new).tend(&binary, folder, id);
+            wards.entry(id).or_insert_with(Ward::new).tend(binary, folder, id);
         }
         tokio::time::sleep(POLL).await;
         if scanned.elapsed() >= SCAN_GAP {

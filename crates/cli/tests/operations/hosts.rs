@@ -1,7 +1,8 @@
 //! What `superbuilder host` does for the nodes of one machine.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::{fs, io};
 
 use sb_node::HostFolder;
 use serde_json::Value;
@@ -12,10 +13,20 @@ use crate::{BINARY, PAYMENTS, eventually};
 
 #[tokio::test]
 async fn a_restart_takes_up_the_program_that_was_put_in_place() {
+    upgrade(|installed| fs::hard_link(BINARY, installed)).await;
+}
+
+#[tokio::test]
+async fn a_restart_takes_up_the_program_that_has_replaced_a_symbolic_link() {
+    upgrade(|installed| symlink(BINARY, installed)).await;
+}
+
+/// Starts the hosts by a path that `install` makes, puts another program there, and restarts a group.
+async fn upgrade(install: fn(&Path) -> io::Result<()>) {
     let (mut fleet, folder) =
         (Fleet::init(3).await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let [installed, new, started] = ["installed", "new", "started"].map(|name| folder.path().join(name));
-    fs::hard_link(BINARY, &installed).unwrap();
+    install(&installed).unwrap();
     fleet.binary.clone_from(&installed);
     (0..3).for_each(|host| fleet.start(host, "--found"));
     fleet.binary = BINARY.into();
