@@ -21,8 +21,17 @@ pub(crate) struct Gateways {
 
 impl Gateways {
     pub(crate) fn client(&self) -> Client {
-        Client::new(&self.urls).with_patience(std::time::Duration::from_secs(10))
+        client_of(&self.urls)
     }
+
+    /// A client for each gateway alone.
+    pub(crate) fn each(&self) -> impl Iterator<Item = Client> {
+        self.urls.chunks(1).map(client_of)
+    }
+}
+
+fn client_of(urls: &[String]) -> Client {
+    Client::new(urls).with_patience(std::time::Duration::from_secs(10))
 }
 
 /// Says how to print.
