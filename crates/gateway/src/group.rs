@@ -12,6 +12,8 @@ const PATIENCE_MS: u64 = 2_000;
 /// The same once the group has had no leader for longer than that. An array is answered only when all
 /// its items are, so such a group must not hold it up for long.
 const PATIENCE_WHILE_DOWN_MS: u64 = 250;
+/// A leader that has answered no ping for this long, plus the round trip, is not being heard.
+const UNHEARD_MS: u64 = 350;
 /// The calls that wait for one ledger's next block, which clients share.
 const MAX_HEIGHT_WAITS: usize = 65_536;
 
@@ -52,7 +54,18 @@ impl Group {
             return now_ms;
         }
         let round_trips_ms = 4 * network.delay_ms;
-        let is_down = now_ms > self.heard_ms + PATIENCE_MS + round_trips_ms;
-        now_ms + round_trips_ms + if is_down { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
+        now_ms
+            + round_trips_ms
+            + if self.is_down(now_ms, network) { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
+    }
+
+    /// Whether it is lost, or its leader has missed several pings. Its replicas may answer all the same.
+    pub(crate) fn is_unheard(&self, now_ms: u64, network: &Network) -> bool {
+        self.reach.is_lost() || now_ms > self.heard_ms + UNHEARD_MS + 2 * network.delay_ms
+    }
+
+    /// Whether no leader has been heard for longer than an election takes, though the replicas may answer.
+    pub(crate) fn is_down(&self, now_ms: u64, network: &Network) -> bool {
+        now_ms > self.heard_ms + PATIENCE_MS + 4 * network.delay_ms
     }
 }
