@@ -74,6 +74,10 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
 - new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
 - new: [A single that expired only by its ledger's witnesses stayed pending](bug-new-a-single-between-two-times.md)
+- new: [A ledger on old disks answered a gateway that had seen more](bug-new-a-gateway-showed-only-its-oldest-mark.md)
+- new: [`sb_simulate` judged expiry by the gateway's clock](bug-new-simulate-by-the-gateways-clock.md)
+- new: [Subscriptions stayed silent while no leader was heard](bug-new-silent-subscriptions.md)
+- new: [`superbuilder send` named no id](bug-new-send-named-no-id.md)
 - new: [An id in doubt was said to have an unknown home](bug-new-a-doubt-called-an-unknown-home.md)
 - new: [A faulty builder group crowded the others out of a limited block](bug-new-a-faulty-builder-group-and-the-others.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)

@@ -42,6 +42,11 @@ impl Gateway {
         match plan {
             Err(error) => self.answer(call, Err(error)),
             Ok(Plan::Reply(reply)) => self.answer(call, Ok(*reply)),
+            Ok(Plan::Time(judge)) => {
+                let pulse = |ledger| self.caller.leader(host, ledger).and(self.caller.pulse(ledger));
+                let plan = judge(&|ledger| pulse(ledger).map(|it| it.time_ms));
+                self.pursue(host, call, origin, plan);
+            }
             Ok(Plan::Compute(job)) => {
                 host.spawn(Lane::Read, Box::new(move || Box::new(Computed(call, job()))))
             }

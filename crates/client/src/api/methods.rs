@@ -103,7 +103,8 @@ methods! {
     } -> Vec<Item<BundleId>>;
 
     /// Runs a bundle on the present state of its ledgers, and neither saves it nor needs signatures.
-    /// It fails as `expired` if one of those ledgers has passed its expiry. It does not foresee `state_full`.
+    /// It fails as `expired` if one of those ledgers has passed its expiry. It does not foresee `state_full`,
+    /// a ledger's policy, or a life that is too long.
     "sb_simulate": Simulate {
         /// The bundle.
         bundle: Bundle,
@@ -237,7 +238,7 @@ methods! {
     } -> Head;
 
     /// Returns the height of a ledger's last sealed block, as this gateway has heard it, once that is at
-    /// least `height`, or else after a few seconds.
+    /// least `height`, or else after a few seconds. It fails with 2002 once the gateway has heard no leader for 2 s.
     "sb_waitForHeight": WaitForHeight {
         /// The ledger.
         ledger: Name,

@@ -18,6 +18,8 @@ use crate::GatewayConfig;
 pub(crate) type Heard = Result<Response, ApiError>;
 /// Takes one answer for each question, in order.
 pub(crate) type Sequel = Box<dyn FnOnce(Vec<Heard>) -> Result<Plan, ApiError> + Send>;
+/// A ledger's time in milliseconds, if its leader is being heard.
+pub(crate) type LedgerTimes<'a> = dyn Fn(Name) -> Option<u64> + 'a;
 
 /// A leader's answer that does not fit the question is as good as none.
 const MISFIT: ApiError = ApiError::Unavailable;
@@ -27,6 +29,8 @@ pub(crate) enum Plan {
     Reply(Box<Reply>),
     /// Put these questions to these groups, all at once.
     Ask(Vec<(Name, Request)>, Sequel),
+    /// Go on by the times that the ledgers' leaders have just told. The gateway's own clock may be wrong.
+    Time(Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, ApiError> + Send>),
     /// Work that is too slow for the gateway's thread.
     Compute(Box<dyn FnOnce() -> Result<Reply, ApiError> + Send>),
 }
@@ -56,20 +60,15 @@ pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiEr
     network.home(id).ok_or(ApiError::UnknownHome)
 }
 
-/// The first step for a call that needs nothing of the gateway's own state, but for what it takes to be
-/// each ledger's time.
-pub(crate) fn plan(
-    config: &GatewayConfig,
-    call: Call,
-    time_ms: impl Fn(Name) -> u64,
-) -> Result<Plan, ApiError> {
+/// The first step for a call that needs nothing of the gateway's own state.
+pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
     let network = &config.network;
     match call {
         Call::GetStatus(it) => Ok(status(network, it.id, Reply::GetStatus)),
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
-        Call::Simulate(it) => state::simulate(config, it.bundle, time_ms),
+        Call::Simulate(it) => state::simulate(config, it.bundle),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),

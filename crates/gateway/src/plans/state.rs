@@ -24,7 +24,7 @@ use sb_protocol::{
 use sb_service::{Request, Response};
 use serde::de::DeserializeOwned;
 
-use super::{Heard, MISFIT, Plan, known_ledger, reply};
+use super::{Heard, LedgerTimes, MISFIT, Plan, known_ledger, reply};
 use crate::GatewayConfig;
 
 pub(super) fn balance(network: &Network, call: &GetBalance) -> Result<Plan, ApiError> {
@@ -101,15 +101,10 @@ pub(super) fn values(network: &Network, call: &GetValues) -> Result<Plan, ApiErr
 }
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
-pub(super) fn simulate(
-    config: &GatewayConfig,
-    bundle: Bundle,
-    time_ms: impl Fn(Name) -> u64,
-) -> Result<Plan, ApiError> {
+pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
     let expiry_ms = u64::from(bundle.expires_at) * 1000;
-    let has_expired = bundle.ledgers().into_iter().any(|ledger| time_ms(ledger) > expiry_ms);
     let part = |ledger| {
         let rules = config.rulebook.of(&config.network, ledger).expect("the bundle was checked").clone();
         let mut footprint = Footprint::default();
@@ -118,13 +113,15 @@ pub(super) fn simulate(
     let parts: Vec<_> = bundle.ledgers().into_iter().map(part).collect();
     let look = |footprint: &Footprint| Request::Look { keys: footprint.keys().to_vec(), patient: true };
     let questions = parts.iter().map(|(ledger, _, footprint, _)| (*ledger, look(footprint))).collect();
-    let sequel = move |heard: Vec<Heard>| {
+    let judge = move |heard: Vec<Heard>, time_ms: &LedgerTimes<'_>| {
         let (mut as_of, mut failures, mut trouble) = (BTreeMap::new(), Vec::new(), None);
-        failures.extend(has_expired.then(|| Failure::whole(Reason::Expired)));
         for ((ledger, keys, footprint, rules), heard) in parts.into_iter().zip(heard) {
             let verdict = heard.and_then(|response| {
                 let Response::Seen { as_of: point, views } = response else { return Err(MISFIT) };
                 as_of.insert(ledger, point);
+                if time_ms(ledger).ok_or(ApiError::Unavailable)? > expiry_ms {
+                    return Ok(Verdict::No(Failure::whole(Reason::Expired)));
+                }
                 Ok(footprint.fill(views).ok_or(MISFIT)?.run(&*rules, &bundle, ledger, keys))
             });
             match verdict {
@@ -139,6 +136,7 @@ pub(super) fn simulate(
             (failure, _) => reply(Reply::Simulate(Simulation { failure, as_of })),
         }
     };
+    let sequel = move |heard| Ok(Plan::Time(Box::new(move |time_ms| judge(heard, time_ms))));
     Ok(Plan::Ask(questions, Box::new(sequel)))
 }
 

@@ -2,7 +2,8 @@
 
 use sb_client::{ApiError, api::GetStatus};
 use sb_protocol::{BundleId, Name, NodeId, SignedBundle, Status, Step};
-use sb_service::Message;
+use sb_replica::Operation;
+use sb_service::{Message, Testimony};
 use sb_sim::{ResumedClocks, Story};
 
 use crate::{
@@ -277,4 +278,43 @@ fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
     story.members(BUILDER).into_iter().for_each(|id| story.stall_for(id, 1, 2500));
     story.wait_ms(30_000);
     assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "its seat is still held");
+}
+
+/// The gateway still holds the old leader's mark, which is in the past of the backups too.
+#[test]
+fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a_change_of_leader() {
+    let mut story = start();
+    let (leader, members) = (story.leader(CASH), story.members(CASH));
+    kill(&mut story, &[BUILDER]);
+    // The marks that are sent for keeping come only twice a second, so a short spell may see none.
+    let is_keep =
+        |message: Option<&Message>| matches!(message, Some(Message::Testimony(Testimony::Keep { .. })));
+    let is_relayed = |message: Option<&Message>| matches!(message, Some(Message::Relayed { .. }));
+    story.lose(move |_, from, to, message| {
+        to.is_gateway() && (is_keep(message) || is_relayed(message))
+            || [from, to].contains(&NodeId::gateway(1))
+    });
+    story.make_leader(*members.iter().find(|&&it| it != leader).unwrap());
+    story.wait_ms(500);
+    let backups = Vec::from_iter(members.iter().map(|&it| story.back_up(it)));
+    let payment = payment(&mut story, 1);
+    let id = story.send(&payment).unwrap();
+    story.wait_ms(1500);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+
+    kill(&mut story, &[CASH]);
+    story.lose(|_, from, to, _| [from, to].contains(&NodeId::gateway(0)));
+    for (&member, backup) in members.iter().zip(&backups) {
+        story.swap_disk(member, backup);
+        story.boot(member);
+    }
+    story.wait_ms(1000);
+    members.iter().for_each(|&it| _ = story.operate(it, Operation::Vouch));
+    story.leader(CASH);
+    story.wait_ms(1000);
+    story.lose(move |_, _, to, message| to.is_gateway() && (is_keep(message) || is_relayed(message)));
+    story.wait_ms(300);
+    let status = story.ask(0, GetStatus { id }).map(|it| it.status);
+    assert_eq!(status, Err(ApiError::Unavailable), "it was applied");
+    assert!(has_stopped(&mut story));
 }
