@@ -38,6 +38,10 @@ Sent again, it is soon refused as expired. Nothing new lands or fails, and a led
 
 The simulator's two excuses for witnesses that are ahead had grown by 200 ms for that attempt. They are as they were before it.
 
+**Seed 996000041 then failed again**, in the full tests. Its single was refused as overloaded eight times in 2 s, though by its witnesses it had expired for part of that time.
+Now what is overtaken, and has expired by the witnesses' own word, is refused as expired. So the refusals as overloaded last for at most 1.2 s, or 2.2 s on a ledger whose own clocks have stepped.
+A refusal as expired is now given only once all earlier copies have been saved or not. With it given at once, `a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_slow_disks` fails. The seed and the simulator are unchanged.
+
 **Cost.** Such a ledger refuses singles up to 2.2 s sooner, with slots of a second. If the witnesses are right, they would have expired by 200 ms after their cut. Gateways count these refusals as overload.
 By reading, a ledger whose time has fallen a little behind its running time does so too, in part of each second, while most gateways are over a second ahead. That hits only singles with about 2 s to live.
 

@@ -60,6 +60,11 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
+    /// The time that most of its witnesses have reached, by their own word, or 0.
+    pub(crate) fn witnessed_ms(&self) -> u64 {
+        self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).witnessed_ms
+    }
+
     /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
     /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
     pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {

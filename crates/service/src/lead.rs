@@ -208,6 +208,7 @@ impl<L: Leader> Lead<L> {
         let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
         let next_cut_ms = next_cut_ms(cx);
         let overtaken_ms = cx.overtaken_ms(next_cut_ms);
+        let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
         let mut checked = verdicts.into_iter();
         let mut judge = |last_cut_ms: Result<u64, Refusal>| {
             let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
@@ -224,11 +225,11 @@ impl<L: Leader> Lead<L> {
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
             }
-            if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
-                return Err(Refusal::Expired);
+            // It is left out, and refused in `acknowledge`, unless an earlier copy has been saved by then.
+            if bundle.id.is_expired_at(expired_ms) && cx.is_new(&bundle.id) {
+                return Ok(bundle.id);
             }
             // Rule 10: its check has taken so long that it would not be final in time. Nor would one that is overtaken.
-            // That one has not expired yet, and an earlier copy may be on its way to landing.
             if (next_cut_ms > last_cut_ms || bundle.id.is_expired_at(overtaken_ms)) && cx.is_new(&bundle.id) {
                 return Err(OVERLOADED);
             }

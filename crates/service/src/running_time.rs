@@ -53,6 +53,8 @@ pub(crate) struct TimeBounds {
     pub(crate) earliest_ms: u64,
     /// The most that `earliest_ms` may be for a cut that is due now, if that is well ahead of the group's time.
     pub(crate) ahead_ms: Option<u64>,
+    /// Most gateways and most witness groups say that they have reached this.
+    pub(crate) witnessed_ms: u64,
     /// It has not passed this, so what expires after it is neither failed as expired nor retired.
     pub(crate) latest_ms: Option<u64>,
     /// Witnesses that have taken no step have reached this, so the group's own steps up to it were real.
@@ -164,6 +166,7 @@ impl RunningTime {
             ahead_ms: Some(earliest_by(present_ms, carried_ms.saturating_add(AGREEMENT_MS)))
                 .filter(|it| it.saturating_sub(time_ms) > AGREEMENT_MS)
                 .map(|it| it.saturating_add(CUT_SLACK_MS)),
+            witnessed_ms,
             latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
             proven_ms,
         }

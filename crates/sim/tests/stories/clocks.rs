@@ -214,6 +214,30 @@ fn a_simulation_fails_as_expired_by_the_ledgers_time_and_not_by_the_gateways() {
     }
 }
 
+#[test]
+fn a_simulation_during_a_failover_does_not_go_by_the_gateways_time() {
+    for (by_ms, age_ms, expected) in [(HOUR_MS, 0, None), (-HOUR_MS, 6000, Some(Reason::Expired))] {
+        let mut story = three_ledgers();
+        story.move_clock(NodeId::gateway(0), by_ms);
+        let (bundle, members) = (pay_on(&mut story, &[CASH], 5).bundle, story.members(CASH));
+        story.wait_ms(age_ms);
+        let leader = story.leader(CASH);
+        // The others answer pings, and cannot elect.
+        story.kill(leader);
+        story.lose(|_, from, to, _| from.group == CASH && to.group == CASH);
+        story.wait_ms(500);
+        let call = story.begin(0, Simulate { bundle: bundle.clone() });
+        story.wait_ms(10);
+        story.heal();
+        let simulation = story.answer::<Simulate>(call).unwrap();
+        assert_eq!(simulation.failure.map(|failure| failure.reason), expected);
+
+        members.into_iter().filter(|&it| it != leader).for_each(|it| story.kill(it));
+        story.wait_ms(1000);
+        assert_eq!(story.ask(0, Simulate { bundle }).err(), Some(sb_client::ApiError::Unavailable));
+    }
+}
+
 /// Saves a bundle with a minute to live. All nodes are then off for `off_ms`, and boot with their clocks moved.
 fn bundle_through_a_restart_of_all(off_ms: u64, by_ms: i64) -> (Story, BundleId, Vec<NodeId>) {
     let mut story = three_ledgers();
@@ -677,6 +701,38 @@ fn a_single_that_is_in_time_and_lands_is_not_refused_as_expired_when_it_is_sent_
         if first.is_ok_and(|id| matches!(story.status(id), Status::Applied { .. })) {
             landed += 1;
             assert_ne!(second, Err(Refusal::Expired.into()), "sent at {age_ms} ms, it has landed");
+        }
+    }
+    assert!(landed > 0);
+}
+
+/// The disks are so slow that the single has expired before its first copy is saved, with the cut that lands it.
+#[test]
+fn a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_slow_disks() {
+    let mut landed = 0;
+    for (lag_ms, lifetime_s) in [(0, 1), (0, 2), (400, 1), (400, 2), (800, 1), (800, 2)] {
+        for gap_ms in (100..1500).step_by(200) {
+            let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+            let replicas = story.members(CASH);
+            reboot(&mut story, &replicas, 0, -14_100 - lag_ms);
+            story.wait_ms(10_000);
+            story.wait_until_slot_age(500);
+            replicas.iter().for_each(|&id| story.slow_disk(id, 700));
+            let single = pay_on(&mut story, &[CASH], lifetime_s);
+            let id = single.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+            story.begin(0, SendBundle { bundle: single.clone().into() });
+            story.wait_ms(gap_ms);
+            let second = story.ask(1, SendBundle { bundle: single.into() });
+            replicas.iter().for_each(|&id| story.slow_disk(id, 0));
+            story.wait_ms(3000);
+            if matches!(story.status(id), Status::Applied { .. }) {
+                landed += 1;
+                assert_ne!(
+                    second,
+                    Err(Refusal::Expired.into()),
+                    "{lag_ms}, {lifetime_s}, {gap_ms}: it has landed"
+                );
+            }
         }
     }
     assert!(landed > 0);
