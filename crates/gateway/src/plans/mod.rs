@@ -20,6 +20,7 @@ pub(crate) type Heard = Result<Response, ApiError>;
 pub(crate) type Sequel = Box<dyn FnOnce(Vec<Heard>) -> Result<Plan, ApiError> + Send>;
 /// A ledger's time in milliseconds, if its leader is being heard.
 pub(crate) type LedgerTimes<'a> = dyn Fn(Name) -> Option<u64> + 'a;
+pub(crate) type TimedSequel = Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, ApiError> + Send>;
 
 /// A leader's answer that does not fit the question is as good as none.
 const MISFIT: ApiError = ApiError::Unavailable;
@@ -30,7 +31,7 @@ pub(crate) enum Plan {
     /// Put these questions to these groups, all at once.
     Ask(Vec<(Name, Request)>, Sequel),
     /// Go on by the times that the ledgers' leaders have just told. The gateway's own clock may be wrong.
-    Time(Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, ApiError> + Send>),
+    Time(TimedSequel),
     /// Work that is too slow for the gateway's thread.
     Compute(Box<dyn FnOnce() -> Result<Reply, ApiError> + Send>),
 }
