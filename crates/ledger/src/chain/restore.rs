@@ -12,11 +12,11 @@ use std::{
 };
 
 use sb_execution::Verdict;
-use sb_protocol::{BundleId, Certificate, CheckedBundle, Failure, LinkAt, Name};
+use sb_protocol::{BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name};
 use sb_service::{Change, Core};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, IndexMap, cut::OwnSection};
+use super::{Chain, IndexMap, cut::OwnSection, unreleased::latest_expiry_s};
 
 /// While so many parts wait for their turn, only the group that holds them up may deliver more.
 const MAX_WAITING: usize = 1 << 16;
@@ -79,6 +79,12 @@ impl Chain {
             return false;
         }
         if let Some(certificate @ Certificate { signature, .. }) = certificate {
+            let expiry_s = latest_expiry_s(certificate.ids(Decision::Committed));
+            Arc::make_mut(self.head.unreleased.entry(link.group).or_default()).pass_over(
+                link.number,
+                height,
+                expiry_s,
+            );
             let last = self.head.restored.values().map(|&(key, _)| key).max().unwrap_or(0);
             let record = (certificate, self.last_restored(link.group));
             let key = self.history.put_restored(change.store, (height, last), record);

@@ -2,6 +2,9 @@
 //!
 //! If the builder group loses the link, such a certificate is the only proof of what it had committed.
 //! A retention may be shorter than a lifetime. Then one is also kept while its bundles could be sent again.
+//!
+//! Not every one can be kept for that long. The group fails a bundle that no ledger shows, so each certificate that is
+//! not kept leaves its number and its expiry behind.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,6 +45,8 @@ pub(crate) struct Unreleased {
     parts: usize,
     /// The highest number of a link whose certificate is kept only with its block.
     pub(crate) forgotten: u64,
+    /// The expiries of such certificates that have yet to pass, each with the lowest of their heights.
+    forgotten_expiries: BTreeMap<u32, u64>,
 }
 
 impl Unreleased {
@@ -50,22 +55,34 @@ impl Unreleased {
             self.unapplied.insert(certificate.link.height, unapplied);
         }
         self.parts += certificate.parts.len() + CERTIFICATE_COST;
-        let expiry_s = certificate.ids(Decision::Committed).map(BundleId::expiry_s).max().unwrap_or(0);
+        let expiry_s = latest_expiry_s(certificate.ids(Decision::Committed));
         self.certificates.insert(certificate.link.height, (certificate, expiry_s));
         while self.parts > MAX_PARTS {
             self.release(*self.certificates.keys().next().expect("the parts are of some certificate"));
         }
     }
 
-    pub(super) fn pass_over(&mut self, link: LinkAt) {
-        self.forgotten = self.forgotten.max(link.number);
+    /// The certificate of the link with this `number`, whose commits expire by `expiry_s`, goes with the block at `height`.
+    pub(super) fn pass_over(&mut self, number: u64, height: u64, expiry_s: u32) {
+        self.forgotten = self.forgotten.max(number);
+        let lowest = self.forgotten_expiries.entry(expiry_s).or_insert(height);
+        *lowest = height.min(*lowest);
+    }
+
+    pub(super) fn drop_expiries_through(&mut self, passed_s: u32) {
+        self.forgotten_expiries.retain(|&expiry_s, _| expiry_s > passed_s);
+    }
+
+    /// The latest of those expiries whose certificate has gone with a block below `height`.
+    pub(super) fn forgotten_expiry_s(&self, height: u64) -> Option<u32> {
+        self.forgotten_expiries.iter().rev().find(|&(_, &lowest)| lowest < height).map(|(&it, _)| it)
     }
 
     pub(super) fn release(&mut self, height: u64) {
-        if let Some((certificate, _)) = self.certificates.remove(&height) {
+        if let Some((certificate, expiry_s)) = self.certificates.remove(&height) {
             self.parts -= certificate.parts.len() + CERTIFICATE_COST;
             self.unapplied.remove(&height);
-            self.pass_over(certificate.link);
+            self.pass_over(certificate.link.number, height, expiry_s);
         }
     }
 
@@ -112,6 +129,10 @@ impl Unreleased {
     }
 }
 
+pub(super) fn latest_expiry_s<'a>(ids: impl Iterator<Item = &'a BundleId>) -> u32 {
+    ids.map(BundleId::expiry_s).max().unwrap_or(0)
+}
+
 #[cfg(test)]
 mod tests {
     use sb_protocol::Name;
@@ -135,5 +156,26 @@ mod tests {
             }
         }
         assert!(unreleased.of(link(1)).is_some());
+    }
+
+    #[test]
+    fn a_certificate_that_is_crowded_out_leaves_its_expiry_behind() {
+        let (name, id) = (Name::new("builder-0"), BundleId([7; 32]));
+        let link = |number| LinkAt { height: number, slot: number, group: name, number };
+        for is_released in [false, true] {
+            let mut unreleased = Unreleased::default();
+            for number in 1..=(MAX_PARTS / CERTIFICATE_COST) as u64 + 1 {
+                let (votes, signature) = Default::default();
+                let parts = Vec::from_iter((number == 1).then_some((id, Decision::Committed)));
+                let certificate = Certificate { link: link(number), ledger: name, parts, votes, signature };
+                unreleased.keep(BTreeSet::new(), certificate.into());
+                if is_released && number % 100 == 0 {
+                    unreleased.unneeded(&[], |_| 0).into_iter().for_each(|height| unreleased.release(height));
+                }
+            }
+            assert!(unreleased.of(link(1)).is_none());
+            assert_eq!(unreleased.forgotten_expiry_s(1), None, "its block still has it");
+            assert_eq!(unreleased.forgotten_expiry_s(2), Some(id.expiry_s()));
+        }
     }
 }
