@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses},
+    api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses, WaitForOutcome},
 };
 use sb_host::MemoryDisk;
 use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status, Step};
@@ -602,6 +602,18 @@ fn what_has_landed_on_a_ledger_that_only_another_ledger_knows_is_not_called_unkn
 fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
     assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn no_call_denies_what_has_landed_on_a_ledger_that_no_running_group_knows() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+    let certificate = story.ask(0, GetCertificate { group: BUILDER, link: 1, ledger: CASH });
+    assert_eq!(certificate.err(), Some(ApiError::InDoubt));
+    let outcome = story.ask(0, WaitForOutcome { id, timeout_ms: Some(3000) });
+    assert_eq!(outcome.err(), Some(ApiError::InDoubt));
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    assert_eq!(story.ask(0, Cancel { cancellation }).err(), Some(ApiError::OutcomeUnknown));
 }
 
 // Known issue: a builder group on backups does not ask a ledger that neither it, nor the gateway, nor any ledger that answers has heard of.
