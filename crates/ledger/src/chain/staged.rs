@@ -49,10 +49,11 @@ impl Staged {
         self.bundles.get(id).map(|it| it.epoch)
     }
 
-    /// Those from this `place` on, each with its place and epoch.
+    /// Those from this `place` on, each with its place and epoch. Places count down the map from `u32::MAX`: a removal moves
+    /// others only towards its start, so one that a page has yet to reach stays ahead.
     pub(super) fn epochs_from(&self, place: u32) -> impl Iterator<Item = (u32, BundleId, u64)> {
-        let later = self.bundles.get_range(place as usize..).into_iter().flatten();
-        later.zip(place..).map(|((&id, it), place)| (place, id, it.epoch))
+        let later = self.bundles.iter().enumerate().take(((u32::MAX - place) as usize).saturating_add(1));
+        later.rev().map(|(index, (&id, it))| (u32::MAX - index as u32, id, it.epoch))
     }
 
     pub(super) fn remove(&mut self, id: &BundleId) {
@@ -89,5 +90,35 @@ impl Staged {
 
     pub(super) fn weight(&self) -> usize {
         self.weight
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::{Bundle, Name};
+
+    use super::*;
+
+    #[test]
+    fn pages_miss_no_bundle_though_others_leave_between_them() {
+        let mut staged = Staged::default();
+        let ids = Vec::from_iter((0..10).map(|number| BundleId([number; 32])));
+        for &id in &ids {
+            let bundle = Bundle {
+                network: Name::new("test"),
+                steps: Default::default(),
+                expires_at: 0,
+                salt: Default::default(),
+            };
+            staged.insert(CheckedBundle { id, bundle, signatures: Default::default() }.into(), 0, 0);
+        }
+        let (mut from, mut listed) = (Some(0), Vec::new());
+        while let Some(place) = from {
+            let page = Vec::from_iter(staged.epochs_from(place).take(3).map(|(_, id, _)| id));
+            from = staged.epochs_from(place).nth(3).map(|(place, ..)| place);
+            staged.remove(&page[0]);
+            listed.extend(page);
+        }
+        assert!(ids.iter().all(|id| listed.contains(id)));
     }
 }
