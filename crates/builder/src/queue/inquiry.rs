@@ -85,6 +85,8 @@ pub(super) struct Inquiry {
     ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
     /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
     pruned: BTreeMap<Name, u32>,
+    /// The latest expiry that a bundle could have when each ledger was heard, by its clock, this group's or the gateways'.
+    horizons: BTreeMap<Name, u64>,
     /// The failures that the survivor's last entries gave. One may have been told, so it stands unless the bundle has landed.
     failures: BTreeMap<BundleId, Failure>,
     /// The bundles that a ledger had staged before the override, and that this log lacked. None would be linked again.
@@ -224,7 +226,7 @@ impl Queue {
         change: &mut Change,
         ledger: Name,
         open: BTreeSet<BundleId>,
-        pruned_s: Option<u32>,
+        (pruned_s, time_ms): (Option<u32>, u64),
     ) {
         let inquiry = &mut self.head.inquiry;
         // One that was done with may have been searched again, and shown what it had denied.
@@ -235,6 +237,10 @@ impl Queue {
         inquiry.ledgers.extend((!open.is_empty()).then_some((ledger, Some(open))));
         // What it has pruned since its first answer is in the log already.
         inquiry.pruned.extend(pruned_s.filter(|_| before == Some(None)).map(|expiry_s| (ledger, expiry_s)));
+        if before == Some(None) {
+            let horizon_s = inquiry.horizons.entry(ledger).or_default();
+            *horizon_s = (*horizon_s).max(time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
+        }
 
         // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
@@ -333,7 +339,7 @@ impl Queue {
     }
 
     /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked. One is enough if
-    /// another has been `overridden`, and may have lost its part.
+    /// another has been `overridden`, and may have lost its part. But one may lie, so some other clock must allow that expiry.
     pub(crate) fn is_pruned_on_ledgers(
         &self,
         id: &BundleId,
@@ -341,7 +347,13 @@ impl Queue {
     ) -> bool {
         let inquiry = &self.head.inquiry;
         let pruned = inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count();
-        pruned > 1 || pruned == 1 && overridden.any(|it| !inquiry.may_have_pruned(&it, id))
+        let may_have_had = |ledger: &Name| {
+            self.may_have_lost(id)
+                || inquiry.awaits(ledger, id)
+                || inquiry.horizons.get(ledger).is_some_and(|&it| u64::from(id.expiry_s()) <= it)
+        };
+        pruned > 1
+            || pruned == 1 && overridden.any(|it| !inquiry.may_have_pruned(&it, id) && may_have_had(&it))
     }
 
     /// The ledgers that may have parts of those links open.

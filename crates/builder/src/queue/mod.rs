@@ -81,7 +81,8 @@ pub enum QueueCommand {
     Landed { number: u64, ids: Vec<BundleId> },
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
-    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
+    /// `time_ms` is the latest of its time, the group's and the gateways'.
+    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32>, time_ms: u64 },
     /// Each of these `ledgers` lacks no certificate on a link below that number, from the number `first` on.
     Settled { ledgers: Vec<(Name, u64)>, first: u64 },
     /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
@@ -284,7 +285,9 @@ impl Core for Queue {
                 self.head.once_in_question.extend(self.in_question().map(|it| (it.start.min(first), it.end)));
             }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
-            QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
+            QueueCommand::Heard { ledger, open, pruned_s, time_ms } => {
+                self.heard(change, ledger, open, (pruned_s, time_ms))
+            }
             QueueCommand::Confirm => {}
             QueueCommand::Resume { ledgers, end } => self.resume(change, ledgers, end),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
