@@ -91,6 +91,11 @@ fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
 }
 
 #[test]
+fn every_outcome_arrives_though_a_builder_group_that_has_lied_is_overridden() {
+    pass([996_800_081].into_iter(), &focus_of("--liar builder --changes override,add-ledger".split(' ')));
+}
+
+#[test]
 fn no_group_is_stopped_by_restarts_while_its_machines_are_replaced() {
     let faults = Some(vec![FaultKind::Kill, FaultKind::PowerLoss, FaultKind::CrashAtPoint]);
     pass(0..24, &Focus { faults, changes: Some(vec![Change::ReplaceMachine; 2]), ..Focus::default() });

@@ -66,7 +66,7 @@ fn lie_before_an_override(network: Network, is_vetoed: bool, lies: &[[Decision; 
     assert_eq!(story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 2 }).unwrap().value, None);
     let balances = [1, 2, 3].map(|number| story.balance(CASH, Story::user(number).address()));
     assert_eq!(balances, [Ok(99), Ok(100), Ok(99)]);
-    assert_eq!(story.tally(&[ids[0], ids[2]]), [("applied", 2)].into());
+    [ids[0], ids[2]].into_iter().for_each(|id| assert_applied(&mut story, id));
 }
 
 #[test]
