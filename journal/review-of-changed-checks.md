@@ -122,3 +122,14 @@ Read by someone who wrote neither.
 | A seed does not wait for a new builder group's share | Kinder: it excused a known issue, which has its own expected failure. It is taken out again, so such seeds fail. |
 | `an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead` | Its body is unchanged, and it must now pass. |
 | `most_waiting_in_an_overload` | As strict: its old caller passes the old period. |
+
+## The checks that the last fixes for overrides changed
+
+Read by an independent tester, who wrote none of them.
+
+| commit | verdict |
+| --- | --- |
+| `997a7f3`, in `false_commits.rs` | Kinder: it checked only the statuses and payments of the good purchases, so one without its ticket would have passed. Both parts are checked again. |
+| `4321eed` | Kinder: it dropped seed 996800081, which demands that every outcome arrives, for a story that lets a vetoed bundle stay pending. The seed is back, as `every_outcome_arrives_though_a_builder_group_that_has_lied_is_overridden`, and passes. |
+| `d979c56` | Stricter. |
+| `0d6dc3c`, `e1ff673`, `7342a15`, `2c32daf`, `a8362ac`, `73c5db0` | They weaken no test. |

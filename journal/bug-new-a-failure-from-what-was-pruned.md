@@ -1,0 +1,38 @@
+# A landed bundle was told as failed, because its ledgers had pruned it
+
+Found by: an independent tester of the fixes for overrides, on real processes.
+
+**How it showed.** A swap had landed on both its ledgers, with a receipt. The builder group was then overridden on a replica that had missed that, and the swap was told as failed, as `overridden`.
+Its sender would have signed another, and paid twice. If the survivor never had it, it read as *unknown*, and as `expired` once it was sent again. There were two ways there, and a third by reading:
+
+1. `retentionS` was first set, or lowered, to less than the bundle's remaining life.
+2. Both ledgers had been overridden and had their parts restored, under a retention shorter than that life.
+3. A ledger ran out of room for certificates, at about 1,050 ten-minute bundles a second under a short retention.
+
+**Cause.** The group fails a bundle that no ledger shows. It assumed that a ledger keeps each certificate until its bundles have expired, so that an unexpired one cannot have been pruned.
+In those three cases a ledger lets go of one sooner, and did not say so.
+
+**Fix.** That a ledger shows nothing is evidence only where it says that it has let go of nothing. Every certificate that is not kept now passes through one place, `Unreleased::pass_over`, which notes its link's number and its latest expiry.
+Once its block is pruned, that expiry counts into what the ledger says it has pruned. Such a bundle then reads as *pruned*. If it is sent again, it is pending until it expires, and then *pruned*.
+
+Tests, of which the two stories failed before with `overridden`: `a_landed_bundle_is_not_failed_after_an_override_though_the_retention_has_been_shortened`,
+`a_bundle_whose_parts_were_restored_and_pruned_is_not_failed_after_an_override` and `a_certificate_that_is_crowded_out_leaves_its_expiry_behind`. The tester's runs were repeated on real processes, and read *pruned*.
+
+**Cost.** A ledger keeps 12 bytes for each second in which such a bundle has yet to expire. After such an override, a new bundle that fails reads as *pruned* if it expires no later than one that its ledgers have let go. That ends within the longest lifetime.
+
+**Not chosen.** To prune no block before its bundles have expired would keep the status *applied*. But a shorter retention is the remedy for a disk that fills up, and would then take ten minutes, or far longer after wrong clocks.
+
+## What the same tester found beside it
+
+**A receipt was *not found* on the word of a builder group with an older network file**, while the bundle's status was in doubt. The gateway doubted only statuses and cancellations.
+It now doubts every *not found* of such a group, which covers certificates too. Waits and cancellations were right already. A send can still be refused as expired, which is never final.
+Test: `no_call_denies_what_has_landed_on_a_ledger_that_no_running_group_knows`. The cost is that a failed bundle's receipt is in doubt too, until the revision has reached the group.
+
+**Pages of staged bundles could skip some**, which then read as *unknown*. A page began at an index, and a removal moves later bundles to earlier indexes. The pages now go from the last index to the first.
+A bundle may be listed twice, which does no harm. Test: `pages_miss_no_bundle_though_others_leave_between_them`.
+
+**One ledger's lie could make every unknown id read as *pruned* for ever**, once another ledger had been overridden. It only had to say that it had pruned all expiries.
+One ledger's word for an id now counts only up to the longest lifetime after the inquiry, by the latest of three clocks: the group's, the gateways' and the overridden ledger's. The group's alone would not do, since a survivor may be behind.
+The word of two ledgers has no such bound, nor has a ledger's word for a bundle that the group has and that touches it. So no bundle fails for this.
+The cost: if all three clocks are behind by more than the longest lifetime allows, a bundle that one ledger has pruned and the other has lost reads as if it had never been saved.
+Tests: `one_ledgers_lie_about_pruning_does_not_outlast_…`, which failed before, and `…_the_other_has_lost_is_not_unknown_on_a_slow_clock`, which passes before and after.
