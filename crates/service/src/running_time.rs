@@ -106,6 +106,15 @@ impl RunningTime {
         self.retention_s.is_some()
     }
 
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// The running time one retention ago, or 0.
+    pub(crate) fn retained_from_ms(&self) -> u64 {
+        self.retention_s.map_or(0, |retention_s| self.now_ms.saturating_sub(u64::from(retention_s) * 1000))
+    }
+
     /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
     pub(crate) fn begin_at(&mut self, time_ms: u64) {
         if self.steps.is_empty() {

@@ -258,6 +258,7 @@ impl Core for Queue {
             let pending = self.take(&id).expect("it is in the line");
             self.end_unapplied(change, pending, Failure::whole(Reason::Expired));
         }
+        self.keep_doubted_statuses(change);
         self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
 

@@ -158,6 +158,17 @@ impl Queue {
             uncleared.entry(ledger).or_insert(first);
             ends.entry(ledger).or_insert(end);
         }
+        self.keep_doubted_statuses(change);
+    }
+
+    /// A status that cannot be told yet must not be pruned. Until its id expires, it is not.
+    pub(super) fn keep_doubted_statuses(&self, change: &mut Change) {
+        let Resumption { failures, interrupted, .. } = &self.head.resumption;
+        for &id in failures.keys().chain(interrupted.values().flat_map(|it| it.commits.keys())) {
+            if id.is_expired_at(change.time_ms) {
+                change.keep_status(id);
+            }
+        }
     }
 
     /// The ledgers that are not cleared.
