@@ -110,8 +110,8 @@ pub enum QueueEvent {
     /// The command to open a link was applied.
     Opened,
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
-    /// With `any_missed`, some are void and back in their old turns.
-    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool },
+    /// With `any_missed`, a ledger has missed some. With `any_kept_turn`, some are void and back in their old turns.
+    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool, any_kept_turn: bool },
     /// The command to certify for `ledger` has made this `certificate`, if any.
     Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
@@ -126,6 +126,8 @@ struct Pending {
     linked: bool,
     /// Whether a ledger has missed a link with it since it took this turn.
     was_missed: bool,
+    /// How often a ledger has said *not now* to it since it took this turn.
+    times_put_off: u8,
     /// In how many links it was void because a bundle that it came after was.
     void_lenders: u8,
 }
@@ -133,7 +135,7 @@ struct Pending {
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
-    /// By turn: the order of arrival, but that a *not now* or a second miss sends a bundle to the back.
+    /// By turn: the order of arrival, but that a second miss, or as many *not now* as there are builder groups, sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
     next_turn: u64,
     /// The links that are not wholly decided, by number. Rule 4 allows one.
@@ -204,7 +206,14 @@ impl Core for Queue {
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
         let deadline = change.deadline(&bundle.id);
-        self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
+        self.push(Pending {
+            bundle,
+            deadline,
+            linked: false,
+            was_missed: false,
+            times_put_off: 0,
+            void_lenders: 0,
+        });
     }
 
     fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
@@ -402,12 +411,14 @@ impl Queue {
         let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
         self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
-        let mut any_missed = false;
+        let (mut any_missed, mut any_kept_turn) = (false, false);
         let fates = decide(&mut link);
         change.compare(&fates);
         for (id, fate) in fates {
             any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
+            let turn = self.turn(&id);
             self.meet_fate(change, number, id, fate);
+            any_kept_turn |= self.turn(&id) == turn;
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
@@ -423,7 +434,7 @@ impl Queue {
         } else {
             self.head.open.insert(number, link);
         }
-        QueueEvent::Decided { slot, ledgers, any_missed }
+        QueueEvent::Decided { slot, ledgers, any_missed, any_kept_turn }
     }
 
     fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
@@ -450,9 +461,14 @@ impl Queue {
         if is_missed && pending.may_be_open_in(number, &self.head.unreleased) {
             self.head.unsettled_voids.insert(id, number);
         }
-        if is_missed && !pending.was_missed {
+        // Another group's parts may have been in its way, so it keeps the turn until its group has been first in a block.
+        let is_put_off = matches!(fate, Fate::Vetoed(_, Veto::NotNow));
+        pending.times_put_off = pending.times_put_off.saturating_add(is_put_off.into());
+        if is_missed && !pending.was_missed
+            || is_put_off && usize::from(pending.times_put_off) < change.network().builders.len()
+        {
             self.linked_weight -= pending.linked_weight();
-            (pending.linked, pending.was_missed) = (false, true);
+            (pending.linked, pending.was_missed) = (false, pending.was_missed || is_missed);
             return;
         }
         let pending = self.take(&id).expect("it is pending");
@@ -465,7 +481,7 @@ impl Queue {
                 self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
             }
             Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
-                self.push(Pending { linked: false, was_missed: false, ..pending })
+                self.push(Pending { linked: false, was_missed: false, times_put_off: 0, ..pending })
             }
             Fate::Committed => {
                 self.head.unsettled_voids.remove(&id);
