@@ -22,6 +22,14 @@ Tests, of which the two stories failed before with `overridden`: `a_landed_bundl
 
 **Not chosen.** To prune no block before its bundles have expired would keep the status *applied*. But a shorter retention is the remedy for a disk that fills up, and would then take ten minutes, or far longer after wrong clocks.
 
+## One ledger had pruned it, and the other had it open
+
+Found by reading, while that was fixed. If a link was settled on one ledger before `retentionS` was first set, that one keeps no certificate. Another may still have its part open when the builder group is overridden.
+That part is voided, and the bundle was told as failed though it was paid for. A ledger that has voted for a bundle rules nothing out, so it now reads as *pruned*.
+Test: `a_bundle_that_one_ledger_has_pruned_and_the_other_has_open_is_not_failed_after_an_override`. The group keeps the ids of such parts, 262,144 at most.
+
+**What is left.** The bundle is still half applied, and logged as such: no disk that is left says that it was committed.
+
 ## What the same tester found beside it
 
 **A receipt was *not found* on the word of a builder group with an older network file**, while the bundle's status was in doubt. The gateway doubted only statuses and cancellations.

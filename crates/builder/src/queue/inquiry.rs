@@ -87,6 +87,9 @@ pub(super) struct Inquiry {
     pruned: BTreeMap<Name, u32>,
     /// The latest expiry that a bundle could have when each ledger was heard, by its clock, this group's or the gateways'.
     horizons: BTreeMap<Name, u64>,
+    /// The parts that were open until the inquiry decided them, by bundle, while another ledger may have pruned it.
+    /// Their ledgers had voted for it, so they do not rule out that it has landed there.
+    were_open: BTreeMap<BundleId, BTreeSet<Name>>,
     /// The failures that the survivor's last entries gave. One may have been told, so it stands unless the bundle has landed.
     failures: BTreeMap<BundleId, Failure>,
     /// The bundles that a ledger had staged before the override, and that this log lacked. None would be linked again.
@@ -113,13 +116,15 @@ impl Inquiry {
     }
 
     /// The status of a `bundle` that ends in this `failure`. If one of its ledgers may have pruned it, and each other has
-    /// too or was overridden, it may have landed in a lost link. That holds for one that was saved since, too: a group
+    /// too, had it open or was overridden, it may have landed in a lost link. That holds for one that was saved since, too: a group
     /// that is behind takes it again.
     pub(super) fn status_after(&self, change: &Change, bundle: &CheckedBundle, failure: Failure) -> Status {
         let ledgers = || bundle.bundle.steps.iter().map(|step| &step.ledger);
         let has_pruned = |ledger| self.may_have_pruned(ledger, &bundle.id);
+        let had_voted = |ledger| self.were_open.get(&bundle.id).is_some_and(|it| it.contains(ledger));
         let is_pruned = ledgers().any(has_pruned)
-            && ledgers().all(|it| has_pruned(it) || change.overridden().any(|loser| loser == *it));
+            && ledgers()
+                .all(|it| has_pruned(it) || had_voted(it) || change.overridden().any(|loser| loser == *it));
         if is_pruned { Status::Pruned } else { Status::Failed(failure) }
     }
 
@@ -241,6 +246,12 @@ impl Queue {
             let horizon_s = inquiry.horizons.entry(ledger).or_default();
             *horizon_s = (*horizon_s).max(time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
         }
+        for id in before.into_iter().flatten().flatten() {
+            let is_pruned = inquiry.pruned.keys().any(|it| *it != ledger && inquiry.may_have_pruned(it, &id));
+            if is_pruned && !inquiry.awaits(&ledger, &id) && inquiry.were_open.len() < MAX_FORGOTTEN {
+                inquiry.were_open.entry(id).or_default().insert(ledger);
+            }
+        }
 
         // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
@@ -353,6 +364,7 @@ impl Queue {
                 || inquiry.horizons.get(ledger).is_some_and(|&it| u64::from(id.expiry_s()) <= it)
         };
         pruned > 1
+            || inquiry.were_open.contains_key(id)
             || pruned == 1 && overridden.any(|it| !inquiry.may_have_pruned(&it, id) && may_have_had(&it))
     }
 
