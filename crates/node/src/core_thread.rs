@@ -171,7 +171,7 @@ impl<P: Hosted> Core<P> {
         self.file.allows(&file)?;
         file.check_seal()?;
         let policy = PolicySource { table, ..self.policy.clone() };
-        self.process.set_policy(policy.make()?);
+        self.process.set_policy(policy.make(&file.network)?);
         self.policy = policy;
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
@@ -211,7 +211,8 @@ impl<P: Hosted> Core<P> {
         let veto_percent = self.host.switches().and_then(|switches| switches.veto_percent);
         if veto_percent != self.policy.veto_percent {
             self.policy.veto_percent = veto_percent;
-            self.process.set_policy(self.policy.make().expect("this policy was accepted before"));
+            self.process
+                .set_policy(self.policy.make(&self.file.network).expect("this policy was accepted before"));
         }
     }
 }

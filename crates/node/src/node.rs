@@ -68,7 +68,7 @@ impl Node {
         }
         let disk = config.data.as_deref().map(FileDisk::open).transpose()?.map(Arc::new);
         let policy = PolicySource {
-            ledger: config.id.group,
+            group: config.id.group,
             maker: standard_policy,
             table: config.policy.clone(),
             veto_percent: None,

@@ -1,20 +1,25 @@
 //! From a config's `[policy]` table to a ledger's [`Policy`].
 
 use sb_ledger::{Order, Policy, StandardPolicy};
-use sb_protocol::Name;
+use sb_protocol::{LedgerInfo, Name, Network};
 
-/// Makes the named ledger's policy from the `[policy]` table of its config, or says which key is wrong.
-pub type PolicyMaker = fn(Name, &toml::Table) -> Result<Box<dyn Policy>, String>;
+/// Makes a ledger's policy from the `[policy]` table of its config, or says which key is wrong.
+/// Choose by its `kind`: its name may be anything.
+pub type PolicyMaker = fn(&LedgerInfo, &toml::Table) -> Result<Box<dyn Policy>, String>;
 
 /// The [`PolicyMaker`] for which the table is a [`StandardPolicy`].
-pub fn standard_policy(_ledger: Name, table: &toml::Table) -> Result<Box<dyn Policy>, String> {
+pub fn standard_policy(_ledger: &LedgerInfo, table: &toml::Table) -> Result<Box<dyn Policy>, String> {
+    standard(table)
+}
+
+fn standard(table: &toml::Table) -> Result<Box<dyn Policy>, String> {
     Ok(Box::new(table.clone().try_into::<StandardPolicy>().map_err(|error| error.to_string())?))
 }
 
 /// All that decides a node's policy.
 #[derive(Clone)]
 pub(crate) struct PolicySource {
-    pub(crate) ledger: Name,
+    pub(crate) group: Name,
     pub(crate) maker: PolicyMaker,
     pub(crate) table: toml::Table,
     /// A lab's veto switch, which takes the place of the table.
@@ -22,9 +27,13 @@ pub(crate) struct PolicySource {
 }
 
 impl PolicySource {
-    pub(crate) fn make(&self) -> Result<Box<dyn Policy>, String> {
-        let configured =
-            (self.maker)(self.ledger, &self.table).map_err(|problem| format!("`policy`: {problem}"))?;
+    pub(crate) fn make(&self, network: &Network) -> Result<Box<dyn Policy>, String> {
+        // Other nodes have no use for a policy, but hear of a mistake in the table all the same.
+        let configured = match network.ledger(self.group) {
+            Some(ledger) => (self.maker)(ledger, &self.table),
+            None => standard(&self.table),
+        };
+        let configured = configured.map_err(|problem| format!("`policy`: {problem}"))?;
         Ok(self.veto_percent.map_or(configured, |not_now_percent| {
             Box::new(StandardPolicy { not_now_percent, order: Order::Reversed, ..StandardPolicy::default() })
         }))

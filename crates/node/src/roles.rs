@@ -57,7 +57,10 @@ impl Node {
             seal_check: self.file.seal_check_for(self.config.id.group),
             key: self.group_key(key)?,
             rulebook,
-            policy: self.policy.make().map_err(|problem| SetupError::new(&self.config_file, problem))?,
+            policy: self
+                .policy
+                .make(&self.file.network)
+                .map_err(|problem| SetupError::new(&self.config_file, problem))?,
             genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
         };
         self.run(|host, _| Ok(sb_ledger::start(config, self.disk()?, host)?))

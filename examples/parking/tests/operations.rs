@@ -2,8 +2,10 @@
 
 use std::{fs, process::Command, thread::sleep, time::Duration};
 
+use sb_node::HostFolder;
+
 #[test]
-fn a_ledger_of_our_kind_is_added_and_one_of_a_misspelt_kind_is_not() {
+fn a_ledger_of_our_kind_is_added_with_our_policy_and_one_of_a_misspelt_kind_is_not() {
     let folder = tempfile::tempdir().unwrap();
     let command = |arguments: &str| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_parking"));
@@ -28,6 +30,16 @@ fn a_ledger_of_our_kind_is_added_and_one_of_a_misspelt_kind_is_not() {
     assert!(!succeeds("admin add-ledger garage-0 --kind praking --replicas 1 --patience-s 1"));
     assert!(succeeds("admin add-ledger garage-0 --kind parking --replicas 1 --patience-s 60"));
     assert!(all_is_well());
+
+    // Only our policy has that key.
+    for (node, is_ours) in [("payments-0", false), ("garage-0", true)] {
+        let path = HostFolder::at(&folder.path().join("hosts/only"))
+            .config_file(format!("{node}/0").parse().unwrap());
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config.insert("policy".into(), toml::toml! { arrivals_per_block = 1 }.into());
+        fs::write(path, config.to_string()).unwrap();
+        assert_eq!(command(&format!("admin reload {node}")).status().unwrap().success(), is_ours, "{node}");
+    }
     host.kill().unwrap();
     host.wait().unwrap();
 }
