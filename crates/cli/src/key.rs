@@ -1,6 +1,6 @@
 //! `superbuilder key`
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
@@ -29,6 +29,10 @@ pub(crate) fn run(Arguments::New { file, format }: Arguments) -> Result<ExitCode
     let mut created = created.with_context(|| format!("cannot create {}", file.display()))?;
     writeln!(created, "{}", const_hex::encode_prefixed(wallet.secret()))?;
     created.sync_all()?;
+    let folder = std::path::absolute(&file)?.with_file_name("");
+    File::open(&folder)
+        .and_then(|it| it.sync_all())
+        .with_context(|| format!("cannot sync {}", folder.display()))?;
     let address = wallet.address();
     format.print(&json!({ "address": address, "file": file }), address.to_string())?;
     Ok(ExitCode::SUCCESS)

@@ -78,11 +78,19 @@ pub(crate) fn remove_with_drafts(path: &Path) -> Result<(), SetupError> {
     remove(path)
 }
 
+/// Creates the folder and those above it, if need be. A file is only as durable as the names that lead to it.
+pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
 /// Durably, and in one step, since all the nodes of a host read and write one network file.
 fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    fs::create_dir_all(folder)?;
+    create_folder(folder)?;
     let draft = path.with_extension(format!("{:016x}", rand::random::<u64>()));
     let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
     file.write_all(bytes)?;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use sb_host::Disk;
 
-use crate::files::InFile;
+use crate::files::{self, InFile};
 use crate::{SetupError, Switches};
 
 const MAX_OPEN_FILES: usize = 256;
@@ -36,7 +36,8 @@ pub struct FileDisk {
 impl FileDisk {
     /// Creates the directory if need be, and locks it.
     pub fn open(path: &Path) -> Result<Self, SetupError> {
-        fs::create_dir_all(path).in_file(path)?;
+        files::create_folder(path).in_file(path)?;
+        // A process that was killed may have created it.
         File::open(path.join("..")).and_then(|parent| parent.sync_all()).in_file(path)?;
         let directory = File::open(path).in_file(path)?;
         let deadline = Instant::now() + LOCK_PATIENCE;
