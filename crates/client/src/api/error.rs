@@ -32,6 +32,10 @@ pub enum ApiError {
         "this gateway does not know which group that id belongs to: it may have missed a new one, so try another"
     )]
     UnknownHome,
+    #[error(
+        "the ledger was overridden, and has lost blocks that this subscription has passed: read its chain again"
+    )]
+    Forked,
     #[error("invalid request: {0}")]
     InvalidRequest(String),
 }
@@ -48,6 +52,7 @@ impl ApiError {
             Self::NotFound => 2005,
             Self::OverLimit(_) => 2006,
             Self::UnknownHome => 2007,
+            Self::Forked => 2008,
             Self::InvalidRequest(_) => ErrorCode::InvalidParams.code(),
         }
     }
@@ -78,6 +83,7 @@ impl ApiError {
             Self::NotFound,
             Self::OverLimit(detail()),
             Self::UnknownHome,
+            Self::Forked,
             Self::InvalidRequest(detail()),
         ];
         refusals.into_iter().map(Self::Refused).chain(others).collect()
