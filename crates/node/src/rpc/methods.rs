@@ -32,7 +32,7 @@ impl Module {
             async move {
                 let session = Session::of(&extensions);
                 let _charge = session.admit()?;
-                session.long_json(async { Ok(document) }).await.map_err(ErrorObjectOwned::from)
+                session.long_json(false, async { Ok(document) }).await.map_err(ErrorObjectOwned::from)
             }
         });
         added.expect("no two methods share a name");

@@ -117,3 +117,13 @@ fn a_long_message_that_has_its_room_keeps_it_whatever_strangers_begin_later() {
         assert!(message.resize(1 << 20), "it was dropped for strangers at {strangers} addresses");
     }
 }
+
+#[test]
+fn blocks_that_are_in_doubt_leave_room_for_those_of_a_healthy_ledger() {
+    for room in [Room::of_connection(), Room::of_address()] {
+        let held: Vec<_> = (0..100).map_while(|_| at_once(for_block(&room, true))).collect();
+        let mut next = pin!(for_block(&room, true));
+        assert!(!held.is_empty() && next.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(at_once(for_block(&room, false)).is_some());
+    }
+}
