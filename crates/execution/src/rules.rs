@@ -19,7 +19,7 @@ pub trait Rules: Send + Sync {
     }
 
     /// Every key that the step may touch: at most [`sb_protocol::KEYS_PER_WEIGHT`] for each unit of its
-    /// [weight](Step::weight). A builder reads just these.
+    /// [weight](Step::weight), and two fewer in all if it [needs a grant](Self::needs_grant). A builder reads just these.
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys;
 
     /// Runs the step. `keys` is what [`Rules::keys`] gave, and `payment` the transfer that the step

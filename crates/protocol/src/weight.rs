@@ -8,7 +8,7 @@ use crate::{Bundle, MAX_STEPS, Name, Step};
 
 /// The most that one bundle may weigh.
 pub const MAX_WEIGHT: usize = 200;
-/// The most keys that a unit of weight touches, besides those that say whether its signer has a grant.
+/// The most keys that a unit of weight touches, counting the two that may say whether its signer has a grant.
 pub const KEYS_PER_WEIGHT: usize = 4;
 /// The most bytes that a unit of weight is encoded in, with its share of the id and the signatures.
 pub const BYTES_PER_WEIGHT: usize = 320;
