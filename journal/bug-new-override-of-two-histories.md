@@ -135,15 +135,15 @@ Both only doubt more. A ledger that makes a revision up is merely never cleared,
 
 **Test.** `what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown`, which was the expected failure. It now goes on through the new file and the override.
 
-**Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, unknown ids are in doubt until it has. The group prunes no links meanwhile, and brings no overridden ledger its parts.
+**Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, its last link stays held, and unknown ids are in doubt, until it has. New bundles go on: `a_power_cut_while_a_revision_goes_round_…`.
 
 **An independent check** took out each half of the fix, and the test failed. A ledger that is added while another is awaited takes bundles and fails them as ever (`a_ledger_that_is_added_while_another_is_awaited_…`).
-But the cost was larger than was said. If the group was down during any change, **no bundle of the ledgers that had the new file failed or expired**, and its last link stayed held, until `admin finish` brought the group that file.
+But the cost is larger than was said. If the group was down during any change, **no bundle of the ledgers that have the new file fails or expires** until `admin finish` brings the group that file. Without the fix they do.
+The fix stays, since the old bug was a wrong answer. A pulse does not say what a revision has changed. Expected failure: `a_builder_group_that_was_down_during_a_change_fails_a_bundle`.
 
-**The narrower rule.** A ledger that the group has never heard of cannot be in a bundle whose body it has. So once a ledger with a newer file has shown no forgotten mark, the group logs that it is *accounted for*.
-Its bundles and links then end just as they would if the unknown ledger were known and down. It stays uncleared for all else, so unknown ids stay in doubt. Each restart asks again. That costs one more command in the log.
-Tests: `a_builder_group_that_was_down_during_a_change_…`, the first of which was the expected failure, `a_power_cut_while_a_revision_goes_round_…` and `what_has_landed_on_a_ledger_that_only_another_ledger_knows_…`.
-To clear a ledger whose newer file lists no more ledgers would be simpler, but a still newer one may, and a landed bundle could then read as *unknown* where it is now in doubt.
+**A narrower rule was tried, and undone.** It let the group end the bundles of each ledger that had shown no forgotten mark, since a ledger that the group has never heard of cannot be in a bundle whose body it has.
+An independent tester broke that on real processes. A newer file can also add a builder group, which moves ids' homes. The old group, back on backups, saved a bundle that the new one had landed, and told it as `expired`.
+That is worse than the wait. `a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed` fails with that rule.
 
 **A gateway may be the only one that knows.** Every ledger that is up may have missed that revision too. So a gateway says *in doubt* in place of *unknown* or *never* while the builder group's revision is older than its own.
 `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown` was the expected failure. The cost is that unknown ids are in doubt while any revision has reached the gateway and not that group.

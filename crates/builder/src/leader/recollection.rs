@@ -6,7 +6,6 @@
 //! An overridden ledger may have lost marks with its parts, so it is cleared only after all that have lost nothing.
 //!
 //! A ledger with a newer network file is not cleared until the group has that too. It may list ledgers that have not been asked.
-//! Its marks count meanwhile for the bundles and the links that the group knows it to be in.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,13 +57,7 @@ impl Recollection {
                 self.recovering.insert(ledger);
             }
             Response::Marks { .. } if is_file_current => drop(cx.propose(QueueCommand::Clear(ledger))),
-            response => {
-                let has_lost_nothing = matches!(response, Response::Marks { is_recovering: false, .. });
-                if has_lost_nothing && cx.core().may_know_better(ledger) {
-                    cx.propose(QueueCommand::AccountFor(ledger));
-                }
-                self.due_ms.insert(ledger, Some(cx.host.uptime_ms() + RETRY_MS));
-            }
+            _ => drop(self.due_ms.insert(ledger, Some(cx.host.uptime_ms() + RETRY_MS))),
         }
     }
 }

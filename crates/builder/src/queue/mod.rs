@@ -99,8 +99,6 @@ pub enum QueueCommand {
     LetGo { ledger: Name, shown: OpenLinks },
     /// A ledger had staged these bundles before the override, and this log lacks them. They fail once all ledgers are heard.
     Forgotten(Vec<BundleId>),
-    /// This ledger has seen nothing that the group has forgotten, but its newer network file may list others that have.
-    AccountFor(Name),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -301,7 +299,6 @@ impl Core for Queue {
             QueueCommand::Confirm => {}
             QueueCommand::Resume { ledgers, end } => self.resume(change, ledgers, end),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
-            QueueCommand::AccountFor(ledger) => self.head.resumption.account_for(ledger),
             QueueCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
             QueueCommand::Certify { ledger, link } => {
                 let certificate = self.certify(change.store, ledger, link).map(Box::new);

@@ -21,9 +21,6 @@ use crate::Link;
 pub(super) struct Resumption {
     /// The ledgers that are not cleared, each with the number of the first link that it may know better.
     uncleared: BTreeMap<Name, u64>,
-    /// Those of them that have shown no forgotten mark since the last restart, but have a newer network file. That
-    /// may list other ledgers. It does not bear on a bundle whose ledgers are known.
-    accounted: BTreeSet<Name>,
     /// Where the log ended at the first restart since which each of them has not been cleared.
     ends: BTreeMap<Name, Position>,
     /// Where each lead has ended, by its random number, for as long as a ledger is not cleared. That one may have heard
@@ -75,13 +72,6 @@ impl Resumption {
         if self.uncleared.is_empty() {
             self.leads.clear();
         }
-        self.account_for(ledger);
-    }
-
-    /// `ledger` has sealed and settled nothing that the log lacks.
-    pub(super) fn account_for(&mut self, ledger: Name) {
-        self.accounted.insert(ledger);
-        self.accounted.retain(|it| self.uncleared.contains_key(it));
         self.failures.retain(|_, (it, _)| it.bundle.bundle.part(ledger).next().is_none());
         for Interrupted { commits, uncleared, .. } in self.interrupted.values_mut() {
             uncleared.remove(&ledger);
@@ -119,13 +109,9 @@ impl Resumption {
         self.interrupted.values().any(|it| it.ids.contains(id))
     }
 
-    fn may_know_better(&self, ledger: Name) -> bool {
-        self.uncleared.contains_key(&ledger) && !self.accounted.contains(&ledger)
-    }
-
     /// Whether it may have landed in a forgotten link. Any one of its ledgers can rule that out.
     pub(super) fn doubts(&self, CheckedBundle { bundle, .. }: &CheckedBundle) -> bool {
-        bundle.steps.iter().all(|step| self.may_know_better(step.ledger))
+        bundle.steps.iter().all(|step| self.uncleared.contains_key(&step.ledger))
     }
 
     /// The same of a bundle of which only the id is known. It has two ledgers at least. Its expiry rules nothing out,
@@ -151,8 +137,7 @@ impl Queue {
             interrupted.uncleared.extend(linked.map(|(&ledger, _)| ledger));
             first = last;
         }
-        let Resumption { uncleared, accounted, ends, failures, .. } = &mut self.head.resumption;
-        accounted.clear();
+        let Resumption { uncleared, ends, failures, .. } = &mut self.head.resumption;
         failures.extend(self.head.tail.unconfirmed_failures().map(|it| (it.0.bundle.id, it)));
         for ledger in ledgers {
             uncleared.entry(ledger).or_insert(first);
@@ -179,11 +164,6 @@ impl Queue {
     /// Whether some ledger has yet to show that a restart has made the group forget nothing.
     pub(crate) fn has_uncleared(&self) -> bool {
         !self.head.resumption.uncleared.is_empty()
-    }
-
-    /// Whether `ledger` itself may have sealed or settled what the group has forgotten.
-    pub(crate) fn may_know_better(&self, ledger: Name) -> bool {
-        self.head.resumption.may_know_better(ledger)
     }
 
     /// The number of the first link that `ledger` may know better than this log does, unless it is cleared.
