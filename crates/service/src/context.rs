@@ -301,6 +301,11 @@ impl<L: Leader> Context<'_, L> {
         self.replica.report(error);
     }
 
+    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
+    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
+        self.replica.is_beyond_mending(error)
+    }
+
     /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].
     pub fn check(&mut self, call: Call, bundles: Vec<SignedBundle>) {
         self.check_for(Checking::ForRole(call), bundles);

@@ -206,18 +206,37 @@ impl ShelfReader {
         key < self.pruned_below
     }
 
+    /// The highest key below `key` that is kept. Blocks. If the index cannot be read there, it is the last one that is
+    /// known without it. The records that this passes over cannot be found either.
+    pub fn key_before(&self, key: u64) -> Option<u64> {
+        let late = self.directory.late.range(..key).next_back().map(|(&key, _)| key);
+        let below = key.checked_sub(1)?;
+        let indexed = self.lines_about(below).map(|(first, lines)| {
+            let lines = lines.unwrap_or_default();
+            let mut lines = lines.as_slice();
+            let keys = std::iter::from_fn(|| decode_line(&mut lines)).map(|[key, ..]| key);
+            keys.filter(|&it| it <= below).fold(first, u64::max)
+        });
+        late.max(indexed).filter(|&key| !self.is_pruned(key))
+    }
+
     /// Where all the records of a key that is not pruned are, oldest first.
     pub(crate) fn locate(&self, key: u64) -> Result<Vec<Range<u64>>, StoreError> {
         let late = self.directory.late.get(&key).into_iter().flatten().cloned();
         Ok(self.look_in_index(key)?.into_iter().chain(late).collect())
     }
 
-    fn look_in_index(&self, key: u64) -> Result<Option<Range<u64>>, StoreError> {
+    /// The part of the index in which `key` would be, and the first key of that part.
+    fn lines_about(&self, key: u64) -> Option<(u64, Result<Vec<u8>, StoreError>)> {
         let signposts = &self.directory.signposts;
         let next = signposts.partition_point(|signpost| signpost.key <= key);
-        let Some(signpost) = next.checked_sub(1).map(|last| signposts[last]) else { return Ok(None) };
+        let signpost = signposts[next.checked_sub(1)?];
         let end = signposts.get(next).map_or(self.index.end(), |next| next.index_offset);
-        let lines = self.index.read(signpost.index_offset..end)?;
+        Some((signpost.key, self.index.read(signpost.index_offset..end)))
+    }
+
+    fn look_in_index(&self, key: u64) -> Result<Option<Range<u64>>, StoreError> {
+        let Some(lines) = self.lines_about(key).map(|(_, lines)| lines).transpose()? else { return Ok(None) };
         let mut lines = lines.as_slice();
         let line = std::iter::from_fn(|| decode_line(&mut lines)).find(|[found, ..]| *found == key);
         Ok(line.map(|[_, start, end]| start..end))

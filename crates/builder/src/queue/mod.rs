@@ -569,11 +569,6 @@ impl Queue {
         self.head.once_in_question.iter().map(|(&start, &end)| start..end)
     }
 
-    /// The number of the last link before the one with this `number`, of those that are set aside, or 0.
-    pub(crate) fn aside_before(&self, number: u64) -> u64 {
-        self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
-    }
-
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
         Archive(self.decided.reader(store), self.read_lately.clone(), self.head.aside.clone())
@@ -604,6 +599,13 @@ impl Pending {
 pub struct Archive(ShelfReader, Cache<u64, Link>, Aside);
 
 impl Archive {
+    /// The number of the last link before that `number` which may be found, or 0. This may read the disk.
+    pub(crate) fn number_before(&self, number: u64) -> u64 {
+        let Self(shelf, _, aside) = self;
+        let aside = aside.range(..number).next_back().map(|(&number, _)| number);
+        shelf.key_before(number).max(aside).unwrap_or(0)
+    }
+
     /// The link with this `number`. This may read the disk.
     pub fn get(&self, number: u64) -> Result<Found<Arc<Link>>, StoreError> {
         let Self(shelf, cache, aside) = self;

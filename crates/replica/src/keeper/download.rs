@@ -104,6 +104,19 @@ impl Download {
         peers.iter().all(|peer| self.ranges_pending() == 0 && lacks_all(peer))
     }
 
+    /// Whether each of `peers` has said that it lacks `range`.
+    pub(super) fn is_lacked_by(&self, range: FrameRange, mut peers: impl Iterator<Item = u16>) -> bool {
+        peers.all(|peer| self.refusals.get(&range).is_some_and(|lacking| lacking.contains(&peer)))
+    }
+
+    /// Stops asking for one range that each of `peers` lacks, if there is one.
+    pub(super) fn give_up_one(&mut self, peers: &[u16]) {
+        let is_lost = |&range: &FrameRange| self.is_lacked_by(range, peers.iter().copied());
+        if let Some(place) = self.resting.iter().position(is_lost) {
+            self.refusals.remove(&self.resting.remove(place));
+        }
+    }
+
     /// Sends the requests that are due. `sources` are in order of preference.
     pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId, sources: &[u16]) {
         let now_ms = host.uptime_ms();

@@ -239,6 +239,13 @@ impl<M: Machine> Keeper<M> {
         }
     }
 
+    /// Whether each other member has said that it lacks this damaged `range` too.
+    pub(crate) fn is_beyond_mending(&self, consensus: &Consensus, range: FrameRange) -> bool {
+        let others = consensus.members().all().filter(|&it| it != self.config.id.number);
+        let needed = self.machine().and_then(|(_, store)| store.needs(range));
+        needed.is_some_and(|range| self.download.is_lacked_by(range, others))
+    }
+
     /// Does all that is due. The machine is dropped only if `may_drop`.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, consensus: &mut Consensus, may_drop: bool) {
         self.offered_heads.retain(|_, offered| host.uptime_ms() < offered.until_ms);
@@ -253,9 +260,13 @@ impl<M: Machine> Keeper<M> {
                 spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
             }
             self.download.retain(|range| running.store.needs(range).is_some());
+            let others = || consensus.members().all().filter(|&it| it != self.config.id.number);
+            // What is lost for good must leave room to ask for what is read next.
+            if self.download.ranges_left() >= MAX_MENDING {
+                self.download.give_up_one(&Vec::from_iter(others()));
+            }
             if let Some(backfill) = &mut running.backfill {
-                let others: Vec<u16> =
-                    consensus.members().all().filter(|&it| it != self.config.id.number).collect();
+                let others = Vec::from_iter(others());
                 backfill.advance(host, (&self.disk, &running.store), &self.download, &others);
             } else if self.download.ranges_left() < SCRUB_PAUSES_AT {
                 running.scrub.advance(host, &self.disk);

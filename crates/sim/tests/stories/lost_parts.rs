@@ -1101,6 +1101,94 @@ fn a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_a
     override_again_with_damage_in(&[STATUSES]);
 }
 
+const LINKS: u8 = 4;
+
+/// Stops the builder group, and starts `damaged` again with damage in their links.
+fn damage_links(sale: &mut Sale, damaged: &[NodeId]) {
+    // Only a checkpoint keeps the links from being made anew from the log.
+    sale.story.wait_ms(100_000);
+    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    damaged.iter().for_each(|&id| boot_damaged(&mut sale.story, id, &[LINKS]));
+}
+
+/// The search looks at the last link before each change of the ledger's leader, however old that is.
+#[test]
+fn an_overridden_ledger_serves_again_though_an_old_link_is_damaged_on_an_overridden_builder_group() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    let leader = sale.story.leader(TICKETS);
+    sale.story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
+    (0..20).for_each(|_| sale.sell(1));
+    let builder = sale.story.leader(BUILDER);
+    damage_links(&mut sale, &[builder]);
+    sale.override_on(builder, 3000);
+    sale.sell(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+    sale.sell(1);
+}
+
+/// An override of the builder group leaves a gap in the numbers of its links.
+#[test]
+fn lost_parts_come_back_from_damaged_links_on_both_sides_of_an_override_of_the_builder_group() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.kill(survivor);
+    sale.sell(300);
+    let builder = sale.story.leader(BUILDER);
+    sale.override_on(builder, 3000);
+    sale.sell(300);
+    damage_links(&mut sale, &[builder]);
+    sale.story.wait_ms(3000);
+    sale.kill_peers(survivor);
+    sale.story.boot(survivor);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(10_000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+}
+
+/// A damaged link gives no receipt.
+fn assert_each_landed_once(sale: &mut Sale) {
+    assert_eq!(sale.missing_on(TICKETS), [].into());
+    let landed = landed(&mut sale.story, TICKETS);
+    assert!(sale.ids.iter().all(|id| landed.get(id) == Some(&1)), "{landed:?}");
+}
+
+/// `TICKETS` is overridden, and the links of its lost parts are damaged on two replicas of the builder group. The third is down.
+fn lose_parts_of_damaged_links() -> (Sale, NodeId) {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.sell(300);
+    sale.sell(1);
+    let builders = sale.story.members(BUILDER);
+    damage_links(&mut sale, &builders[..2]);
+    sale.story.wait_ms(3000);
+    sale.override_on(survivor, 3000);
+    assert!(sale.lists().is_empty(), "the third replica may have those links");
+    (sale, builders[2])
+}
+
+#[test]
+fn the_search_waits_for_a_replica_that_can_mend_a_link() {
+    let (mut sale, third) = lose_parts_of_damaged_links();
+    sale.story.boot(third);
+    sale.story.wait_ms(15_000);
+    assert_eq!(sale.lists(), [true]);
+    sale.assert_whole();
+}
+
+#[test]
+fn lost_parts_come_back_though_their_links_are_damaged_on_every_replica() {
+    let (mut sale, third) = lose_parts_of_damaged_links();
+    boot_damaged(&mut sale.story, third, &[LINKS]);
+    sale.story.wait_ms(15_000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+}
+
 /// The ledger asks only once a slot, and serves nothing meanwhile.
 #[test]
 fn a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too() {

@@ -121,6 +121,31 @@ fn a_reader_sees_the_shelf_as_it_was() {
 }
 
 #[test]
+fn a_shelf_is_gone_through_backwards_in_few_steps_though_its_index_is_damaged() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let mut shelf = Shelf::open(&mut store, STREAM).unwrap();
+    let mut keys: Vec<u64> = (1..1000).chain((1..1000).map(|it| (1 << 40) + it)).collect();
+    keys.iter().for_each(|&key| shelf.put(&mut store, key, "link".into()));
+    shelf.put(&mut store, 5000, "late".into());
+    shelf.prune_below(&mut store, 10);
+    keys.push(5000);
+    keys.retain(|&key| key >= 10);
+    keys.sort_unstable_by_key(|&key| std::cmp::Reverse(key));
+    checkpoint(&mut store);
+    let walk = |reader: sb_store::ShelfReader| {
+        Vec::from_iter(std::iter::successors(reader.key_before(u64::MAX), |&key| reader.key_before(key)))
+    };
+    assert_eq!(walk(shelf.reader(&store)), keys);
+
+    for (file, length) in disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("store-001")) {
+        (0..length / 2).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
+    }
+    let (reader, found) = (shelf.reader(&store), walk(shelf.reader(&store)));
+    assert!(found.len() < keys.len() && found.iter().all(|key| keys.contains(key)));
+    assert!(keys.iter().all(|&key| found.contains(&key) || reader.get(key).is_err()));
+}
+
+#[test]
 fn a_huge_second_is_retired_in_pieces_across_restarts() {
     let (disk, mut store) = create(StoreConfig::STANDARD);
     let random = &mut Random::seed_from_u64(1);

@@ -7,7 +7,8 @@
 //! all that it has found, and makes one [`Delivery`] after another.
 //!
 //! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
-//! each [`Break`]. If this group has lost links at such a break, the other ledgers show those too.
+//! each [`Break`]. If this group has lost links at such a break, the other ledgers show those too. So they do with links
+//! that are damaged, once it is known that no replica can mend them.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
@@ -60,6 +61,14 @@ enum Record {
     Restored(Name, Hash),
 }
 
+/// What has become of one of the group's own links.
+enum Read {
+    Sound(Arc<Link>),
+    Pruned,
+    /// No replica has a sound copy.
+    Damaged,
+}
+
 struct Search {
     ledger: Name,
     /// The ledger's.
@@ -69,6 +78,8 @@ struct Search {
     floor: Option<u64>,
     /// Those that it has come to, latest first.
     breaks: Vec<Break>,
+    /// The numbers of the links that it has found damaged for good, latest first.
+    damaged: Vec<Range<u64>>,
     /// That of the link at hand. While searching, it is only asked what is lost.
     delivery: Option<Delivery>,
     /// What is yet to be delivered, by the link's number.
@@ -110,6 +121,7 @@ impl LostParts {
                 stage: Stage::Confirming(ticket),
                 floor: None,
                 breaks: Vec::new(),
+                damaged: Vec::new(),
                 delivery: None,
                 found: BTreeMap::new(),
                 heights: BTreeMap::new(),
@@ -197,14 +209,7 @@ impl Search {
             Stage::Searching(0) => self.end_search(cx, 0),
             // The open link may yet be committed by a vote that the ledger has lost.
             Stage::Searching(number) if cx.core().undecided().is_some_and(|link| link.number == number) => {}
-            Stage::Searching(number) => {
-                let link = self.read(cx, number)?;
-                self.breaks.extend(link.as_ref().and_then(|it| it.last_break_on(self.ledger)));
-                self.breaks.dedup_by_key(|it| it.after);
-                let before =
-                    link.map_or_else(|| cx.core().aside_before(number), |it| it.before_on(self.ledger));
-                self.stage = Stage::Searching(before);
-            }
+            Stage::Searching(number) => self.stage = Stage::Searching(self.search(cx, number)?),
             Stage::Asking(ref left) => match left.last().cloned() {
                 None => self.stage = Stage::Delivering,
                 // The inquiry may yet commit what the other ledgers have open.
@@ -228,7 +233,12 @@ impl Search {
                         let heights = self.heights.get(&number).cloned().unwrap_or_default();
                         self.delivery = Some(Delivery::of_lost_link(to, settled.clone(), heights));
                     }
-                    None => drop(self.read(cx, number)?),
+                    None => {
+                        if let Read::Damaged = self.read(cx, number)? {
+                            self.damaged.push(number..number + 1);
+                            self.ask_others(cx, std::iter::once(number..number + 1));
+                        }
+                    }
                 }
                 self.found.pop_first();
             }
@@ -236,15 +246,43 @@ impl Search {
         None
     }
 
-    /// `None` if the link has to be mended first, and `Some(None)` if it is pruned.
-    fn read(&mut self, cx: &mut Context, number: u64) -> Option<Option<Arc<Link>>> {
-        let found = cx.core().archive(cx.store()).get(number).map_err(|error| cx.report(error)).ok()?;
-        let Found::Present(link) = found else {
-            self.has_gaps |= self.is_among_losses() || !matches!(self.stage, Stage::Searching(_));
-            return Some(None);
-        };
-        self.delivery = Delivery::of_own_link((self.ledger, self.epoch), link.clone());
-        Some(Some(link))
+    /// Looks at the link with this `number`, and returns that of the next. `None` if it has to be mended first.
+    fn search(&mut self, cx: &mut Context, number: u64) -> Option<u64> {
+        let read = self.read(cx, number)?;
+        if let Read::Sound(link) = read {
+            self.breaks.extend(link.last_break_on(self.ledger));
+            self.breaks.dedup_by_key(|it| it.after);
+            return Some(link.before_on(self.ledger));
+        }
+        let before = cx.core().archive(cx.store()).number_before(number);
+        if let Read::Damaged = read {
+            let end = self.damaged.pop_if(|it| it.start == number + 1).map_or(number + 1, |it| it.end);
+            self.damaged.push(before + 1..end);
+            // The ledger's losses may begin in those links, or before them.
+            self.floor = None;
+        }
+        Some(before)
+    }
+
+    /// `None` if the link has to be mended first.
+    fn read(&mut self, cx: &mut Context, number: u64) -> Option<Read> {
+        match cx.core().archive(cx.store()).get(number) {
+            Ok(Found::Present(link)) => {
+                self.delivery = Delivery::of_own_link((self.ledger, self.epoch), link.clone());
+                Some(Read::Sound(link))
+            }
+            Ok(_) => {
+                self.has_gaps |= self.is_among_losses() || !matches!(self.stage, Stage::Searching(_));
+                Some(Read::Pruned)
+            }
+            Err(error) => {
+                let is_lost = cx.is_beyond_mending(&error);
+                cx.report(error);
+                // A bundle that all its ledgers have lost is then on no record.
+                self.has_gaps |= is_lost;
+                is_lost.then_some(Read::Damaged)
+            }
+        }
     }
 
     /// Whether the search is in the end of a chain that the ledger has lost, and not only at a break.
@@ -259,17 +297,22 @@ impl Search {
         if let Some(last) = self.breaks.last().filter(|it| (1..number).contains(&it.before)) {
             return self.stage = Stage::Searching(last.before);
         }
-        let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
         let is_at_break = |numbers: &Range<u64>| {
             self.breaks.iter().any(|it| it.before < numbers.end && numbers.start < it.after)
         };
         let lost = cx.core().once_in_question().filter(|numbers| floor < numbers.end || is_at_break(numbers));
-        let left: Vec<_> = lost
-            .flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))))
-            .collect();
+        let unread: Vec<_> = lost.chain(self.damaged.iter().cloned()).collect();
         // A bundle that all its ledgers have lost too is on no record.
         self.has_gaps |= cx.core().once_in_question().any(|numbers| floor < numbers.end);
-        self.stage = Stage::Asking(left);
+        self.ask_others(cx, unread.into_iter());
+    }
+
+    /// Has each other ledger show what it has of the links with these `numbers`.
+    fn ask_others(&mut self, cx: &Context, numbers: impl Iterator<Item = Range<u64>>) {
+        let others = || cx.network.ledgers.iter().map(|it| it.name).filter(|&it| it != self.ledger);
+        let left =
+            numbers.flat_map(|it| others().map(move |other| (other, it.clone(), Next::Section(u64::MAX))));
+        self.stage = Stage::Asking(left.collect());
     }
 
     /// Takes one step back in another ledger's chain.
@@ -289,6 +332,11 @@ impl Search {
             Response::NoSectionFrom(from) => from,
             Response::Section(section) if section.link.number >= numbers.start => {
                 let link = section.link;
+                // A part that is open there may be committed, and no inquiry has waited for it to be settled.
+                let is_open = section.open.iter().any(|part| part.ledgers.contains(&self.ledger));
+                if is_open && self.damaged.iter().any(|it| it.contains(&link.number)) {
+                    return false;
+                }
                 if let Some(settled) = section.settled {
                     self.found.insert((link.number, Record::Settled(*other)), Some(settled));
                     self.heights.entry(link.number).or_default().insert(*other, link.height);
@@ -305,7 +353,7 @@ impl Search {
     fn end(&self) -> Request {
         let Self { ledger, epoch, named, .. } = *self;
         if self.has_gaps {
-            tracing::error!(%ledger, epoch, named, "it may have lost more parts: links are pruned, or were lost here too");
+            tracing::error!(%ledger, epoch, named, "it may have lost more parts: links are pruned or damaged, or were lost here too");
         } else {
             tracing::warn!(%ledger, epoch, named, "all its lost parts are delivered or named");
         }
