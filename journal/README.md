@@ -66,9 +66,11 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
 - new: [A group waited for the damaged entry of a replica that it had forgotten](bug-new-a-forgotten-replicas-damaged-entry.md)
 - new: [A builder group on snapshots of running machines split its open link](bug-new-snapshots.md)
+- new: [Leaps of a clock kept a ledger on old disks from being stopped](bug-new-leaps-hid-old-disks.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
 - new: [A landed bundle was told as failed, because its ledgers had pruned it](bug-new-a-failure-from-what-was-pruned.md)
 - new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
+- new: [Seven tests that failed on a starved machine](seven-failures-under-load.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)

@@ -94,6 +94,6 @@ override, an old file can list a replica of the history that was given up.
 ## What is left
 
 - Old disks on half of a group or more lose what no witness has seen: the last moments, or anything if the whole network goes back together.
-- A mark from more than 128 leads ago cannot be checked, and is let pass.
+- A mark from more than 128 terms ago cannot be checked, and is let pass. So is one of a leader whose clock has [leapt more than 128 times since](bug-new-leaps-hid-old-disks.md).
 - After a ledger's override, nothing lists the parts that it has lost.
 - The model's probes and elections are single steps. Answers that cross a restart are covered only by the random fault tests.

@@ -12,8 +12,17 @@ use crate::{
     probe::Progress,
 };
 
-/// Leads are remembered this far back. A witness gets a new mark in every lead that it hears of.
-const MAX_LEADS: usize = 128;
+/// The leads of so many terms are remembered. A witness gets a new mark in every lead that it hears of.
+const MAX_TERMS: usize = 128;
+/// So are so many that a leader has given up within its term. They come far more easily, and so take no term's place.
+const MAX_RENEWED: usize = 128;
+/// The bits that all leads of one leader's term share, so that no other history's are taken for those that are forgotten.
+const KIN_BITS: u64 = u64::MAX << 32;
+
+/// The number with which the leader that drew `lead` goes on in the same term.
+pub(crate) fn renewed(lead: u64, random: u64) -> u64 {
+    lead & KIN_BITS | random & !KIN_BITS
+}
 
 /// A leader's word that its group has committed its log up to here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,12 +41,27 @@ impl Lineage {
     /// Takes the next committed entry.
     pub(crate) fn extend(&mut self, entry: &Entry) {
         if let Payload::Lead(lead) = entry.payload {
-            self.0.drain(..self.0.len().saturating_sub(MAX_LEADS - 1));
             self.0.push_back((lead, entry.position));
+            if self.renewed().count() > MAX_RENEWED {
+                let oldest = self.renewed().next().expect("there are many");
+                self.0.remove(oldest);
+            }
+            while self.terms() > MAX_TERMS {
+                self.0.pop_front();
+            }
         } else if let Some((_, last)) = self.0.back_mut().filter(|(_, last)| last.term == entry.position.term)
         {
             *last = entry.position;
         }
+    }
+
+    /// The places of the leads that are not the last of their term.
+    fn renewed(&self) -> impl Iterator<Item = usize> {
+        (0..self.0.len().saturating_sub(1)).filter(|&place| self.0[place].1.term == self.0[place + 1].1.term)
+    }
+
+    fn terms(&self) -> usize {
+        self.0.len() - self.renewed().count()
     }
 
     /// The mark of the last entry that a leader wrote.
@@ -65,8 +89,17 @@ impl Lineage {
     }
 
     pub(crate) fn is_too_old(&self, mark: &Mark) -> bool {
-        // A term has several leads if its leader has slept.
-        self.0.len() == MAX_LEADS && mark.lead != self.0[0].0 && mark.progress.position < self.0[0].1
+        let is_before = |&(lead, last): &(u64, Position)| mark.lead != lead && mark.progress.position < last;
+        let is_kin = |&&(lead, last): &&(u64, Position)| {
+            (lead ^ mark.lead) & KIN_BITS == 0 && last.term == mark.progress.position.term
+        };
+        // Renewed leads are forgotten only up to the oldest that is left.
+        let is_forgotten_renewal = || {
+            let oldest = self.renewed().next().filter(|_| self.renewed().count() == MAX_RENEWED);
+            oldest.and_then(|it| self.0.range(..=it).find(is_kin)).is_some_and(is_before)
+        };
+        self.0.len() >= MAX_TERMS
+            && (self.terms() == MAX_TERMS && is_before(&self.0[0]) || is_forgotten_renewal())
     }
 
     /// The last entry that a leader wrote before `term`.

@@ -31,6 +31,8 @@ const REPEAT_BYTES_PER_MS: u64 = 20_000;
 
 #[derive(Debug)]
 pub(super) struct Lead {
+    /// The random number that it has begun with.
+    pub(super) number: u64,
     pub(super) since_ms: u64,
     /// Since when some peer has been clearly fitter.
     pub(super) outdone_since_ms: Option<u64>,
@@ -87,7 +89,9 @@ impl Consensus {
         tracing::info!(node = %self.config.id, term = self.raft.term, "elected");
         host.reach(Point::Elected);
         let (now_ms, opening) = (host.uptime_ms(), self.log().last());
+        let number = host.random();
         self.lead = Some(Lead {
+            number,
             since_ms: now_ms,
             outdone_since_ms: None,
             opening,
@@ -102,7 +106,7 @@ impl Consensus {
             hand_over_until_ms: None,
         });
         self.vigil.has_served = true;
-        self.append(&Payload::Lead(host.random()));
+        self.append(&Payload::Lead(number));
     }
 
     /// The entry that opened the present lead, unless there is none or it is being handed over.
