@@ -90,6 +90,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [One garbled call shut a builder group out of a ledger for good](bug-new-an-unsigned-epoch.md)
 - new: [Killed commands left ports and keys to the wrong owner](bug-new-what-killed-commands-left.md)
+- new: [Any change undid the addresses and ports that a host had edited](bug-new-edited-ports-undone.md)
 - new: [After a network was put back, `finish` revoked the voters of a serving group](bug-new-finish-after-a-network-was-put-back.md)
 - new: [A restart upgraded nothing if the program was installed as a symbolic link](bug-new-an-upgrade-by-a-symbolic-link.md)
 - new: [A repeated override threw away a newer log that had come back](bug-new-a-repeated-override.md)

@@ -186,7 +186,7 @@ impl<P: Hosted> Core<P> {
 
     pub(crate) fn propose(&mut self, file: &NetworkFile) -> Result<(), String> {
         self.process.newest().ok_or("this node is not a replica")?;
-        self.file.allows(file)?;
+        self.file.allows(&file.with_endpoints_of(&self.file))?;
         file.check_seal()?;
         self.process.configure(file.configuration_for(self.id.group));
         Ok(())
@@ -202,7 +202,7 @@ impl<P: Hosted> Core<P> {
             return;
         }
         self.routed_by = Some((newest.clone(), hearsay.cloned()));
-        let mut file = NetworkFile::of(newest);
+        let mut file = NetworkFile::of(newest).with_endpoints_of(&self.file);
         hearsay.into_iter().for_each(|hearsay| file.let_in(hearsay));
         self.host.transport.set_network(Arc::new(file));
     }

@@ -144,13 +144,32 @@ impl NetworkFile {
     }
 
     /// Saves it over the file at `path`, unless that is of a later revision or of another network.
-    /// One that was edited by hand counts for nothing, whatever its revision.
+    /// One whose seal does not fit counts for nothing, whatever its revision. Of any other, the endpoints are kept.
     pub(crate) fn supersede(&self, path: &Path) -> Result<(), SetupError> {
         let saved = Self::load(path)?;
-        if saved.check_seal().is_ok() {
-            saved.allows(self).in_file(path)?;
+        if saved.check_seal().is_err() {
+            return self.save(path);
         }
-        if saved == *self { Ok(()) } else { self.save(path) }
+        let next = self.with_endpoints_of(&saved);
+        saved.allows(&next).in_file(path)?;
+        if saved == next { Ok(()) } else { next.save(path) }
+    }
+
+    /// This file as a host is to use it whose `own` file may have edited addresses and ports.
+    /// No command ever moves a node, so the host's word on one that it knows already still holds.
+    pub(crate) fn with_endpoints_of(&self, own: &Self) -> Self {
+        let mut file = self.clone();
+        for (id, endpoint) in &mut file.nodes {
+            let Some(edited) = own.nodes.get(id) else { continue };
+            // An operator's folder from a backup may have given this name to another machine.
+            let is_starting = self.starting.contains(id) || own.starting.contains(id);
+            let is_same_node = self.network.key(id.group) == own.network.key(id.group)
+                && (!is_starting || edited.address == endpoint.address);
+            if is_same_node {
+                endpoint.clone_from(edited);
+            }
+        }
+        file
     }
 
     /// Signs it as it is now, unless it has been sealed with another key before.

@@ -4,11 +4,12 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::{fs, io};
 
-use sb_node::HostFolder;
+use sb_node::{HostFolder, NetworkFile};
 use serde_json::Value;
 
 use crate::fleet::Fleet;
 use crate::load::Load;
+use crate::operators::edit;
 use crate::{BINARY, PAYMENTS, eventually};
 
 #[tokio::test]
@@ -65,4 +66,27 @@ async fn a_log_that_is_truncated_goes_on_from_its_start() {
     fleet.run_admin(&format!("lead {other}")).await.unwrap();
     let text = fs::read_to_string(log).unwrap();
     assert!(!text.is_empty() && !text.contains('\0'), "{text:?}");
+}
+
+/// One host is down meanwhile, and first learns of the change from the groups' logs.
+#[tokio::test]
+async fn a_change_keeps_the_ports_that_were_edited_in_the_hosts_files() {
+    let mut fleet = Fleet::init(3).await;
+    let mut edited = fleet.file();
+    edited.nodes.values_mut().for_each(|endpoint| endpoint.peer_port += 500);
+    (0..3).for_each(|host| edited.save(&fleet.path(&format!("hosts/h{host}/network.toml"))).unwrap());
+    (0..3).for_each(|host| fleet.start(host, "--found"));
+    fleet.all_is_well().await;
+    fleet.stop(2).await;
+
+    edit(&fleet, |file| file.network.retention_s = Some(86_400));
+    fleet.run_admin("finish").await.unwrap();
+
+    for folder in ["hosts/h0", "machine-0"] {
+        let file = NetworkFile::load(&fleet.path(folder).join("network.toml")).unwrap();
+        assert_eq!((file.network.retention_s, &file.nodes), (Some(86_400), &edited.nodes), "{folder}");
+    }
+    fleet.start(2, "");
+    fleet.all_is_well().await;
+    fleet.run_admin("restart").await.unwrap();
 }

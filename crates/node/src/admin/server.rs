@@ -80,7 +80,8 @@ impl<P: Hosted> AdminServer<P> {
     async fn reload(&self, published: Option<NetworkFile>) -> Result<(), String> {
         let config_file = self.config_file.lock().await;
         if let Some(file) = &published {
-            self.remote.with_core(|core| core.file.clone()).await.allows(file)?;
+            let own = self.remote.with_core(|core| core.file.clone()).await;
+            own.allows(&file.with_endpoints_of(&own))?;
             file.check_seal()?;
         }
         let path = config_file.clone();

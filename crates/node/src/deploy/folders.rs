@@ -7,7 +7,7 @@ use sb_protocol::NodeId;
 
 use super::Deployment;
 use crate::files::{self, InFile};
-use crate::{HostFolder, Switches};
+use crate::{HostFolder, NetworkFile, Switches};
 
 impl Deployment {
     /// Whether a node's files are still to be written, and may be.
@@ -45,7 +45,11 @@ impl Deployment {
         let settings = &self.estate.hosts;
         for host in self.hosts() {
             let folder = self.folder(host.name);
-            self.file.save(&folder.network_file())?;
+            let earlier = NetworkFile::load(&folder.network_file()).ok();
+            let earlier = earlier.filter(|it| self.estate.issued.contains(&it.revision().digest));
+            self.file
+                .with_endpoints_of(earlier.as_ref().unwrap_or(&self.file))
+                .save(&folder.network_file())?;
             for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
                 if file(&self.template()).exists() && !file(&folder).exists() {
                     let source = file(&self.template());
