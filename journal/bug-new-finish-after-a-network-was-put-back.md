@@ -5,15 +5,17 @@ Found by: an independent tester of the operator's tools, on real processes.
 **How it showed.** All hosts were backed up, two replicas of a ledger were replaced, and all hosts were put back. The network served with the old replicas, and `status` said that it ran on an old revision.
 `finish` gave the hosts the newest file, so they stopped both. The group had no leader for good. The only replica that an override could still choose had missed a single, which was then lost.
 
+With a backup from before `add-builder-group`, `finish` confirmed the new group's share, though the old group had saved bundles of it since the restore. Six of twelve applied bundles read as *unknown*, and failed as `expired` when they were sent again.
+
 **Cause.** A replica is revoked only once its group has removed it, but these logs had gone back to before the removal. Commands refused nodes that were ahead of the operator's folder, and took any that were behind to have missed a change.
 
-**Fix.** `deployment.toml` notes the last revision that each group was seen to commit, and the last that revoked one of its replicas or put it into service (`deploy/put_back.rs`).
+**Fix.** `deployment.toml` notes the last revision that each group was seen to commit, and those that revoked one of its replicas, put it into service or took a share from it (`deploy/put_back.rs`).
 A group that serves on an older one than it had committed has been put back. Every change is then refused if it lost such a revision in between, unless the group concerned shows that it still has it.
 The refusal and the documents say to put the operator's folders back too.
 
-**Tests.** `operations`: `finish_does_not_revoke_the_voters_of_a_network_that_was_put_back` and `finish_does_not_announce_a_ledger…`. `finish_brings_a_network_that_was_put_back_up_to_date…` guards the other side.
+**Tests.** `operations`: `finish_does_not_revoke_the_voters_of_a_network_that_was_put_back`, `finish_does_not_announce_a_ledger…` and `finish_does_not_give_a_second_home…`. `finish_brings_a_network_that_was_put_back_up_to_date…` guards the other side.
 
 **Cost.** An operator who has no folder of the backup's time can make no change, short of copying the newest file to the hosts and overriding.
 
-**What was not done.** A command is not refused while no restored group serves yet. It could not be told from the override of a group on an old backup, which must stay possible. Nothing has been acknowledged since the restore then.
+**What was not done.** A command is not refused while no restored group serves yet. It could not be told from the override of a group on an old backup, which must stay possible. Nor can anything stop an operator who copies a later file to the hosts by hand.
 Nor do commands look for voters that the file lacks: in the run above, no replica of that group that the file named was up.

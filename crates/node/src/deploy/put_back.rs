@@ -1,9 +1,10 @@
 //! Noticing that the network has been put back from backups that are older than the operator's folder.
 //!
 //! A saved file is safe to give to any node only because the groups' logs had agreed to it first. Logs that have gone
-//! back have not. The newest file may revoke voters that they count on, or announce a group that has no disk any more.
+//! back have not. The newest file may revoke voters that they count on, announce a group that has no disk any more,
+//! or give a new builder group the bundles that an old one has saved since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use sb_protocol::Name;
@@ -18,16 +19,21 @@ use crate::NetworkFile;
 pub(super) struct Milestones {
     /// The last that it was seen to commit.
     committed: BTreeMap<Name, u64>,
-    /// The last that revoked one of its replicas, or put it into service.
-    changed: BTreeMap<Name, u64>,
+    /// Those that revoked one of its replicas or put it into service. For a builder group, also those that confirmed a share.
+    changed: BTreeMap<Name, BTreeSet<u64>>,
 }
 
 impl Milestones {
     pub(super) fn note_change(&mut self, old: &NetworkFile, new: &NetworkFile) {
+        let is_confirmed = new.announcement.is_none()
+            && old.new_builder().is_some_and(|announced| new.network.builder(announced).is_some());
+        // A group that is withdrawn leaves its name free.
+        self.changed.retain(|&group, _| new.network.members(group).is_some());
         for group in new.network.groups() {
             let has_lost_one = old.group(group).iter().any(|id| !new.nodes.contains_key(id));
-            if has_lost_one || old.founding.contains(&group) && !new.founding.contains(&group) {
-                self.changed.insert(group, new.network.revision);
+            let is_founded = old.founding.contains(&group) && !new.founding.contains(&group);
+            if has_lost_one || is_founded || is_confirmed && new.network.builder(group).is_some() {
+                self.changed.entry(group).or_default().insert(new.network.revision);
             }
         }
     }
@@ -43,23 +49,23 @@ impl Deployment {
         if groups.is_empty() { Ok(()) } else { self.save_estate() }
     }
 
-    /// Refuses if a group serves on an older file than it had committed, and some group may be from before a change
-    /// of its replicas that was made in between. That one may not answer: those that serve in it are not in the file.
+    /// Refuses if a group serves on an older file than it had committed, unless each group that was changed in between
+    /// shows that it still has that change. Such a group may not answer at all: those that serve in it are not in the file.
     pub(super) fn check_not_put_back(&self) -> Result<()> {
         let Milestones { committed, changed } = &self.estate.milestones;
         let replicas = |group| self.answers.iter().filter(move |status| status.id.group == group);
         let logged = |group| replicas(group).filter_map(|it| Some(it.role.committed?.number)).max();
         for (&group, &before) in committed {
-            let Some(logged_now) = logged(group) else { continue };
-            let now = replicas(group).map(|status| status.revision).fold(logged_now, u64::max);
-            if !replicas(group).any(|status| status.role.ready) {
-                continue;
-            }
-            for (&other, &at) in changed {
-                if now < at && at <= before && logged(other) < Some(at) {
+            // A leader commits its host's file before it serves.
+            let ready = replicas(group).filter(|status| status.role.ready);
+            let now = ready.filter_map(|it| Some(it.revision.max(it.role.committed?.number))).max();
+            let Some(now) = now.filter(|&now| now < before) else { continue };
+            for (&other, revisions) in changed {
+                let last = revisions.range(now + 1..=before).next_back();
+                if let Some(lost) = last.filter(|&&it| logged(other) < Some(it)) {
                     bail!(
                         "the network has been put back: {group} serves on revision {now}, and had committed {before}. \
-                         Revision {at} changed the replicas of {other}, so this folder's file could stop that group. \
+                         {other} may lack the change of revision {lost}, so this folder's file is not safe for it. \
                          Put `operator` and `hosts` back to the same time as the network"
                     );
                 }
