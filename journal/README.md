@@ -88,6 +88,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [With two builder groups, a bundle that wrote what others kept reading only expired](bug-new-a-writer-out-of-step.md)
 - new: [Near their caps, two ledgers kept vetoing each other's choice](bug-new-the-last-room-and-two-orders.md)
 - new: [A backlog for a narrow ledger took the room of another](bug-new-a-backlog-for-a-narrow-ledger.md)
+- new: [A bundle that was only ever refused read as overridden](bug-new-refused-and-then-overridden.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [One garbled call shut a builder group out of a ledger for good](bug-new-an-unsigned-epoch.md)
 - new: [Killed commands left ports and keys to the wrong owner](bug-new-what-killed-commands-left.md)
