@@ -133,3 +133,16 @@ Read by an independent tester, who wrote none of them.
 | `4321eed` | Kinder: it dropped seed 996800081, which demands that every outcome arrives, for a story that lets a vetoed bundle stay pending. The seed is back, as `every_outcome_arrives_though_a_builder_group_that_has_lied_is_overridden`, and passes. |
 | `d979c56` | Stricter. |
 | `0d6dc3c`, `e1ff673`, `7342a15`, `2c32daf`, `a8362ac`, `73c5db0` | They weaken no test. |
+
+## The checks that the ledgers' last fixes changed
+
+Read by an independent tester of those fixes, who ran no simulator.
+
+| check | verdict |
+| --- | --- |
+| What a spared replica's disk shows, in `disaster.rs` (78a2a6c) | Kinder than it had to be. With any write of its log under way, it counted only what the leader knew it to have. Under a new leader that is nothing, which excused entries that were on the disk. It now goes by the replica's own `durable_index`. |
+| A restart between two looks, in `bundle_waits.rs` (78a2a6c) | Kinder, and rightly: only a real fault starts the wait again. |
+| The operator vouches for a group of which no witness group has a mark (c51c5d7) | A little kinder: it could hide a gateway that holds a mark and fails to vouch. The operator now waits if any gateway that runs has one. |
+| The excuses of e75cd7a | All three have been taken back. |
+
+The other commits weaken nothing. That reading also found that [leaps of a clock could hide old disks](bug-new-leaps-hid-old-disks.md).

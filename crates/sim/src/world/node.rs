@@ -93,11 +93,6 @@ impl Node {
         self.routed_by().has_node(peer) || self.role().is_some_and(|role| role.has_heard_of(peer))
     }
 
-    /// Whether some of its log is still on its way to the disk.
-    pub(crate) fn is_writing_log(&self) -> bool {
-        self.running.iter().flat_map(|it| it.jobs.values()).any(|(lane, _)| *lane == Lane::Log)
-    }
-
     /// When its present turn ends, if that has stalled.
     pub(super) fn busy_until_ms(&self) -> Option<u64> {
         Some(self.running.as_ref()?.busy.as_ref()?.0)

@@ -123,12 +123,12 @@ impl Role {
         matches!(self, Self::Builder(builder) if builder.core().is_some_and(|it| it.uncleared().any(|it| it == ledger)))
     }
 
-    /// Whether it is a replica that has logged a mark of `group`.
+    /// Whether it is a replica that has logged a mark of `group`, or a gateway that holds one.
     pub(crate) fn has_mark_of(&self, group: sb_protocol::Name) -> bool {
         match self {
             Self::Ledger(ledger) => ledger.has_mark_of(group),
             Self::Builder(builder) => builder.has_mark_of(group),
-            Self::Gateway(_) => false,
+            Self::Gateway(gateway) => gateway.has_mark_of(group),
         }
     }
 
