@@ -96,7 +96,7 @@ impl Load {
             for Ended { id, bundle, status, .. } in chunk.iter().cloned() {
                 let client = client.clone();
                 checks.spawn(async move {
-                    assert_eq!(client.send(bundle).await, Ok(id));
+                    assert_eq!(client.send(bundle).await, Ok(id), "it had ended as {status:?}");
                     assert_eq!(client.wait(id).await.unwrap().status, status);
                 });
             }

@@ -1,12 +1,17 @@
 //! A builder group has lost every disk, and is overridden on an empty one.
 
-use sb_client::api::{GetPart, GetStatus};
-use sb_protocol::{BundleId, Network, NodeId, PartStatus, Status};
+use sb_client::{
+    ApiError,
+    api::{GetPart, GetStatus},
+};
+use sb_protocol::{BundleId, Network, NodeId, PartStatus, Refusal, SignedBundle, Status};
 use sb_replica::Operation;
 use sb_service::Message;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate};
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
+};
 
 const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };
 
@@ -144,4 +149,76 @@ fn a_group_that_has_begun_on_nothing_finishes_an_old_link_and_can_restart_and_gr
         let id = buy(&mut story, seat);
         assert_eq!(story.tally(&[id]), [(outcome, 1)].into());
     }
+}
+
+/// One purchase is applied, and one fails as expired while `TICKETS` is down. Then everything stops for `down_ms`. The builder
+/// group is overridden on nothing, and `CASH` on a replica that may be behind, `gap_ms` later. Both are returned, in that order,
+/// and `look` is shown the first as often as it takes from the builder's override on.
+fn override_both_after_two_purchases(
+    (seed, down_ms, gap_ms): (u64, u64, u64),
+    look: impl Fn(&mut Story, &SignedBundle),
+) -> (Story, [SignedBundle; 2]) {
+    let (mut story, buyer) =
+        (Story::start(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 100)), Story::user(1));
+    let (cash, tickets) = (story.members(CASH), story.members(TICKETS));
+    tickets.iter().for_each(|&id| story.kill(id));
+    let expired = story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 1, 1));
+    let id = story.send(&expired).unwrap();
+    story.wait_ms(6000);
+    tickets.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into());
+    if seed % 2 == 1 {
+        story.kill(cash[2]);
+    }
+    let applied = story.sign(&buyer, 10, buy_seats(buyer.address(), CASH, 2, 1));
+    let id = story.send(&applied).unwrap();
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+
+    let gateways = story.members(NodeId::GATEWAYS);
+    [&cash[..], &tickets, &gateways].concat().into_iter().for_each(|id| story.kill(id));
+    lose_every_disk(&mut story);
+    story.wait_ms(down_ms);
+    [&cash[2..], &tickets, &gateways].concat().into_iter().for_each(|id| story.boot(id));
+    override_on_nothing(&mut story);
+    let pass = |story: &mut Story, duration_ms: u64| {
+        let end_ms = story.now_ms() + duration_ms;
+        while story.now_ms() < end_ms {
+            look(story, &applied);
+            story.wait_ms(5);
+        }
+    };
+    pass(&mut story, gap_ms);
+    assert!(story.operate(cash[2], Operation::Override));
+    pass(&mut story, gap_ms);
+    tickets.into_iter().for_each(|id| _ = story.operate(id, Operation::Vouch));
+    pass(&mut story, 5000);
+    (story, [applied, expired])
+}
+
+#[test]
+fn an_applied_bundle_is_never_refused_as_expired_after_its_builder_group_and_a_ledger_are_overridden() {
+    for (seed, down_ms) in (0..2).flat_map(|seed| [0, 3000, 20_000, 150_000].map(|it| (seed, it))) {
+        for gap_ms in [0, 300, 4000] {
+            let (mut story, [applied, _]) =
+                override_both_after_two_purchases((seed, down_ms, gap_ms), |story, it| {
+                    assert_ne!(
+                        story.send(it),
+                        Err(ApiError::Refused(Refusal::Expired)),
+                        "{seed} {down_ms} {gap_ms}"
+                    );
+                });
+            let id = story.send(&applied).unwrap();
+            assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+        }
+    }
+}
+
+// Known issue: an override forgets a failure that no ledger has a record of.
+#[test]
+#[should_panic(expected = "Refused(Expired)")]
+fn a_bundle_that_had_failed_as_expired_is_still_known_when_it_is_sent_again_after_an_override() {
+    let (mut story, [_, expired]) = override_both_after_two_purchases((0, 0, 300), |_, _| {});
+    story.send(&expired).unwrap();
 }
