@@ -81,7 +81,11 @@ impl<L: Leader> Context<'_, L> {
 
     /// The latest expiry that a bundle may have now.
     pub fn latest_expiry_s(&self) -> u64 {
-        self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+        self.latest_expiry_s_at(self.time_ms())
+    }
+
+    pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
+        time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
     }
 
     /// Begins slots by a time that is `ahead_ms` ahead of the group's own, from now on.

@@ -118,6 +118,52 @@ fn a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead() 
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
+/// Bundles keep coming, so some are checked before the step and logged after it.
+#[test]
+fn a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending() {
+    let groups = [CASH, FEES, TICKETS, BUILDER];
+    let mut story = three_ledgers();
+    cut_off_fees(&mut story);
+    // The leader hears of the step with the answers to an entry. This gateway's batch has come for the next by then.
+    story.delay(NodeId::gateway(1), 3);
+    story.members(BUILDER).into_iter().for_each(|id| story.delay(id, 3));
+    story.wait_until_slot_age(300);
+    set_clocks(&mut story, &groups, -HOUR_MS);
+    story.wait_ms(19_900);
+    let mut calls = Vec::new();
+    for turn in 0..400 {
+        let bundle = pay_on(&mut story, &[CASH, FEES], 5).into();
+        calls.push(story.begin(turn % 2, SendBundle { bundle }));
+        story.wait_ms(1);
+    }
+    let answers = Vec::from_iter(calls.into_iter().map(|call| story.answer::<SendBundle>(call)));
+    assert!(answers.contains(&Err(Refusal::LivesTooLong.into())), "the story needs a step");
+    let ids = Vec::from_iter(answers.into_iter().flatten());
+    story.wait_ms(5000);
+    set_clocks(&mut story, &groups, HOUR_MS);
+    story.wait_ms(30_000);
+    assert_eq!(story.tally(&ids), [("expired", ids.len())].into());
+}
+
+/// An override fails the bundles that the ledgers were sent, and that the log lacks.
+#[test]
+fn a_bundle_that_a_fast_builder_group_has_refused_gets_no_status_from_an_override() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    let replicas = story.members(BUILDER);
+    reboot(&mut story, &replicas, 0, HOUR_MS);
+    story.wait_ms(5000);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 300);
+    let id = bundle.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+    assert_eq!(story.send(&bundle), Err(Refusal::Expired.into()));
+    story.wait_ms(200);
+    reboot(&mut story, &replicas, 0, -HOUR_MS);
+    override_on(&mut story, survivor);
+    assert_eq!(story.status(id), Status::Unknown);
+    assert_eq!(story.send(&bundle), Ok(id));
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
 /// Clocks that were set take 20 s to step, and wallets that were as wrong go on sending until then.
 #[test]
 fn a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired() {
