@@ -23,6 +23,7 @@ pub struct Options {
     /// A group that has lied to the others, and whose own word is not in the record. What it has the
     /// power to break is excused: a builder group may leave its own bundles half applied, and a ledger
     /// may leave out its own part of a bundle, or have one of its own steps blamed for a failure that never was.
+    /// After an override of its home, it may also have a bundle that touches it fail as overridden.
     pub liar: Option<Name>,
 }
 
