@@ -20,11 +20,11 @@ On that commit, `superbuilder sim --verbose --log debug --seed SEED OPTIONS` rep
 - In the first seed the group's time went back by 50 years between the check and the entry. The check had found that the bundle did not live too long, and the entry gave it a life of 50 years.
   A group keeps a bundle for the life that it had when it was saved, unless witnesses prove that to be over. They could not, since they had stepped too.
 - In the second the group was ahead, and the bundle had expired by its time. The entry left it out, so it was refused, but its ledgers had been sent it. The group was then overridden, and took it for one that a lost replica had saved.
-  So a good bundle, which would have landed if it was sent again on right clocks, could no longer.
+  So a good bundle, which would have landed if it was sent again on right clocks, could no longer. An independent tester [met that on real processes](bug-new-refused-and-then-overridden.md) too.
 
 **The fix.** The leader reads the time once for an entry, and leaves out what has expired or lives too long by it, before any ledger is sent anything (`Lead::flush`). The answer still waits for the entry, so the sender of an earlier copy hears its status.
 
-**The tests.** `a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending` and `a_bundle_that_a_fast_builder_group_has_refused_gets_no_status_from_an_override` fail without the fix.
+**The tests.** `a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending` and `a_bundle_that_fast_clocks_have_refused_has_no_status_after_an_override_and_can_still_land` fail without the fix.
 The first did not until it used two gateways, out of step: one gateway's batches are logged as they come.
 
 **The cost.** What is gathered at a step back is refused as `lives_too_long`, like what comes just after it.

@@ -13,4 +13,4 @@ After an override, the group [fails what its ledgers had staged and it lacks](bu
 
 **Cost.** None.
 
-**What is left.** The leader reads the time once to stage, and again for the entry in the same turn. By reading, a step of the time just between the two would still do this to the bundles of that one entry.
+**A later fix.** At first the leader read the time once to stage, and again for the entry, so a step between the two could still do this. It now [reads it once](bug-new-judged-by-one-time-logged-at-another.md).

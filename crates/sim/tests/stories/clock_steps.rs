@@ -145,25 +145,6 @@ fn a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending()
     assert_eq!(story.tally(&ids), [("expired", ids.len())].into());
 }
 
-/// An override fails the bundles that the ledgers were sent, and that the log lacks.
-#[test]
-fn a_bundle_that_a_fast_builder_group_has_refused_gets_no_status_from_an_override() {
-    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
-    let replicas = story.members(BUILDER);
-    reboot(&mut story, &replicas, 0, HOUR_MS);
-    story.wait_ms(5000);
-    let bundle = pay_on(&mut story, &[CASH, FEES], 300);
-    let id = bundle.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
-    assert_eq!(story.send(&bundle), Err(Refusal::Expired.into()));
-    story.wait_ms(200);
-    reboot(&mut story, &replicas, 0, -HOUR_MS);
-    override_on(&mut story, survivor);
-    assert_eq!(story.status(id), Status::Unknown);
-    assert_eq!(story.send(&bundle), Ok(id));
-    story.wait_ms(3000);
-    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
-}
-
 /// Clocks that were set take 20 s to step, and wallets that were as wrong go on sending until then.
 #[test]
 fn a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired() {
