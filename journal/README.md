@@ -77,6 +77,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
 - new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
+- new: [A leader is too slow to vote, and not slow enough to hand over](bug-new-a-leader-that-is-not-slow-enough.md)
 - new: [A bundle was judged by one time and logged at another, and three more seeds](bug-new-judged-by-one-time-logged-at-another.md)
 - new: [A single that expired only by its ledger's witnesses stayed pending](bug-new-a-single-between-two-times.md)
 - new: [A ledger on old disks answered a gateway that had seen more](bug-new-a-gateway-showed-only-its-oldest-mark.md)

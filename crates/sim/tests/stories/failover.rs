@@ -5,7 +5,7 @@ use sb_host::Point;
 use sb_protocol::{Network, Status, Step};
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, buy_seats, clocks::pay_on, genesis};
 
 #[test]
 fn a_bundle_lands_once_though_the_builders_leader_dies_as_it_decides() {
@@ -51,4 +51,24 @@ fn wait_through_failovers_ms(seed: u64, failovers: usize) -> u64 {
 fn a_single_is_final_within_2_s_through_eight_failovers() {
     let waits_ms = Vec::from_iter((0..5).map(|seed| wait_through_failovers_ms(seed, 8)));
     assert!(waits_ms.iter().all(|&ms| ms <= 2000), "the waits, in ms: {waits_ms:?}");
+}
+
+// Known issue: a leader can be too slow to vote in time, and not slow enough to pass the lead on.
+#[test]
+#[should_panic(expected = "with a leader that is 90 ms slower, a bundle is pending after 5 s")]
+fn bundles_land_whatever_delay_a_ledgers_leader_gains_at_20_ms_each_way() {
+    for by_ms in [60, 140, 90] {
+        let network = Network { delay_ms: 20, ..Story::network(&THREE_LEDGERS) };
+        let mut story = Story::start(0, network, genesis(2, 1000));
+        story.wait_ms(4000);
+        let leader = story.leader(CASH);
+        story.delay(leader, by_ms);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+        let id = story.send(&bundle).unwrap();
+        story.wait_ms(5000);
+        assert!(
+            story.status(id).is_final(),
+            "with a leader that is {by_ms} ms slower, a bundle is pending after 5 s"
+        );
+    }
 }
