@@ -14,4 +14,4 @@ A mark counts as one of the forgotten ones only if it has that half too. Old dis
 **Cost.** A checkpoint has up to 256 leads in place of 128. Two leads of one term differ in 32 random bits, not 64.
 
 **What is left.** A ledger on *snapshots* goes on in the same term under the same leader. If its clock then leaps more than 128 times before it hears any witness that has seen more, that witness's mark is let pass.
-That is known issue 2. Any bound on what a group remembers leaves such a number. Before leaps began leads, it took none.
+That is known issue 2, and `a_ledger_on_snapshots_is_stopped_though_its_clock_has_often_leapt_…` is expected to fail for it. Any bound on what a group remembers leaves such a number. Before leaps began leads, it took none.

@@ -176,6 +176,25 @@ fn a_ledger_on_snapshots_whose_clocks_are_not_set_is_stopped_by_a_witness_that_i
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
 }
 
+// Known issue: a ledger on snapshots goes unnoticed if its clock leaps more than 128 times before it hears a witness.
+#[test]
+#[should_panic(expected = "it goes on without the payment after 600 leaps")]
+fn a_ledger_on_snapshots_is_stopped_though_its_clock_has_often_leapt_before_it_hears_a_witness() {
+    for leaps in [100, 600] {
+        let (mut story, _) = resume_without_a_payment(ResumedClocks::WallIsSet, &[]);
+        story.lose(|_, from, to, _| (from.group == CASH) != (to.group == CASH));
+        story.wait_ms(1000);
+        let leader = story.leader(CASH);
+        for step in 0..2 * leaps {
+            story.move_clock(leader, if step % 2 == 0 { 5000 } else { -5000 });
+            story.wait_ms(20);
+        }
+        story.heal();
+        story.wait_ms(3000);
+        assert!(has_stopped(&mut story), "it goes on without the payment after {leaps} leaps");
+    }
+}
+
 /// These look like snapshots to the replicas that meet them. While those are a minority, it costs a failover at most.
 #[test]
 fn a_pause_or_a_step_of_one_clock_leaves_nothing_held_for_a_ledger_that_is_down() {
