@@ -13,7 +13,7 @@ Its sender would have signed another, and paid twice. If the survivor never had 
 In those three cases a ledger lets go of one sooner, and did not say so.
 
 **Fix.** That a ledger shows nothing is evidence only where it says that it has let go of nothing. Every certificate that is not kept now passes through one place, `Unreleased::pass_over`, which notes its link's number and its latest expiry.
-Once its block is pruned, that expiry counts into what the ledger says it has pruned. Such a bundle then reads as *pruned*. If it is sent again, it is pending until it expires, and then *pruned*.
+Once its block is pruned, that expiry counts into what the ledger says it has pruned. Such a bundle then reads as *pruned*, or as [*in doubt* while it could still be saved](#a-new-bundle-read-as-pruned-and-then-landed). If it is sent again, it is pending until it expires, and then *pruned*.
 
 Tests, of which the two stories failed before with `overridden`: `a_landed_bundle_is_not_failed_after_an_override_though_the_retention_has_been_shortened`,
 `a_bundle_whose_parts_were_restored_and_pruned_is_not_failed_after_an_override` and `a_certificate_that_is_crowded_out_leaves_its_expiry_behind`. The tester's runs were repeated on real processes, and read *pruned*.
@@ -21,6 +21,34 @@ Tests, of which the two stories failed before with `overridden`: `a_landed_bundl
 **Cost.** A ledger keeps 12 bytes for each second in which such a bundle has yet to expire. After such an override, a new bundle that fails reads as *pruned* if it expires no later than one that its ledgers have let go. That ends within the longest lifetime.
 
 **Not chosen.** To prune no block before its bundles have expired would keep the status *applied*. But a shorter retention is the remedy for a disk that fills up, and would then take ten minutes, or far longer after wrong clocks.
+
+## The ledgers and the survivor were behind
+
+Found by: an independent tester of the fixes for clocks, on real processes, before the fix above.
+
+The ledgers' clocks went back by 60 s before a landed bundle expired, and they pruned it. The builder group was overridden on a replica that had missed it. If that replica or the gateways were behind too, the bundle read as *unknown*,
+and with the replica behind it failed as `expired` when it was sent again. The ledgers had let go of its certificate for an expiry that no clock then reached.
+The fix above covers this, since what a ledger says it has let go rests on no clock. Test, for all three cases: `a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_and_others_are_behind`.
+
+## A new bundle read as pruned, and then landed
+
+Found by: an independent tester of the fix above, on real processes.
+
+**How it showed.** After such an override, a new bundle read as *pruned* before it was sent. That ends a client's wait or cancellation. It was then sent, and landed.
+
+**Cause.** What the ledgers had pruned now reached into the future, and an id does not show whether it is old or new.
+
+**Fix.** An id that the group lacks is *pruned* only once it can no longer be saved: it has expired by the group's time and by that of the gateways or the other groups, or its second is closed.
+Until then it is *in doubt*, and so is its receipt, also while it is pending. *Unknown* would be wrong for one that has landed, and refusing it would refuse all new bundles for minutes.
+Test: `a_new_bundle_does_not_read_as_pruned_and_then_land`.
+
+**Cost.** For at most the longest lifetime after such an override, an unsaved id has no status and cannot be cancelled. While the group's clocks are behind, that lasts until it has followed their step.
+Three stories that expected *pruned* of an id which could still be saved now expect the doubt first. In `…_while_all_clocks_are_behind` it now lasts for 20 s, where 100 ms were allowed.
+
+## A bundle that ended as pruned was told to nobody
+
+Found by the same tester. Gateways took only *applied* and *failed* as outcomes, so a subscriber heard nothing, and a wait ran to its timeout. A repeated send was refused as `expired`, with most of its life left.
+Notices and polls now carry that end too, and the send is acknowledged. Test: `a_wait_ends_as_soon_as_its_bundle_has_ended_as_pruned`.
 
 ## One ledger had pruned it, and the other had it open
 

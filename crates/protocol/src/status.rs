@@ -137,6 +137,11 @@ impl Status {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Applied { .. } | Self::Failed(_))
     }
+
+    /// Whether a saved bundle can end so. After an override, one can end as pruned.
+    pub fn is_ending(&self) -> bool {
+        self.is_final() || *self == Self::Pruned
+    }
 }
 
 /// Whether one ledger's chain holds a bundle's part. While the part is open there is no answer

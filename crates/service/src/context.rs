@@ -184,6 +184,16 @@ impl<L: Leader> Context<'_, L> {
             && !self.statuses().is_closed(id)
     }
 
+    /// Whether `id` is pending, or a send may yet make it so, unless the disk has a status for it.
+    pub fn may_yet_land(&self, id: &BundleId) -> bool {
+        // Its own time may be ahead, and go back. So that counts only as far as the gateways or the other groups agree.
+        let outside = self.outside_time();
+        let seconded_ms =
+            self.time_ms().min(outside.gateways_from_ms.max(outside.groups_from_ms).unwrap_or(0));
+        self.core().pending(id).is_some()
+            || self.could_be_saved(id) && !id.is_expired_at(seconded_ms.max(self.earliest_ms()))
+    }
+
     /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
     /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
     pub fn is_home(&self, id: &BundleId) -> bool {

@@ -325,13 +325,16 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out for its expiry, and one that is pruned may never have been saved.
+    /// left out for its expiry, and one that is pruned may never have been saved, unless it has ended so here.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving -= taken;
         let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
+        let has_ended_as_pruned = |id: &BundleId| cx.statuses().in_memory(id) == Some(Status::Pruned);
+        let ended: BTreeSet<_> = verdicts.iter().flatten().copied().filter(has_ended_as_pruned).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
+                (id, _) if ended.contains(&id) => Ok((id, Status::Pruned)),
                 (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
                     let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
                     Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
@@ -347,15 +350,17 @@ impl<L: Leader> Lead<L> {
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
         let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
-        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), is_own(id), cx.doubts(id))).collect();
+        let about = |id| (cx.is_home(id), is_own(id), cx.doubts(id), L::is_pruned_elsewhere(cx, id));
+        let asked: Vec<_> = ids.iter().map(about).collect();
         ids.retain(is_own);
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             // Only the disk may show that an id has a final status, which ends the doubt.
-            let told = asked.iter().map(|&(is_home, is_own, is_doubted)| {
+            let told = asked.iter().map(|&(is_home, is_own, is_doubted, may_have_landed)| {
                 let status =
                     is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
+                let status = status.filter(|&it| !may_have_landed || it != Status::Unknown);
                 status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
             });
             Response::Statuses(told.collect())
@@ -367,8 +372,10 @@ impl<L: Leader> Lead<L> {
             return cx.answer(call, Response::Trouble(Trouble::Unavailable));
         }
         self.close_soon(cx, &[id]);
-        self.tell(cx, call, vec![id], false, |statuses| {
-            Response::Cancelled(CancelOutcome::Status(statuses[0]))
+        let may_have_landed = L::is_pruned_elsewhere(cx, &id);
+        self.tell(cx, call, vec![id], false, move |statuses| match statuses[0] {
+            Status::Unknown if may_have_landed => Response::Trouble(Trouble::Unavailable),
+            status => Response::Cancelled(CancelOutcome::Status(status)),
         });
     }
 
@@ -520,9 +527,10 @@ impl<L: Leader> Lead<L> {
     }
 }
 
-/// The status of an id of which the group has no trace.
+/// The status of an id of which the group has no trace. *Pruned* says that it cannot land from now on. So one that is
+/// pruned elsewhere is unknown here until then, and must be told as in doubt.
 fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
-    if L::is_pruned_elsewhere(cx, id) { Status::Pruned } else { Status::Unknown }
+    if L::is_pruned_elsewhere(cx, id) && !cx.may_yet_land(id) { Status::Pruned } else { Status::Unknown }
 }
 
 /// The uptime at which the next slot begins.

@@ -186,7 +186,7 @@ fn a_glitch_of_all_clocks_costs_no_refusal() {
 }
 
 /// The survivor never had the purchase, whose ledgers have pruned it. Its clock is put right after the override.
-fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId>) {
+fn assert_pruned_after_an_override(doubt_ms: u64, behind: impl Fn(&Story, NodeId) -> Vec<NodeId>) {
     let (mut story, survivor) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
     story.lose(move |_, from, to, _| [from, to].contains(&survivor));
     let purchase = purchase(&mut story, 1, 5);
@@ -201,9 +201,9 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
     behind.iter().for_each(|&id| story.move_clock(id, 700_000));
     // That step counts as a restart of the group, which doubts the id until its ledgers have answered, and no longer.
     let (set_ms, mut has_answered) = (story.now_ms(), false);
-    while story.now_ms() < set_ms + 1000 {
+    while story.now_ms() < set_ms + doubt_ms + 900 {
         let status = story.ask(0, GetStatus { id }).map(|it| it.status);
-        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + 100;
+        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + doubt_ms;
         assert!(!has_answered || status == Ok(Status::Pruned), "it has landed: {status:?}");
         story.wait_ms(5);
     }
@@ -216,12 +216,13 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
 
 #[test]
 fn a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_clock() {
-    assert_pruned_after_an_override(|_, survivor| vec![survivor]);
+    assert_pruned_after_an_override(100, |_, survivor| vec![survivor]);
 }
 
 #[test]
 fn a_bundle_that_has_landed_is_not_unknown_after_an_override_while_all_clocks_are_behind() {
-    assert_pruned_after_an_override(|story, _| members(story, &ALL));
+    // By those clocks it could still be sent, so the doubt lasts until the group follows their step, after 20 s.
+    assert_pruned_after_an_override(21_000, |story, _| members(story, &ALL));
 }
 
 /// The other ledgers need the word of `CASH` on a link that both it and the builder group have lost.
@@ -405,6 +406,38 @@ fn a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_
     story.wait_ms(90_000);
     override_on(&mut story, survivor);
     assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)));
+}
+
+/// The ledgers go back before it expires, so no clock that the survivor believes has passed its expiry.
+#[test]
+fn a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_and_others_are_behind() {
+    for (is_survivor_behind, are_gateways_behind) in [(true, false), (true, true), (false, true)] {
+        let (mut story, survivor) =
+            start(Network { retention_s: Some(30), ..Story::network(&THREE_LEDGERS) });
+        story.kill(survivor);
+        let signed = purchase(&mut story, 1, 25);
+        let id = story.send(&signed).unwrap();
+        story.wait_ms(12_000);
+        let mut behind = [CASH, FEES, TICKETS].map(|it| story.members(it)).concat();
+        behind.extend(story.members(NodeId::GATEWAYS).into_iter().filter(|_| are_gateways_behind));
+        behind.iter().for_each(|&id| story.kill(id));
+        behind.iter().for_each(|&id| story.move_clock(id, -60_000));
+        behind.iter().for_each(|&id| story.boot(id));
+        story.move_clock(survivor, if is_survivor_behind { -60_000 } else { 0 });
+        story.wait_ms(40_000);
+        story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+        story.boot(survivor);
+        story.wait_ms(3000);
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(6000);
+
+        let case = format!("survivor: {is_survivor_behind}, gateways: {are_gateways_behind}");
+        let told = story.ask(0, GetStatus { id }).map(|it| it.status);
+        assert!(matches!(told, Ok(Status::Pruned) | Err(ApiError::InDoubt)), "{told:?}, with {case}");
+        let _saved_or_refused = story.send(&signed);
+        story.wait_ms(60_000);
+        assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)), "{case}");
+    }
 }
 
 /// The gateways alone are behind, so only the ledgers can say what they have pruned. The group then loses its log again.
