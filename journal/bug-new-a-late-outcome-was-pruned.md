@@ -12,8 +12,11 @@ It changes whenever the status does, as after an override.
 
 The ledgers' fix, which stops pruning at the oldest such id, was not used. One ledger that stayed down would then stop a builder group from pruning any status.
 
+At first no copy was kept without a retention. An independent tester of this fix set one during the outage, and the bundle again went from *in doubt* to *pruned*.
+A status that is in doubt is now copied with or without one.
+
 **Tests.** `cargo test -p sb-sim --test stories late_statuses`. They also check that other statuses are pruned meanwhile, that the copy outlasts a restart, and that it goes in the end.
 
-**Cost.** One field in the checkpoint, of about 45 bytes for each late status. It is empty without a retention.
+**Cost.** One field in the checkpoint, of about 45 bytes for each late status. Without a retention it has only those that are still in doubt.
 
 **What is left.** A group keeps 262,144 copies at most, and a status beyond that is pruned by its expiry. The receipt of such a bundle may be *pruned*, since the ledger that was up has pruned its block.

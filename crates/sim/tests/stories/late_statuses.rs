@@ -68,3 +68,19 @@ fn a_bundle_that_was_pending_long_after_its_expiry_is_told_as_expired_for_the_re
     assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "the story needs a late outcome");
     assert_is_kept(&mut story, &[CASH, FEES], id, "expired");
 }
+
+#[test]
+fn a_commit_in_doubt_is_told_for_a_retention_that_is_first_set_meanwhile() {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
+    story.wait_until_slot_age(300);
+    let id = pay(&mut story, [CASH, FEES]);
+    story.wait_until_slot_age(200);
+    kill(&mut story, &[BUILDER, FEES]);
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(20_000);
+    let down = story.members(FEES);
+    story.revise_without(&down, |network| network.retention_s = Some(RETENTION_MS as u32 / 1000));
+    story.wait_ms(2 * RETENTION_MS);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt), "the story needs a doubt");
+    assert_is_kept(&mut story, &[FEES], id, "applied");
+}
