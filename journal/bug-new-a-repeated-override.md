@@ -7,12 +7,22 @@ The operator repeated the override, as the documents say. It said "Done.", and t
 
 **Cause.** An override revokes the others first, so that the group never has two histories that both serve. The repeat asked only the replicas in the network file, which was the survivor alone.
 
-**Fix.** The command notes in `deployment.toml` how the group was, and the survivor's epoch. If a later command hears from the survivor that it has not gone on alone in a later epoch, it puts the group back as it was (`deploy/take_back.rs`).
-A repeat then makes every check again, and `finish` lets the true disks rejoin. If the survivor does not answer, only another override takes the revocations back. The revoked replicas keep their files in `hosts/` until the matter is settled.
+**Fix.** The command notes in `deployment.toml` how the group was, and drops that record just before it tells the survivor to go on alone. It writes the record again if the survivor refuses.
+A later command that finds the record first puts the group back as it was, and tells the nodes (`deploy/take_back.rs`). A repeat then makes every check again, and `finish` lets the true disks rejoin.
+`hosts/` is left alone while there is a record, so the revoked replicas keep their files and their edited ports. Each node is sent the ports that its host's folder has.
+
+**The first fix asked the survivor** whether it had been overridden, and an independent tester broke it in four ways.
+
+- The survivor had died, and the other two served. `finish` took nothing back, and spread the file that revoked them. No command could start or choose them again.
+- The survivor had been overridden, and then answered from an empty disk. The override was taken back, and the group could never grow again.
+- The survivor had been overridden, and then died. Another replica could be chosen, took the same epoch, and stopped.
+- The replicas came back with the operator's ports, and not with those that the hosts had edited.
 
 **Tests.** `operations`: `an_override_that_is_repeated_is_refused_if_a_newer_log_has_come_back_meanwhile`, `finish_takes_back_an_override_that_was_cut_short…` and `another_replica_can_be_chosen_if_the_survivor_dies…`.
-`an_override_that_was_carried_out_is_not_taken_back` guards the other side. `a_group_that_comes_back_after_its_override_was_cut_short…` used to expect the survivor alone after `finish`, and now expects all three.
+`an_override_that_was_carried_out_is_not_taken_back` guards the other side. The second fix added `…though_its_survivor_has_died`, `…though_the_survivor_answers_from_an_empty_disk` and `an_override_that_is_taken_back_keeps_the_ports_that_were_edited`.
+`a_group_that_comes_back_after_its_override_was_cut_short…` used to expect the survivor alone after `finish`, and now expects all three.
 
-**Cost.** One more revision after an interrupted override, and a replica's status has its `epoch`. The others are let in again until the override is repeated.
+**Cost.** One more revision after an interrupted override, and a replica's status has its `epoch`. The others are let in again until the override is repeated, and the command that lets them in waits up to 3 s for them.
+A command that is killed between dropping the record and telling the survivor counts as carried out: only that survivor can be chosen. A host that runs on `hosts/` itself, and has heard of the revocation, still loses its edit of those replicas' ports.
 
 **What was not done.** Overriding first and revoking afterwards needs no taking back. But a command that is killed in between would leave a survivor that serves, and an old majority that is still let in.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use sb_protocol::NodeId;
 
-use super::Deployment;
+use super::{Deployment, Host};
 use crate::files::{self, InFile};
 use crate::{HostFolder, NetworkFile, Switches};
 
@@ -16,8 +16,7 @@ impl Deployment {
         // Until its group has committed a new replica's number, a backup of this folder could give that out again.
         let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
         // The folder is about to be copied, and must not bring an old replica to a second machine.
-        let mut old = self.estate.leaving.keys().filter(|&&old| !self.may_be_reinstated(old));
-        let holds_old_replica = old.any(|&old| folder.config_file(old).exists());
+        let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
         let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
         !is_written && has_its_number && !holds_old_replica
     }
@@ -40,16 +39,19 @@ impl Deployment {
         }
     }
 
+    /// The network file, with the addresses and ports that have been edited in the folder of `host`.
+    pub(super) fn file_for(&self, host: Option<&Host>) -> NetworkFile {
+        let earlier = host.and_then(|host| NetworkFile::load(&self.folder(host.name).network_file()).ok());
+        let earlier = earlier.filter(|it| self.estate.issued.contains(&it.revision().digest));
+        self.file.with_endpoints_of(earlier.as_ref().unwrap_or(&self.file))
+    }
+
     /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.
     pub(super) fn write_folders(&mut self) -> Result<()> {
         let settings = &self.estate.hosts;
         for host in self.hosts() {
             let folder = self.folder(host.name);
-            let earlier = NetworkFile::load(&folder.network_file()).ok();
-            let earlier = earlier.filter(|it| self.estate.issued.contains(&it.revision().digest));
-            self.file
-                .with_endpoints_of(earlier.as_ref().unwrap_or(&self.file))
-                .save(&folder.network_file())?;
+            self.file_for(Some(host)).save(&folder.network_file())?;
             for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
                 if file(&self.template()).exists() && !file(&folder).exists() {
                     let source = file(&self.template());
@@ -80,15 +82,13 @@ impl Deployment {
 
     /// Takes out of each host's folder the keys of the nodes that it is no longer to run, and forgets those of
     /// withdrawn groups. A node that runs on that very folder keeps its keys until it is revoked.
-    /// One whose revocation may yet be taken back keeps them too, unless the folder is for a new machine.
     pub(super) fn discard_keys(&self) -> Result<()> {
         for host in self.hosts() {
             let (folder, own) = (self.folder(host.name), self.nodes_on(host));
             for (&group, &given_out) in &self.estate.numbers {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
-                    let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id)
-                        || self.may_be_reinstated(id) && self.new_machine != Some(host.name);
+                    let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);
                     if !is_kept {
                         folder.discard_keys(id)?;
                     }

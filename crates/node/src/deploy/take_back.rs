@@ -1,17 +1,18 @@
 //! Taking back an override that was cut short.
 //!
 //! An override revokes the other replicas before it tells the survivor to go on alone. If the command ends in
-//! between, nothing is lost yet, and those replicas may still come back with more of the log. So the next command
-//! asks the survivor whether it has been overridden, and if not, puts the group back as it was.
+//! between, nothing is lost yet, and those replicas may still come back with more of the log. So the command keeps a
+//! record of how the group was, and drops it just before it tells the survivor. A command that finds such a record
+//! puts the group back before it does anything else. It needs no word from the survivor, which may have died or lost its disk.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
-use sb_protocol::{Name, NodeId};
+use anyhow::Result;
+use sb_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Deployment;
-use crate::admin::{NodeStatus, Standing};
+use crate::admin::{Admin, AdminError, NodeStatus, Operation};
 
 /// What an override has changed in the operator's folder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,12 +30,13 @@ pub(super) struct BegunOverride {
 }
 
 impl BegunOverride {
-    /// What the `survivor`'s status shows. One that is still reading its disk cannot tell.
-    fn is_carried_out(&self, survivor: &NodeStatus) -> Option<bool> {
-        let view = survivor.role.replica.as_ref().filter(|view| view.standing != Standing::Loading)?;
+    /// Whether `status` shows the survivor alone in a later epoch. The folder is then a copy that was made during the command.
+    fn is_carried_out(&self, status: &NodeStatus) -> bool {
+        let view = status.role.replica.as_ref().filter(|view| view.id == self.survivor);
         // A survivor that was empty may have learnt of an earlier override from the others, if they have come back.
-        let has_others = view.members.iter().any(|member| member.number != self.survivor.number);
-        Some(view.epoch > self.epoch && !has_others)
+        view.is_some_and(|view| {
+            view.epoch > self.epoch && view.members.iter().all(|member| member.number == self.survivor.number)
+        })
     }
 }
 
@@ -53,49 +55,42 @@ impl Deployment {
         self.estate.overrides.insert(survivor.group, begun);
     }
 
-    /// Whether `id` is revoked by an override that may not have been carried out.
-    pub(super) fn may_be_reinstated(&self, id: NodeId) -> bool {
-        self.estate.overrides.get(&id.group).is_some_and(|begun| begun.revoked.contains(&id))
+    /// Tells `survivor` to go on alone. Unless it refuses, the others stay revoked from here on.
+    pub(super) async fn carry_out_override(&mut self, admin: &Admin, survivor: NodeId) -> Result<()> {
+        // It may have died while the other nodes were told.
+        admin.status(survivor).await?;
+        let begun = self.estate.overrides.remove(&survivor.group);
+        self.save_estate()?;
+        let outcome = admin.operate(survivor, Operation::Override).await;
+        if let (Err(AdminError::Refused(..)), Some(begun)) = (&outcome, begun) {
+            self.estate.overrides.insert(survivor.group, begun);
+            self.save_estate()?;
+        }
+        Ok(outcome?)
     }
 
-    /// Takes back each override whose survivor has said in the survey that it was not carried out.
-    /// Says whether there was any.
-    pub(super) fn take_back_overrides(&mut self) -> Result<bool> {
-        let is_cut_short = |status: &&NodeStatus| {
-            let begun = self.estate.overrides.get(&status.id.group).filter(|it| it.survivor == status.id);
-            begun.is_some_and(|begun| begun.is_carried_out(status) == Some(false))
-        };
-        let survivors: Vec<NodeId> = self.answers.iter().filter(is_cut_short).map(|it| it.id).collect();
-        for survivor in &survivors {
-            tracing::warn!(
-                "the override of {survivor} was cut short, so the other replicas of {} are no longer revoked",
-                survivor.group
-            );
-            self.take_back(survivor.group);
+    /// Takes back any override that is on record, and tells the nodes, so that their hosts start what they have stopped.
+    /// Returns the replicas that are let in again.
+    pub(super) async fn take_back_overrides(&mut self) -> Result<BTreeSet<NodeId>> {
+        let mut reinstated = BTreeSet::new();
+        for (group, begun) in std::mem::take(&mut self.estate.overrides) {
+            if !self.answers.iter().any(|status| begun.is_carried_out(status)) {
+                tracing::warn!(
+                    "the override of {} was cut short, so the other replicas of {group} are no longer revoked",
+                    begun.survivor
+                );
+                reinstated.extend(&begun.revoked);
+                self.take_back(begun);
+            }
+        }
+        if !reinstated.is_empty() {
             self.save_revision()?;
+            self.publish(&self.admin()?, self.file.members()).await;
         }
-        Ok(!survivors.is_empty())
+        Ok(reinstated)
     }
 
-    /// Prepares an override of `chosen` if an earlier one of its group is still on record. Unless that was carried
-    /// out, the replicas that it revoked must be asked, and may be chosen. This saves nothing.
-    pub(super) async fn supersede_override(&mut self, chosen: NodeId) -> Result<()> {
-        let Some(earlier) = self.estate.overrides.get(&chosen.group) else { return Ok(()) };
-        let is_carried_out = match self.operator.admin()?.status(earlier.survivor).await {
-            Ok(status) => earlier.is_carried_out(&status),
-            Err(error) if earlier.survivor == chosen => return Err(error.into()),
-            // The operator gives up whatever it holds, as with any other replica that does not answer.
-            Err(_) => Some(false),
-        };
-        ensure!(is_carried_out.is_some(), "{} is still reading its disk: wait, or stop it", earlier.survivor);
-        if is_carried_out == Some(false) {
-            self.take_back(chosen.group);
-        }
-        Ok(())
-    }
-
-    fn take_back(&mut self, group: Name) {
-        let Some(begun) = self.estate.overrides.remove(&group) else { return };
+    fn take_back(&mut self, begun: BegunOverride) {
         for id in begun.revoked {
             let endpoint =
                 self.estate.leaving.remove(&id).expect("it is leaving while the override is on record");
