@@ -14,4 +14,7 @@ The documents now say to back up `hosts/` too.
 
 **Tests.** `operations`: `a_command_writes_only_its_new_node_when_the_hosts_folders_are_lost` and `a_command_does_not_start_a_node_that_was_stopped_by_renaming_its_config`.
 
-**Cost.** Deleting a node's files from `hosts/` no longer gets it new ones. If its host has lost them too, the node must be replaced.
+**Cost.** Deleting a node's files from `hosts/` no longer gets it new ones. If its host has lost them too, `admin write-node` writes them, and warns that they have no policy.
+
+**The fix first had no such command.** An independent tester lost a ledger's machines together with `hosts/`. A group with no majority cannot replace a replica, so the backup of its data could not be used.
+`a_ledger_comes_back_from_a_backup_of_its_data_though_its_machines_and_their_folders_are_lost` shows that.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use sb_protocol::NodeId;
 
 use super::{Deployment, Host};
@@ -32,11 +32,25 @@ impl Deployment {
             if let Some(path) = self.config_file(id).filter(|path| !path.exists()) {
                 tracing::warn!(
                     "{} is missing, and is not written again. Unless you have renamed it, copy the folder of {id} \
-                     back from its host, without its data, or replace that node",
+                     back from its host, without its data. If that is lost too, run `superbuilder admin write-node {id}`",
                     path.display()
                 );
             }
         }
+    }
+
+    /// Writes the files of a node again, as they were at first. A group that has lost them all could never come back otherwise.
+    pub fn write_node(&mut self, id: NodeId) -> Result<()> {
+        let path = self.config_file(id).with_context(|| format!("no host has a node {id}"))?;
+        ensure!(!path.exists(), "{} exists", path.display());
+        self.estate.provisioned.remove(&id);
+        self.save()?;
+        ensure!(path.exists(), "the files of {id} must wait for a change: run `superbuilder admin finish`");
+        tracing::warn!(
+            "{} has no `[policy]`, nor any other edit: make those again before you copy it",
+            path.display()
+        );
+        Ok(())
     }
 
     /// The network file, with the addresses and ports that have been edited in the folder of `host`.
