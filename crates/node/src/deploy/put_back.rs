@@ -51,6 +51,7 @@ impl Deployment {
 
     /// Refuses if a group serves on an older file than it had committed, unless each group that was changed in between
     /// shows that it still has that change. Such a group may not answer at all: those that serve in it are not in the file.
+    /// In an outage no group serves, so it also refuses if replicas answer, and none of them has heard of such a change.
     pub(super) fn check_not_put_back(&self) -> Result<()> {
         let Milestones { committed, changed } = &self.estate.milestones;
         let replicas = |group| self.answers.iter().filter(move |status| status.id.group == group);
@@ -70,6 +71,20 @@ impl Deployment {
                     );
                 }
             }
+        }
+        let replicas = self.answers.iter().filter(|status| !status.id.is_gateway());
+        let heard = replicas.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max();
+        let last = committed
+            .values()
+            .max()
+            .and_then(|&before| changed.values().flatten().filter(|&&it| it <= before).max());
+        if let Some((heard, lost)) = heard.zip(last).filter(|&(heard, &last)| heard < last) {
+            bail!(
+                "the network may have been put back: no replica that answers knows more than revision {heard}, so this \
+                 folder's file may revoke what they count on. If it was, put `operator` and `hosts` back to the same time. \
+                 If they only missed revision {lost}, start a replica that did not. If there is none, copy their folders \
+                 to their hosts, and restart those"
+            );
         }
         Ok(())
     }
