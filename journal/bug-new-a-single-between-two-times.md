@@ -42,6 +42,11 @@ The simulator's two excuses for witnesses that are ahead had grown by 200 ms for
 Now what is overtaken, and has expired by the witnesses' own word, is refused as expired. So the refusals as overloaded last for at most 1.2 s, or 2.2 s on a ledger whose own clocks have stepped.
 A refusal as expired is now given only once all earlier copies have been saved or not. With it given at once, `a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_slow_disks` fails. The seed and the simulator are unchanged.
 
+**Seed 996100015 failed again too**, once other fixes had shifted its timing. Most builder groups were down when its single was saved, and were back for the cut.
+For these refusals a ledger now goes by a silent witness group's last word, while most gateways still bear it out. What lands or fails is unchanged, and so is the seed.
+The expected failure's story passes with that, as `no_single_is_left_pending_by_witnesses_that_are_ahead_and_were_silent_at_its_saving`. The expected failure now restarts the ledger first, so that it has never heard them.
+The cost: the refusals of known issue 18 go on while such builder groups are down, until the gateways' clocks are corrected.
+
 **Cost.** Such a ledger refuses singles up to 2.2 s sooner, with slots of a second. If the witnesses are right, they would have expired by 200 ms after their cut. Gateways count these refusals as overload.
 By reading, a ledger whose time has fallen a little behind its running time does so too, in part of each second, while most gateways are over a second ahead. That hits only singles with about 2 s to live.
 

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use crate::{Context, Leader, OutsideTime};
+use crate::{Context, Leader, OutsideTime, running_time::TimeBounds};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
@@ -60,15 +60,21 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
-    /// The time that most of its witnesses have reached, by their own word, or 0.
+    /// A witness group that is silent now may be heard again before a single's cut.
+    fn bounds_at_the_cut(&self) -> TimeBounds {
+        let outside_time = self.readings.by_last_words(self.network, self.group, self.host.uptime_ms());
+        self.machine().0.running.bounds(self.time_ms(), &outside_time)
+    }
+
+    /// The time that most of its witnesses have reached, by their last word, or 0.
     pub(crate) fn witnessed_ms(&self) -> u64 {
-        self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).witnessed_ms
+        self.bounds_at_the_cut().witnessed_ms
     }
 
     /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
     /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
     pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
-        let bounds = self.machine().0.running.bounds(self.time_ms(), &self.outside_time());
+        let bounds = self.bounds_at_the_cut();
         let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
         bounds.ahead_ms.filter(|_| self.saves_singles()).map_or(0, |it| it.saturating_add(wait_ms))
     }

@@ -108,6 +108,14 @@ impl Readings {
         }
     }
 
+    /// What they would say if the witness groups that have fallen silent were heard again, and had not changed.
+    pub(crate) fn by_last_words(&self, network: &Network, group: Name, now_ms: u64) -> OutsideTime {
+        let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
+        let heard = groups.iter().flatten().copied();
+        let groups_from_ms = reached_by(heard, groups.len(), now_ms, |reading| reading.believed_ms);
+        OutsideTime { groups_from_ms, ..self.outside_time(network, group, now_ms) }
+    }
+
     /// The time that most witness groups of `group` have reached. It can take `group` ahead, so half are too few.
     pub(crate) fn groups_time_ms(&self, network: &Network, group: Name, now_ms: u64) -> Option<u64> {
         let groups: Vec<_> = witness_groups(network, group).map(|(name, _)| self.groups.get(&name)).collect();
@@ -118,10 +126,20 @@ impl Readings {
 /// This can get a transaction refused, so a witness that has fallen silent does not count towards it.
 fn reached_by_most(witnesses: &[Option<&Heard>], now_ms: u64, pick: fn(&TimeReading) -> u64) -> Option<u64> {
     let recent = witnesses.iter().flatten().filter(|(_, at_ms)| now_ms < at_ms + STALE_MS);
+    reached_by(recent.copied(), witnesses.len(), now_ms, pick)
+}
+
+/// The time that most of `count` witnesses have reached, if enough of them are `heard`.
+fn reached_by<'a>(
+    heard: impl Iterator<Item = &'a Heard>,
+    count: usize,
+    now_ms: u64,
+    pick: fn(&TimeReading) -> u64,
+) -> Option<u64> {
     let mut times_ms: Vec<_> =
-        recent.map(|(reading, at_ms)| pick(reading).saturating_add(now_ms - at_ms)).collect();
+        heard.map(|(reading, at_ms)| pick(reading).saturating_add(now_ms - at_ms)).collect();
     times_ms.sort_unstable();
-    times_ms.into_iter().nth_back(witnesses.len() / 2)
+    times_ms.into_iter().nth_back(count / 2)
 }
 
 /// This can only put off what cannot be undone, so a witness's last word counts however old it is.

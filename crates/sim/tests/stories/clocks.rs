@@ -738,25 +738,42 @@ fn a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_
     assert!(landed > 0);
 }
 
+/// Sends a single to a ledger that has not heard the builder for 10 s, and hears it again before the cut.
+/// Says whether it was acknowledged, and is pending after 2 s.
+fn is_left_pending_by_a_builder_that_comes_back(ahead_ms: i64, has_restarted: bool) -> bool {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+    reboot(&mut story, &witnesses, 0, ahead_ms);
+    story.wait_ms(10_000);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == CASH);
+    if has_restarted {
+        reboot(&mut story, &replicas, 0, 0);
+    }
+    story.wait_ms(10_000);
+    story.wait_until_slot_age(50);
+    let single = pay_on(&mut story, &[CASH], 10);
+    let sent = story.send(&single);
+    assert!(sent.is_ok() || ahead_ms > 0 && sent == Err(Refusal::Expired.into()), "{sent:?}");
+    story.heal();
+    story.wait_ms(2000);
+    sent.is_ok_and(|id| !story.status(id).is_final())
+}
+
+#[test]
+fn no_single_is_left_pending_by_witnesses_that_are_ahead_and_were_silent_at_its_saving() {
+    for by_ms in [0, 14_000] {
+        assert!(!is_left_pending_by_a_builder_that_comes_back(by_ms, false), "{by_ms} ms ahead");
+    }
+}
+
 // Known issue: a single that was saved before such witnesses were heard can stay pending.
 // The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
 #[test]
 #[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
 fn a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving() {
     for by_ms in [0, 14_000] {
-        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
-        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
-        reboot(&mut story, &witnesses, 0, by_ms);
-        story.wait_ms(10_000);
-        story.lose(|_, from, to, _| from.group == BUILDER && to.group == CASH);
-        story.wait_ms(10_000);
-        story.wait_until_slot_age(50);
-        let single = pay_on(&mut story, &[CASH], 10);
-        let id = story.send(&single).unwrap();
-        story.heal();
-        story.wait_ms(2000);
         assert!(
-            story.status(id).is_final(),
+            !is_left_pending_by_a_builder_that_comes_back(by_ms, true),
             "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
         );
     }
