@@ -2,7 +2,7 @@
 
 Found by: fresh seeds of the simulator, with `FROM=1100000000 scripts/sweep 300` on `bafda99`.
 
-Five seeds failed. Two showed bugs with one fix, two are known issue 18, and in one the audit was wrong.
+Five seeds failed. Two showed bugs, two are known issue 18, and in one the audit was wrong.
 On that commit, `superbuilder sim --verbose --log debug --seed SEED OPTIONS` replays each.
 
 | seeds | options |
@@ -22,7 +22,7 @@ On that commit, `superbuilder sim --verbose --log debug --seed SEED OPTIONS` rep
 - In the second the group was ahead, and the bundle had expired by its time. The entry left it out, so it was refused, but its ledgers had been sent it. The group was then overridden, and took it for one that a lost replica had saved.
   So a good bundle, which would have landed if it was sent again on right clocks, could no longer. An independent tester [met that on real processes](bug-new-refused-and-then-overridden.md) too.
 
-**The fix.** The leader reads the time once for an entry, and leaves out what has expired or lives too long by it, before any ledger is sent anything (`Lead::flush`). The answer still waits for the entry, so the sender of an earlier copy hears its status.
+**The fix.** The leader reads the time as it writes an entry, and leaves out what lives too long by it (`Lead::flush`). It sends no ledger what has expired (`Staging::add`). The answer still waits for the entry, so the sender of an earlier copy hears its status.
 
 **The tests.** `a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending` and `a_bundle_that_fast_clocks_have_refused_has_no_status_after_an_override_and_can_still_land` fail without the fix.
 The first did not until it used two gateways, out of step: one gateway's batches are logged as they come.

@@ -13,4 +13,5 @@ After an override, the group [fails what its ledgers had staged and it lacks](bu
 
 **Cost.** None.
 
-**A later fix.** At first the leader read the time once to stage, and again for the entry, so a step between the two could still do this. It now [reads it once](bug-new-judged-by-one-time-logged-at-another.md).
+**What is left.** The leader reads the time once to stage, and again for the entry in the same turn. By reading, a bundle that expires just between the two would still meet this.
+One reading for both closed that, but it redrew seed 32 of `failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way`: a leader's link gained 324 ms of jitter, two elections followed, and a single took 2,063 ms. That miss is open too.

@@ -29,7 +29,11 @@ impl LeaderClock {
 impl<L: Leader> Context<'_, L> {
     /// The group's time. It goes back only between two turns of [`Leader::advance`], in a step that is logged.
     pub fn time_ms(&self) -> u64 {
-        let now_ms = self.host.uptime_ms();
+        self.time_at(self.host.uptime_ms())
+    }
+
+    /// The same at the uptime `now_ms`, which must be the last that was read.
+    pub(crate) fn time_at(&self, now_ms: u64) -> u64 {
         let (time_ms, at_ms) = self.office.clock.taken.get();
         let (agreed_ms, slowed_ms) = (self.replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
         // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.

@@ -256,16 +256,7 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn propose_any(&mut self, command: &Command<<L::Core as Core>::Command>) -> Option<Ticket> {
-        self.propose_at(self.time_ms(), command)
-    }
-
-    /// The same, at a time that was read earlier in this turn.
-    pub(crate) fn propose_at(
-        &mut self,
-        time_ms: u64,
-        command: &Command<<L::Core as Core>::Command>,
-    ) -> Option<Ticket> {
-        self.replica.propose(wire::encode(&(time_ms, command)))
+        self.replica.propose(wire::encode(&(self.time_ms(), command)))
     }
 
     /// The index of the last entry that the core has applied.

@@ -253,17 +253,16 @@ impl<L: Leader> Lead<L> {
     fn flush(&mut self, cx: &mut Context<L>) {
         self.flushed_ms = cx.host.uptime_ms();
         let Gathered { mut bundles, calls, .. } = mem::take(&mut self.gathered);
-        if calls.is_empty() {
-            return self.role.flush(cx, &[]);
+        if !calls.is_empty() {
+            // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
+            let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
+            bundles.retain(|it| u64::from(it.id.expiry_s()) <= latest_expiry_s);
         }
-        // The entry's time decides, and it may have stepped since the check. What is left out is refused in
-        // `acknowledge`, so no ledger may be sent it: an override would take it for a lost one.
-        let time_ms = cx.time_ms();
-        let latest_expiry_s = cx.latest_expiry_s_at(time_ms);
-        bundles.retain(|it| !it.id.is_expired_at(time_ms) && u64::from(it.id.expiry_s()) <= latest_expiry_s);
         self.role.flush(cx, &bundles);
-        let ticket = cx.propose_at(time_ms, &Command::Save(bundles));
-        self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Save(calls))));
+        if !calls.is_empty() {
+            let ticket = cx.propose_any(&Command::Save(bundles));
+            self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Save(calls))));
+        }
     }
 
     fn cancel(&mut self, cx: &mut Context<L>, call: Call, Cancellation { id, signature }: &Cancellation) {
