@@ -593,6 +593,12 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
 }
 
 #[test]
+fn what_has_landed_on_a_ledger_that_only_another_ledger_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[GATEWAYS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
 fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
     assert_not_unknown(&mut story, id);
@@ -912,6 +918,35 @@ fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
     let mut story = miss_a_revision();
     let id = order_with_no_money(&mut story);
     assert!(matches!(story.status(id), Status::Failed(_)), "it is still pending");
+}
+
+// Known issue: nor does it let one expire.
+#[test]
+#[should_panic(expected = "they are still pending")]
+fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    let ids = open_a_link(&mut story);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&ids), [("expired", 2)].into(), "they are still pending");
+}
+
+/// The backups say that the ledgers have shown their marks, which was before the purchase landed.
+#[test]
+fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has landed");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
 #[test]
