@@ -37,7 +37,7 @@ All three builder groups and both gateways were founded 14 s ahead. One builder 
 Both were back before the next cut, and by their time the single had expired. It was final after 2.8 s, and its outcome was right.
 
 That is known issue 18: "A single stays pending past the 2 s if such witnesses are first heard … just after it was acknowledged". Its expected failure,
-`a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving`, also cuts them off and brings them back, so the README now says "or heard again". The simulator is unchanged, and the seed still fails.
+`a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving`, also cuts them off and brings them back, so the README now says "or heard again". The simulator is unchanged. The seed passes now that a ledger refuses a single by the last word of witnesses that are silent.
 
 ## 1101000101: a builder group was added while clocks were far ahead
 
