@@ -56,7 +56,28 @@ Found by reading, while that was fixed. If a link was settled on one ledger befo
 That part is voided, and the bundle was told as failed though it was paid for. A ledger that has voted for a bundle rules nothing out, so it now reads as *pruned*.
 Test: `a_bundle_that_one_ledger_has_pruned_and_the_other_has_open_is_not_failed_after_an_override`. The group keeps the ids of such parts, 262,144 at most.
 
-**What is left.** The bundle is still half applied, and logged as such: no disk that is left says that it was committed.
+### The payment had no ticket
+
+That mended only the status. The bundle was still half applied, since no disk said that it was committed. A ledger that ran out of room could drop a needed certificate too, and so could one whose part was restored.
+A lowered retention could not: a certificate that is kept stays until it is released, whatever the retention.
+
+**Fix.** A link that the group has not released has either its certificate or its block. A ledger notes the numbers and the lowest height of the links whose certificates it has not kept, in 64 runs at most, and prunes no block from there on until they are released.
+When the room is full it no longer drops a certificate that is needed, whose block may be gone. It declines the new one, whose block is still there.
+
+Tests: `a_link_that_is_open_when_the_retention_is_first_set_stays_whole_after_an_override`, which failed before, `…_holds_up_pruning_only_until_it_is_settled`, and for the room `a_link_that_is_not_released_has_its_certificate_or_its_block_…`.
+The test of the status above now has a ledger say that it has pruned the link, since its old story ends whole.
+
+**Cost.** Without a retention, 1.5 KB for each builder group, and no message. Once one is set, pruning begins up to 10 s later.
+Blocks are pruned from the start, so one that stays keeps all later ones. A ledger that is down, or a builder group that releases nothing, could then [stop all pruning](bug-43-pruning-of-links.md). So no block outlasts its retention by more than a day.
+
+**What is left.** If a part stays open for longer than that, and the builder group is then overridden, the bundle is half applied, and logged as such. That is in known issue 4.
+
+**Not chosen.** Releases could go on without a retention too, so that the certificate is always kept. Then every ledger would have the last 10 s of certificates in each checkpoint, though most prune nothing.
+
+## A receipt that is never there
+
+Found by an independent tester, and reproduced in the simulator. A receipt needs a block of each ledger, and each counts the retention from its own settling. If one settles more than a retention after another, the receipt is first in doubt and then *pruned*.
+The bundle is whole. To mend it, every ledger would have to keep its blocks for as long as any other is down. That is known issue 33.
 
 ## What the same tester found beside it
 
@@ -72,3 +93,4 @@ One ledger's word for an id now counts only up to the longest lifetime after the
 The word of two ledgers has no such bound, nor has a ledger's word for a bundle that the group has and that touches it. So no bundle fails for this.
 The cost: if all three clocks are behind by more than the longest lifetime allows, a bundle that one ledger has pruned and the other has lost reads as if it had never been saved.
 Tests: `one_ledgers_lie_about_pruning_does_not_outlast_…`, which failed before, and `…_the_other_has_lost_is_not_unknown_on_a_slow_clock`, which passes before and after.
+That cost is in known issue 8, with the expected failure `…_is_not_unknown_though_all_other_clocks_are_slow`. While those clocks are behind, the group hears from the one right ledger just what it would from a liar.

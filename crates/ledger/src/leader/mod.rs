@@ -137,7 +137,7 @@ impl Leader for LedgerLeader {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
             }
             Request::Settle(certificate) => self.settle(cx, call, certificate),
-            Request::Release { needed } => self.release(cx, call, &needed),
+            Request::Release { needed } => self.release(cx, call, needed),
             Request::SectionBefore { ref retired, .. } | Request::RestoredFrom { ref retired, .. }
                 if !self.shut_out(cx, call, retired) =>
             {
@@ -296,15 +296,16 @@ impl LedgerLeader {
         !self.settling.iter().any(|&(.., call)| is_retired(cx, call))
     }
 
-    fn release(&mut self, cx: &mut Context, call: Call, needed: &[Range<u64>]) {
+    fn release(&mut self, cx: &mut Context, call: Call, needed: Vec<Range<u64>>) {
         let group = call.from.group;
         let (now_s, retention_s) = (cx.time_ms() / 1000, cx.network.retention_s.unwrap_or(u32::MAX));
         let pruned_at_s = |link: LinkAt| now_s.max(cx.start_ms(link.slot) / 1000 + u64::from(retention_s));
-        let heights = cx.core().unreleased(group).unneeded(needed, pruned_at_s);
-        if !heights.is_empty() {
+        let unreleased = cx.core().unreleased(group);
+        let heights = unreleased.unneeded(&needed, pruned_at_s);
+        if !heights.is_empty() || unreleased.has_unneeded_blocks(&needed) {
             self.releasing
                 .entry(group)
-                .or_insert_with(|| cx.propose(ChainCommand::Release { group, heights }));
+                .or_insert_with(|| cx.propose(ChainCommand::Release { group, heights, needed }));
         }
         cx.answer(call, Response::OpenLinks(cx.core().shown.clone()));
     }

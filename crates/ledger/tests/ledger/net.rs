@@ -51,23 +51,27 @@ impl Net {
     }
 
     pub(crate) fn start_with(rulebook: &Rulebook) -> Self {
-        let network = Arc::new(network());
+        Self::start_on(network(), rulebook)
+    }
+
+    pub(crate) fn start_on(network: Network, rulebook: &Rulebook) -> Self {
+        let (slot_ms, network) = (network.slot_ms, Arc::new(network));
         let nodes = LEDGERS.map(|name| (name, Node::found_with(&network, name, rulebook.clone()))).into();
         let mut net = Self { network, builder_pings: true, chained: 0, nodes, uptime_ms: 0, serial: 0 };
         let late = net.nodes.remove(&TICKETS).unwrap();
-        net.wait_ms(1000);
+        net.wait_ms(slot_ms);
         net.nodes.insert(TICKETS, late);
-        net.wait_ms(2000);
+        net.wait_ms(2 * slot_ms);
         assert_ne!(net.last_cut(TICKETS), net.last_cut(CASH));
         net
     }
 
     pub(crate) fn slot(&self) -> u64 {
-        (START_MS + self.uptime_ms) / 1000
+        (START_MS + self.uptime_ms) / self.network.slot_ms
     }
 
     pub(crate) fn ms_into_slot(&self) -> u64 {
-        self.uptime_ms % 1000
+        (START_MS + self.uptime_ms) % self.network.slot_ms
     }
 
     pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
@@ -82,9 +86,20 @@ impl Net {
         }
     }
 
+    /// Runs only `ledger`, and in long steps, until it has cut the block at `height`.
+    #[allow(dead_code, reason = "only the tests of pruning wait so long")]
+    pub(crate) fn hurry_to(&mut self, ledger: Name, height: u64) {
+        self.nodes.retain(|&name, _| name == ledger);
+        while self.last_cut(ledger) < height {
+            let uptime_ms = self.uptime_ms + self.network.slot_ms / 2;
+            self.uptime_ms = uptime_ms;
+            self.node(ledger).run_at(uptime_ms);
+        }
+    }
+
     /// Waits for the next cut, and returns its slot.
     pub(crate) fn next_slot(&mut self) -> u64 {
-        self.wait_ms(1000 - self.ms_into_slot());
+        self.wait_ms(self.network.slot_ms - self.ms_into_slot());
         self.slot()
     }
 
@@ -160,7 +175,7 @@ impl Net {
         wallet: &Wallet,
         steps: Vec<Step>,
     ) -> CheckedBundle {
-        let expires_at = self.slot() as u32 + lifetime_s;
+        let expires_at = ((START_MS + self.uptime_ms) / 1000) as u32 + lifetime_s;
         let bundle = Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() };
         wallet.sign(self.salt_for(group, bundle)).check(&self.network).unwrap()
     }
