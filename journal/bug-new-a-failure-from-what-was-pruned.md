@@ -74,6 +74,11 @@ Blocks are pruned from the start, so one that stays keeps all later ones. A ledg
 
 **Not chosen.** Releases could go on without a retention too, so that the certificate is always kept. Then every ledger would have the last 10 s of certificates in each checkpoint, though most prune nothing.
 
+## A certificate of the first block ended the search
+
+Found by reading, and then reproduced. The inquiry stopped at height 1, as if it had seen every block. But a certificate that is kept can be of the first block while many later ones are pruned, and a bundle that had landed in those read as *unknown*.
+The group now asks once more, and the ledger says whether it has pruned anything. Test: `a_certificate_of_the_first_block_does_not_hide_that_a_ledger_has_pruned_a_bundle`. It costs one call in each search that gets so far.
+
 ## A receipt that is never there
 
 Found by an independent tester, and reproduced in the simulator. A receipt needs a block of each ledger, and each counts the retention from its own settling. If one settles more than a retention after another, the receipt is first in doubt and then *pruned*.
