@@ -13,5 +13,7 @@ After an override, the group [fails what its ledgers had staged and it lacks](bu
 
 **Cost.** None.
 
-**What is left.** The leader reads the time once to stage, and again for the entry in the same turn. By reading, a bundle that expires just between the two would still meet this.
-One reading for both closed that, but it redrew seed 32 of `failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way`: a leader's link gained 324 ms of jitter, two elections followed, and a single took 2,063 ms. That miss is open too.
+**A narrower race.** The leader read the time once to stage, and again for the entry, so a bundle that expired between the two still met this. It now writes the entry first. `no_ledger_is_sent_a_bundle_that_is_refused_as_expired` fails without that.
+
+An earlier attempt used one reading for both. That redrew seed 32 of `failing_leaders_leave_slack_under_two_seconds_at_20_ms_each_way`: a leader's link gained 324 ms of jitter, two elections followed, and a single took 2,063 ms.
+The attempt was taken back, and the seed passes only because it no longer draws that. The miss was not fixed, and is part of known issue 14.

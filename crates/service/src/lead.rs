@@ -257,12 +257,11 @@ impl<L: Leader> Lead<L> {
             // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
             let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
             bundles.retain(|it| u64::from(it.id.expiry_s()) <= latest_expiry_s);
-        }
-        self.role.flush(cx, &bundles);
-        if !calls.is_empty() {
-            let ticket = cx.propose_any(&Command::Save(bundles));
+            let ticket = cx.propose_any(&Command::Save(bundles.clone()));
             self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Save(calls))));
         }
+        // After the entry, so that whatever has expired by its time has by the role's too.
+        self.role.flush(cx, &bundles);
     }
 
     fn cancel(&mut self, cx: &mut Context<L>, call: Call, Cancellation { id, signature }: &Cancellation) {
