@@ -12,5 +12,7 @@ The head is read only after a wait of 5 s has reported such a height, so a healt
 *Unavailable* would have been the wrong error: it tells a client to carry on from the same height.
 
 **Test.** `a_subscription_ends_once_an_override_has_lost_blocks_that_it_has_sent`. On a machine so slow that the override takes over 10 s, it passes by the older ending.
+So the two tests `a_subscription_ends_as_forked_…` demand 2008 of a scripted gateway, at any speed.
 
 **Cost.** One more error code. A client that subscribes again must still compare the first `parent` itself, since the gateway does not know what it has.
+The Rust client's `Stream::next` does not tell why a subscription has ended, and says so.

@@ -146,3 +146,13 @@ Read by an independent tester of those fixes, who ran no simulator.
 | The excuses of e75cd7a | All three have been taken back. |
 
 The other commits weaken nothing. That reading also found that [leaps of a clock could hide old disks](bug-new-leaps-hid-old-disks.md).
+
+## The checks that the clients' last fixes changed
+
+Read by an independent tester of those fixes. No test or check became less strict.
+
+| check | verdict |
+| --- | --- |
+| `a_wait_for_a_height_ends_when_it_is_sealed_or_after_a_while` | It had demanded the bug, and still tests the deadline with no pulse. A shorter wait would have passed, so it now asserts that the call is unanswered before the leader is killed. |
+| `forks.rs`, which is new | Weak: it never asserts 2008, and cannot on a slow machine. Two tests with a scripted gateway now do, one for each way in which a fork is found. |
+| `syncs.rs`, which is new | Weak: it passed without `strace`. On Linux it now fails then, and `scripts/test` installs `strace` or asks for it. |

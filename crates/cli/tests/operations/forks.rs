@@ -1,4 +1,6 @@
 //! Subscribers to a chain that an override forks.
+//!
+//! A slow override ends them as unavailable, so the error itself is tested in `sb-node`, with a scripted gateway.
 
 use sb_client::api::{GetHead, SubscribeBlocks, SubscribeHeaders};
 use sb_client::{Connection, Stream};

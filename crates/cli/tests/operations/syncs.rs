@@ -1,4 +1,6 @@
-//! A command that has made a key has made it survive a power cut. These tests need `strace`, and pass without it.
+//! A command that has made a key has made it survive a power cut. These tests need `strace`, which only Linux has.
+
+#![cfg(target_os = "linux")]
 
 use std::{fs, path::Path, process::Command};
 
@@ -11,9 +13,8 @@ fn assert_syncs_every_name(folder: &Path, arguments: &str) {
         command.args(["-qfyz", "-o", "trace", "-e", "trace=%file,fsync"]).current_dir(folder);
         command
     };
-    if !strace().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("not checked: strace does not run here");
-    }
+    let runs = strace().arg("true").status().is_ok_and(|status| status.success());
+    assert!(runs, "this test needs strace, and leave to trace its own children");
     assert!(strace().arg(BINARY).args(arguments.split(' ')).status().unwrap().success());
     let folder = folder.canonicalize().unwrap();
     let (mut unsynced, mut made) = (Vec::new(), 0);

@@ -186,6 +186,7 @@ fn a_wait_for_a_height_ends_when_it_is_sealed_or_after_a_while() {
     assert_eq!((stage.answer(&near), stage.answer(&far)), (Some(Ok(3)), None));
     // No pulse ends it. A leader that is missing for over 2 s would, with an error.
     stage.pass(3500);
+    assert_eq!(stage.answer(&far), None);
     stage.kill_leader(MONEY);
     stage.pass(1500);
     assert_eq!(stage.answer(&far), Some(Ok(3)));
