@@ -6,7 +6,7 @@ Found by: an independent tester of the clients, on real processes.
 
 **Cause.** A single's id has its ledger's place in the network, which the command took from the first gateway alone. The single then went through another.
 
-**Fix.** It asks each gateway until one knows the ledger, and sends nothing if none does.
+**Fix.** It asks each gateway until one knows the ledger, and sends nothing if none does. If some did not answer, it says that, and not "unknown ledger".
 
 **Test.** `send_names_the_id_of_a_single_though_its_first_gateway_has_missed_the_ledger`.
 
