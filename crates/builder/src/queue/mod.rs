@@ -108,8 +108,8 @@ pub enum QueueEvent {
     /// The command to open a link was applied.
     Opened,
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
-    /// With `any_missed`, a ledger has missed some. With `is_reordered`, some are void and back in their old turns, or have changed turns.
-    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool, is_reordered: bool },
+    /// With `any_missed`, a ledger has missed some. With `any_kept_turn`, some are void and back in their old turns.
+    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool, any_kept_turn: bool },
     /// The command to certify for `ledger` has made this `certificate`, if any.
     Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
@@ -408,14 +408,14 @@ impl Queue {
         let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
         self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
-        let (mut any_missed, mut is_reordered) = (false, false);
+        let (mut any_missed, mut any_kept_turn) = (false, false);
         let fates = decide(&mut link);
         change.compare(&fates);
         for (id, fate) in fates {
             any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
             let turn = self.turn(&id);
             self.meet_fate(change, number, id, fate);
-            is_reordered |= self.turn(&id) == turn;
+            any_kept_turn |= self.turn(&id) == turn;
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
@@ -425,28 +425,13 @@ impl Queue {
         let ledgers = ledgers.into_iter().filter_map(|ledger| Some((ledger, link.at(ledger)?))).collect();
         let slot = link.slot;
         if link.is_decided() {
-            is_reordered |= self.line_up_put_off(&link);
             self.shelve(change, &link);
             self.last_decided = Some(Arc::new(link));
             self.head.tail.decided.clone_from(&self.last_decided);
         } else {
             self.head.open.insert(number, link);
         }
-        QueueEvent::Decided { slot, ledgers, any_missed, is_reordered }
-    }
-
-    /// Orders the bundles that the votes on `link` have sent to the back, and says whether there are any. In the order
-    /// of the votes, a backlog for one ledger could come first again and again, and take the room of its other ledgers.
-    fn line_up_put_off(&mut self, link: &Link) -> bool {
-        let next_turn = self.head.next_turn;
-        for id in link.put_off() {
-            let has_new_turn = |it: &Pending| !it.linked && !it.was_missed && it.times_put_off == 0;
-            if self.turn(&id).is_some_and(|turn| has_new_turn(&self.head.line[&turn])) {
-                let pending = self.take(&id).expect("it is in the line");
-                self.push(pending);
-            }
-        }
-        self.head.next_turn > next_turn
+        QueueEvent::Decided { slot, ledgers, any_missed, any_kept_turn }
     }
 
     fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
