@@ -62,6 +62,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [A group with two histories told its operator to give up the one that it had been serving](bug-new-advice-chose-a-history.md)
 - new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
 - new: [An overridden ledger never served again if an old link was damaged for good](bug-new-a-damaged-link.md)
+- new: [Nor did it if it had the damaged link open](bug-new-a-damaged-link-that-is-open.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
 - new: [A group waited for the damaged entry of a replica that it had forgotten](bug-new-a-forgotten-replicas-damaged-entry.md)

@@ -16,7 +16,7 @@ That took the first case down to 1.8 s, though larger backlogs still cost 5 to 1
 
 An independent tester then found that it had made a worse bug. One ledger kept putting one bundle off, and that bundle's other ledger had room for one part, or for one more account.
 The stuck bundle and the next in line were both first among those that their ledgers had put off. The tie always went to the stuck one, which took the room again. So **one** bundle made all the others of that ledger expire, for up to 10 minutes.
-Without the fix they land in 2 to 3 s, since the order of the votes mixes the line.
+Without the fix they land, since the order of the votes mixes the line. That took 1 to 9 s, and nothing bounds it if the same ledger always votes first.
 
 `a_bundle_that_one_ledger_keeps_putting_off_does_not_keep_the_only_room_of_another` fails with that fix, and passes now. Having a bundle that has wasted room lose such ties was not tried.
 

@@ -16,7 +16,7 @@ It had not served 40 s later, and none of its lost parts came back, though all w
 A replica asks its peers for 1,024 damaged ranges at most. When that is full, it now drops one that all of them lack, so that it can still ask about the next.
 
 **Tests**, in `lost_parts`: `an_overridden_ledger_serves_again_though_an_old_link_is_damaged_…`, `lost_parts_come_back_though_their_links_are_damaged_on_every_replica`, `lost_parts_come_back_from_damaged_links_on_both_sides_…`,
-and `the_search_waits_for_a_replica_that_can_mend_a_link`. No test has the open part, or the 1,024 ranges.
+and `the_search_waits_for_a_replica_that_can_mend_a_link`. No test has a part that is open on another ledger, or the 1,024 ranges. One that is open on the overridden ledger [needed another fix](bug-new-a-damaged-link-that-is-open.md).
 
 **Cost.** Only after such damage: the search needs every other ledger, and goes through all the damaged links that adjoin the one that it wanted, at some tens of milliseconds each. Their bundles have no receipt, as before.
 

@@ -28,7 +28,7 @@ use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber
 use crate::{
     BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     clocks::{HOUR_MS, reboot},
-    genesis, is_certificate,
+    genesis, is_certificate, is_offer,
     lost_links::{is_vote, lie_for},
     random_overrides::Dice,
 };
@@ -1149,6 +1149,57 @@ fn lost_parts_come_back_from_damaged_links_on_both_sides_of_an_override_of_the_b
     sale.story.wait_ms(10_000);
     assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
     assert_each_landed_once(&mut sale);
+}
+
+/// A follower of `TICKETS` dies with a link open, in which 300 purchases land. One more is paid on `FEES`, where all that
+/// `is_lost` is lost in that slot, and lands later. The link is damaged on the builder group, and both groups are overridden.
+fn override_with_a_damaged_link_open(is_lost: fn(Option<&Message>) -> bool) -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (story, buyer) = (&mut sale.story, Story::user(1));
+    let leader = story.leader(TICKETS);
+    let survivor = NodeId { number: (leader.number + 1) % 3, ..leader };
+    let money = |seat| if seat == 303 { FEES } else { CASH };
+    let purchase = |seat| story.sign(&buyer, 60, buy_seats(buyer.address(), money(seat), seat, 1));
+    let purchases: Vec<_> = (3..=303).map(purchase).collect();
+    story.wait_until_slot_age(200);
+    story.lose(move |_, from, to, message| {
+        to.group == TICKETS && is_certificate(message)
+            || [from.group, to.group].contains(&FEES) && is_lost(message)
+    });
+    sale.ids.extend(story.send_all(&purchases));
+    story.wait_ms(1700);
+    story.kill(survivor);
+    story.heal();
+    story.wait_ms(5000);
+    sale.sell(300);
+    let builder = sale.story.leader(BUILDER);
+    damage_links(&mut sale, &[builder]);
+    sale.override_on(builder, 3000);
+    sale.kill_peers(survivor);
+    sale.story.boot(survivor);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(10_000);
+    sale
+}
+
+#[track_caller]
+fn assert_it_serves_again(sale: &mut Sale) {
+    assert_eq!(sale.lists(), [false], "the search has not ended");
+    assert_each_landed_once(sale);
+    sale.sell(1);
+}
+
+#[test]
+fn a_damaged_link_that_is_open_on_an_overridden_ledger_ends_as_it_has_on_the_others() {
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(|_| false));
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(is_vote));
+}
+
+// Known issue: an overridden ledger waits for a damaged link, if no other ledger has settled one of its open parts.
+#[test]
+#[should_panic(expected = "the search has not ended")]
+fn an_overridden_ledger_serves_again_though_it_alone_has_sealed_a_part_of_a_damaged_link() {
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(is_offer));
 }
 
 /// A damaged link gives no receipt.

@@ -8,20 +8,22 @@
 //!
 //! A ledger that has gone on from old disks has lost the end of an earlier chain too. So the search begins again before
 //! each [`Break`]. If this group has lost links at such a break, the other ledgers show those too. So they do with links
-//! that are damaged, once it is known that no replica can mend them.
+//! that are damaged, once it is known that no replica can mend them. If the ledger has such a link open, a [`Finish`]
+//! comes before the deliveries.
 //!
 //! The ledger's log says how far this has come, and this group's does not. So a new leader just begins again.
 
 mod delivery;
+mod finish;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use sb_protocol::{Certificate, Hash, Name};
+use sb_protocol::{Certificate, Hash, LinkAt, Name};
 use sb_replica::Ticket;
 use sb_service::{Request, Response, Trouble};
 use sb_store::Found;
 
-use self::delivery::Delivery;
+use self::{delivery::Delivery, finish::Finish};
 use super::{Asked, Context, Ledgers, inheritance::unless_garbled};
 use crate::{Link, QueueCommand, link::Break};
 
@@ -80,6 +82,10 @@ struct Search {
     breaks: Vec<Break>,
     /// The numbers of the links that it has found damaged for good, latest first.
     damaged: Vec<Range<u64>>,
+    /// That of one of those, which the ledger has open.
+    finish: Option<Finish>,
+    /// The numbers of the links for which one was begun.
+    tried: Vec<u64>,
     /// That of the link at hand. While searching, it is only asked what is lost.
     delivery: Option<Delivery>,
     /// What is yet to be delivered, by the link's number.
@@ -122,6 +128,8 @@ impl LostParts {
                 floor: None,
                 breaks: Vec::new(),
                 damaged: Vec::new(),
+                finish: None,
+                tried: Vec::new(),
                 delivery: None,
                 found: BTreeMap::new(),
                 heights: BTreeMap::new(),
@@ -169,6 +177,12 @@ impl LostParts {
         let search = self.searches.get_mut(&ledger).expect("it was asked");
         let size = search.delivery.as_ref().map_or(0, Delivery::size);
         let is_of_use = match (unless_garbled(cx, from, response), &mut search.delivery) {
+            (response, _) if search.finish.is_some() => {
+                let is_answer = !matches!(response, Response::Trouble(Trouble::Unavailable));
+                search.finish =
+                    search.finish.take().and_then(|mut it| it.answered(cx, request, response).then_some(it));
+                is_answer
+            }
             // Or it has been overridden again, and then it will ask again.
             (Response::Done, _) if from == ledger => return drop(self.searches.remove(&ledger)),
             (response, Some(delivery)) => delivery.answered(cx, from, request, response),
@@ -224,6 +238,12 @@ impl Search {
                 }
             },
             Stage::Delivering => {
+                if self.finish.is_none() && !self.damaged.is_empty() {
+                    self.begin_finish(cx, &ledgers.pulse(self.ledger)?.open);
+                }
+                if let Some(finish) = &self.finish {
+                    return Some(finish.next_call(cx));
+                }
                 let Some((&(number, _), settled)) = self.found.first_key_value() else {
                     return Some((self.ledger, self.end()));
                 };
@@ -244,6 +264,16 @@ impl Search {
             }
         }
         None
+    }
+
+    /// The ledger takes back no part while it has that `open`.
+    fn begin_finish(&mut self, cx: &Context, open: &[LinkAt]) {
+        let is_damaged = |link: &&LinkAt| self.damaged.iter().any(|it| it.contains(&link.number));
+        let mut damaged = open.iter().filter(|it| it.group == cx.group).filter(is_damaged);
+        if let Some(&link) = damaged.find(|it| !self.tried.contains(&it.number)) {
+            self.tried.push(link.number);
+            self.finish = Some(Finish::new(self.ledger, link, self.found.values().flatten()));
+        }
     }
 
     /// Looks at the link with this `number`, and returns that of the next. `None` if it has to be mended first.
