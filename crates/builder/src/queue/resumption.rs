@@ -166,6 +166,11 @@ impl Queue {
         !self.head.resumption.uncleared.is_empty()
     }
 
+    /// Whether `id` is pending, and none of its ledgers has ruled out that it has landed all the same.
+    pub(crate) fn may_have_landed_unawares(&self, id: &BundleId) -> bool {
+        self.turn(id).is_some_and(|turn| self.head.resumption.doubts(&self.head.line[&turn].bundle))
+    }
+
     /// The number of the first link that `ledger` may know better than this log does, unless it is cleared.
     pub(crate) fn first_uncleared(&self, ledger: Name) -> Option<u64> {
         self.head.resumption.uncleared.get(&ledger).copied()

@@ -991,6 +991,7 @@ fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one
     story.wait_ms(30_000);
     let status = story.ask(1, GetStatus { id }).map(|it| it.status);
     assert!(!matches!(status, Ok(Status::Failed(_))), "it has landed, and reads as {status:?}");
+    assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::InDoubt));
 }
 
 /// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
