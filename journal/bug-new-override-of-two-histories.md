@@ -146,7 +146,7 @@ An independent tester broke that on real processes. A newer file can also add a 
 That is worse than the wait. `a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed` fails with that rule.
 
 **Its receipt was still *not found*,** as the same check then showed. The group told that of every pending bundle. Now it says *in doubt* while none of the bundle's ledgers is cleared, and that test ends by asking for the receipt.
-The cost is that answer for any pending bundle just after a restart. Its status still reads *pending* at that gateway, which is not final.
+The cost is that answer for any pending bundle just after a restart. Its status still reads *pending* at that gateway, which is not final. `admin finish` is refused then, and an override of the group ends it, as the refusal now says.
 
 **A gateway may be the only one that knows.** Every ledger that is up may have missed that revision too. So a gateway says *in doubt* in place of *unknown* or *never* while the builder group's revision is older than its own.
 `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown` was the expected failure. The cost is that unknown ids are in doubt while any revision has reached the gateway and not that group.

@@ -67,7 +67,8 @@ impl Deployment {
                     bail!(
                         "the network has been put back: {group} serves on revision {now}, and had committed {before}. \
                          {other} may lack the change of revision {lost}, so this folder's file is not safe for it. \
-                         Put `operator` and `hosts` back to the same time as the network"
+                         Put `operator` and `hosts` back to the same time as the network. But if only one builder group was \
+                         put back, and all other groups have gone on, stop all its replicas but one, and override that"
                     );
                 }
             }
