@@ -1,10 +1,12 @@
 # The journal
 
 How the system came to be as it is. [`docs/`](../docs) says what is true now, and [`open.md`](open.md) what is still wrong.
+Where an entry names a branch, that held an attempt which was not merged. Its code and its tests are not in this tree.
 
 ## Bugs
 
-Each says how the bug showed, its cause, the fix, the test, what the fix cost and what is left.
+Each says who or what found the bug, how it showed, its cause, the fix, the test, what the fix cost and what is left.
+The numbered ones come from separate reviews of each part of `bc5612f`, and from an independent check of its promises on real processes.
 
 - 1: [Checks that passed by a lucky seed](bug-01-lucky-seeds.md)
 - 2: [A test failed whenever the machine was quiet](bug-02-a-histogram-that-came-late.md)
@@ -59,23 +61,51 @@ Each says how the bug showed, its cause, the fix, the test, what the fix cost an
 - 47: [Figures and statements in the documents were false](bug-47-false-statements.md)
 - new: [A group with two histories told its operator to give up the one that it had been serving](bug-new-advice-chose-a-history.md)
 - new: [An overridden ledger lost its parts of bundles](bug-new-a-ledgers-lost-parts.md)
+- new: [An overridden ledger never served again if an old link was damaged for good](bug-new-a-damaged-link.md)
+- new: [Nor did it if it had the damaged link open](bug-new-a-damaged-link-that-is-open.md)
 - new: [The inquiry after an override never ended if a link in question was in a ledger's first block](bug-new-a-link-in-the-first-block.md)
 - new: [An override of a builder group that had two histories split bundles](bug-new-override-of-two-histories.md)
+- new: [A group waited for the damaged entry of a replica that it had forgotten](bug-new-a-forgotten-replicas-damaged-entry.md)
 - new: [A builder group on snapshots of running machines split its open link](bug-new-snapshots.md)
+- new: [Leaps of a clock kept a ledger on old disks from being stopped](bug-new-leaps-hid-old-disks.md)
 - new: [A leader that had diverged told wrong outcomes, votes and certificates](bug-new-a-leader-that-diverges.md)
+- new: [A landed bundle was told as failed, because its ledgers had pruned it](bug-new-a-failure-from-what-was-pruned.md)
 - new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
+- new: [Seven tests that failed on a starved machine](seven-failures-under-load.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)
 - new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)
 - new: [`grow` stalled after an override of a builder group](bug-new-grow-stalls-after-an-override.md)
 - new: [Small corrections of the clocks kept a ledger 50 years ahead](bug-new-small-corrections-kept-a-large-error.md)
+- new: [A leader is too slow to vote, and not slow enough to hand over](bug-new-a-leader-that-is-not-slow-enough.md)
+- new: [A bundle was judged by one time and logged at another, and three more seeds](bug-new-judged-by-one-time-logged-at-another.md)
 - new: [A single that expired only by its ledger's witnesses stayed pending](bug-new-a-single-between-two-times.md)
+- new: [A ledger on old disks answered a gateway that had seen more](bug-new-a-gateway-showed-only-its-oldest-mark.md)
+- new: [`sb_simulate` judged expiry by the gateway's clock](bug-new-simulate-by-the-gateways-clock.md)
+- new: [Subscriptions stayed silent while no leader was heard](bug-new-silent-subscriptions.md)
+- new: [`superbuilder send` named no id](bug-new-send-named-no-id.md)
 - new: [An id in doubt was said to have an unknown home](bug-new-a-doubt-called-an-unknown-home.md)
 - new: [A faulty builder group crowded the others out of a limited block](bug-new-a-faulty-builder-group-and-the-others.md)
+- new: [A builder group pruned an outcome that an outage had held back](bug-new-a-late-outcome-was-pruned.md)
+- new: [With two builder groups, a bundle that wrote what others kept reading only expired](bug-new-a-writer-out-of-step.md)
+- new: [Near their caps, two ledgers kept vetoing each other's choice](bug-new-the-last-room-and-two-orders.md)
+- new: [A backlog for a narrow ledger took the room of another](bug-new-a-backlog-for-a-narrow-ledger.md)
+- new: [A bundle that was only ever refused read as overridden](bug-new-refused-and-then-overridden.md)
 - new: [A failover set off a storm of marks, which caused more failovers](bug-new-a-storm-of-marks.md)
 - new: [One garbled call shut a builder group out of a ledger for good](bug-new-an-unsigned-epoch.md)
 - new: [Killed commands left ports and keys to the wrong owner](bug-new-what-killed-commands-left.md)
+- new: [Any change undid the addresses and ports that a host had edited](bug-new-edited-ports-undone.md)
+- new: [After a network was put back, `finish` revoked the voters of a serving group](bug-new-finish-after-a-network-was-put-back.md)
+- new: [A restart upgraded nothing if the program was installed as a symbolic link](bug-new-an-upgrade-by-a-symbolic-link.md)
+- new: [A repeated override threw away a newer log that had come back](bug-new-a-repeated-override.md)
+- new: [Commands wrote a node's config anew, without its policy](bug-new-a-config-written-anew.md)
+- new: [The parking example's policy was skipped on a parking ledger with another name](bug-new-a-policy-chosen-by-name.md)
+- new: [A power cut could have lost a new key's name](bug-new-keys-in-unsynced-folders.md)
+- new: [A subscriber to blocks was not told that an override had forked the chain](bug-new-a-subscriber-and-a-fork.md)
+- new: [Subscriptions to blocks in doubt held up those to a healthy ledger](bug-new-doubts-held-up-other-blocks.md)
+- new: [Subscriptions to a ledger with no leader held up a healthy ledger's blocks](bug-new-a-leaderless-ledger-held-up-other-blocks.md)
+- new: [A subscriber heard nothing while its gateway's questions to a leader were lost](bug-new-a-round-that-never-ends.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
 ## Designs, measurements and reviews

@@ -50,7 +50,7 @@ By reading only:
 
 | tried | why not |
 | --- | --- |
-| offsets near 2^53 or 2^64 | Builders and ledgers both keep a bound (`a_ledger_that_keeps_raising_its_slot_offset_…`). |
+| offsets near 2^53 or 2^64 | Builders and ledgers both keep a bound (`a_ledger_that_keeps_raising_its_slot_offset_…`, which [went with the offsets](no-shared-numbers.md)). |
 | a renumbering that makes a ledger cut twice, expire early or keep holds | An offset changes at a slot's start, expiry goes by the offset of the cut, and certificates go by the link's own number. |
 | a mark that is replayed or stale | Marks are of committed entries, so a sound group holds them. One from before an override has a lower epoch, and one older than 128 leads is let pass. |
 | a mark of another group or network | Both names are signed. A network that is founded again with the same name and keys would be stopped by its old marks. |
@@ -65,5 +65,10 @@ By reading only:
 
 ## A height that JSON cannot hold
 
+Found by: not recorded for the first way in, and an independent check for the second.
+
 A ledger's height was bounded in its headers, but not in its base. So a lie of 2^53 or more got into the other ledgers' certificates, where a JSON reader would round it and find the vote forged.
 A builder now takes such a base for a missed read, which costs only that ledger's own bundles. `no_certificate_has_a_height_that_json_cannot_hold` failed before.
+
+An independent check found a second way in. After an override of the builder group, a ledger could show a lost link at such a height, and sign its vote for that. The vote went into another ledger's certificate.
+Such a section now counts as no answer. `no_certificate_of_a_lost_link_has_a_height_that_json_cannot_hold` failed before.

@@ -1,5 +1,7 @@
 # A new builder group became the home of bundles that an old one had saved
 
+Found by: three separate reviews, on real processes: of the operator's tools, of the builder, and of the documents. The last section's case: simulator seed 996000026.
+
 ## How it showed
 
 On real processes, bundles were applied while the clocks were ahead, or under a lifetime that was then lowered. After `add-builder-group`, about half of them read *unknown*.
@@ -45,9 +47,11 @@ The old groups keep all bundles meanwhile. Nothing is lost, and no answer is wro
 
 It is not new. At `81a320e` these options pass, but the same seed fails in the same way with `--changes add-ledger,add-ledger,add-builder`.
 
-By reading, the real command would have refused twice: a node's time is over a minute from the operator's, and the share would be put off by over a day. The simulator's operator makes neither check, so such seeds still fail.
+By reading, the real command would have refused twice: a node's time is over a minute from the operator's, and the share would be put off by over a day. The simulator's operator makes neither check.
 The refusal is no cure, though: one bundle saved a year ahead means that no builder group can be added for a year. And if the operator's own clock is as wrong, neither check refuses, and the share is confirmed for a year later.
 
-**No fix was tried.** A share is every expiry from one second on, so an earlier start would move saved ids to a second home, which is the bug above. A fix needs shares that leave out the expiries that were saved ahead. That changes the network file and every lookup of a home.
+The simulator keeps that bolder operator, since it tests more. So such seeds still fail. An excuse for them was added, and taken out again, since it only hid the bug.
+
+**Not fixed.** A share is every expiry from one second on, so an earlier start moves saved ids to a second home. That is the bug above, which three stories show when the gauge is ignored. A fix needs shares that leave out the expiries that were saved ahead. That changes the network file and every lookup of a home, and a mistake in it gives an id two outcomes. It has not been tried.
 
 **Test.** An expected failure: `cargo test -p sb-sim --test admitted a_builder_group_can_be_added`.

@@ -1,5 +1,8 @@
 # What had expired stayed pending, and clocks that were ahead closed future expiries
 
+Found by: [an earlier independent check](independent-check.md), with seeds 701 and 703. A review of the documents and an independent check of the promises reproduced it.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** After a builder outage of 20 s, bundles were pending 11 s past their expiry. What a builder group saved while it was 550 s behind stayed pending for 516 s
 after the correction. A ledger that was founded five minutes ahead refused every good single for 60 s, minutes after its clocks were right.
 
@@ -41,6 +44,8 @@ What it saved before that lands before the step, unless something else holds it 
 **An independent check** broke the first version, which went by the leader's own wall clock whenever most voters' clocks were leaning. With the leader and the gateways an hour ahead, a correction
 of 2 s to the other two clocks got good singles refused. Each replica now tells its peers the step that it foresees, in one more field of its pong.
 Test: `a_leader_that_is_ahead_with_the_gateways_foresees_no_step_to_its_own_time`.
+
+Another check put the first version back, and that test failed. It found no flaw in the second. A replica that dies after it has told of a step costs no refusal (`a_step_that_a_dead_replica_has_foreseen_…`).
 
 ## What is left
 

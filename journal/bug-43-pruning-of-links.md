@@ -1,5 +1,8 @@
 # One ledger that was cut off stopped all pruning of links
 
+Found by: a review of the nodes and the operator's tools, on real processes, which tried a weakness that `security.md` listed.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 On real processes with a retention of 3 s, one ledger was cut off with a link open. A later link between two healthy ledgers was still kept after 40 s.
@@ -58,8 +61,21 @@ In one history of a ledger the rule changes nothing, since heights rise with the
 - A link whose height has been lowered is kept while it is listed as open, also across a restart (`an_open_link_is_kept_though_…`).
 - **The rule widens that known case.** A ledger is overridden on a replica that is far behind, and gets a lost ticket back. It is then overridden again, on a disk of the history that was given up, which has that ticket open.
   If the purchase is older than the retention by then, its link is pruned, and the ticket is missing. Without the rule the same story ends whole, since the link was kept until the new history had as many blocks.
-  That only put the loss off: if the first survivor was 0 or 5 s further behind and not 200 s, the ticket is missing without the rule too. So the rule stays. No fix was tried.
+  That only put the loss off: if the first survivor was 0 or 5 s further behind and not 200 s, the ticket is missing without the rule too. So the rule stays. See [the next section](#a-second-override-on-a-disk-from-before-the-retention).
   Expected failure: `a_second_override_on_the_history_that_was_given_up_…`.
+
+## A second override on a disk from before the retention
+
+**An attempt that failed.** On the branch `keep-the-links-of-a-given-up-history`, a builder group keeps for good each link that a ledger has not shown as settled when it is overridden. The expected failure then passes.
+But the ticket is missing again if the given-up history runs for 6 s after that disk was copied, since it then shows the link as settled (`a_second_override_settles_an_open_part_that_was_settled_before_the_first`, on that branch).
+And those links are never pruned, which `the_links_of_lost_blocks_are_kept_...` shows. So it mends one timing, and breaks the retention.
+
+**No design that prunes can mend them all.** The first override does not matter. Any part was open on its ledger's disks for a moment, and nobody can know whether a copy of such a disk exists.
+Take two runs with such a copy. In one the purchase is committed. In the other it is void, and the buyer gives the shop as much by a single. After the retention, the ledger is overridden on the copy.
+The other groups then have the same balances in both runs, and have pruned the rest, so the ledger must end the part in the same way. That is a payment with no ticket in one run, or a ticket that was never bought in the other.
+`nothing_is_left_to_say_how_a_part_has_ended_...` tells both runs. To tell them apart, some group must keep a record of every decision for ever, and the bodies too for the parts that came after the copy.
+
+That is what no retention means, and it is the default. With none, or with one that is longer than the purchase is old, the same story ends whole (`a_second_override_within_the_retention_...`).
 
 ## What is left
 
@@ -68,7 +84,8 @@ In one history of a ledger the rule changes nothing, since heights rise with the
 - An honest ledger that takes over 64 links while it is not cleared (100 at slots of 200 ms), and loses their blocks before it is cleared, is slowed. No list of its reaches their heights, and it gets no later link until its next turn.
   With 200 links, that turn can be 10,000 slots away. Its bundles wait or expire meanwhile. It ends sooner if the ledger has as many blocks again. No fix was tried.
   Expected failure, on the builder's test bench: `a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_…`. Two tests beside it pass: one turn ends it, and a loss of 100 blocks does not slow it.
-- By reading, 64 links of about 15,000 bundles fill the room too, and so do about ten liars.
+- 64 links of about 15,000 bundles fill the room too, and by reading so do about ten liars. Expected failure: `a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_…`.
+  Its links have 16,000 bundles. With 12,000 it passes. No fix was tried.
 
 No link is lost in these cases.
 

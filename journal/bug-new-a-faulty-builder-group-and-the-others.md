@@ -1,5 +1,7 @@
 # A faulty builder group crowded the others out of a limited block
 
+Found by: not recorded. The documents already said that builder groups are not isolated ([X20](exceptions.md)).
+
 **How it showed.** A ledger's policy allows four parts in a block. One builder group offers four in every slot, and never decides them. In each slot in which it came first, the other group's only part was vetoed.
 
 **Cause.** The groups shared a block's weight equally, but the policy's limit went to whoever came first.
@@ -11,6 +13,9 @@ A leader may veto anything, so no format changes, and nothing lands that could n
 A first version let the later offer's own order pick its share in every slot. Ledgers with different orders then took different parts, and `both_builder_groups_land_bundles_on_ledgers_that_limit_…` failed.
 
 **Cost.** In a full block, a share whose parts are then vetoed stays empty. A limit that is smaller than the number of offers has no shares, and still goes to each group in turn.
+
+**An independent check** took the shares out, and the test failed. It ran three builder groups on three ledgers, with limits of 1 to 7 parts and orders drawn at random. In 60 stories every bundle landed:
+`STORY_SEEDS=0..60 cargo test -p sb-sim --test stories whatever_the_limits`.
 
 An independent reading found no bundle that can never fit: a share counts parts and not their weight, and the first of a group's line has room on all its ledgers in some slot of every two rounds. Replicas cannot differ, since the vetoes are in the logged seal.
 

@@ -1,5 +1,8 @@
 # An overridden ledger lost its parts of bundles
 
+Found by: not recorded. The documents already said that an override can leave bundles half applied ([X9](exceptions.md)).
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 ## How it showed
 
 A follower of the ticket ledger is cut off, and three seats are sold. The other two replicas die, and the follower is overridden. All three purchases are paid for, read as *applied*,
@@ -77,6 +80,33 @@ The simulator's check is unchanged, so other seeds with a lying ledger, a deny l
 
 **The test** is an expected failure: `an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies`.
 
+## A survivor with damaged statuses
+
+**How it showed.** In `superbuilder sim --seed 1010200085 --disaster --liar nobody`, four of a ledger's five disks were emptied and the fifth was damaged. That one was overridden, and never served again.
+
+**The cause.** Two builder groups asked it about their last links with it. Those statuses had left memory, and their frames were damaged. No peer was left to mend them, so it answered *unavailable* for ever.
+
+**The fix.** If a status cannot be read, the ledger looks in its block at the link's height. A part that has landed there is not lacking. It concludes nothing from one that has not.
+The test is `a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back`. It costs one read of a block, and only after damage.
+
+**What is left.** It still waits if the part is in no sound block. No record then says whether the part has landed: to restore it could run it twice, and to skip it could split its bundle.
+`a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again` is expected to fail.
+
+Damage of any age can matter, since the search asks about the last link before each break that is kept.
+
+**A restored part is not in its link's block.** An independent check showed that damage to its status alone made the ledger wait for good. The ledger keeps the certificates by which it has had parts restored, each under the height of its delivery.
+If one of them commits the part, it now reads its own sections from that height on until it finds it. Again it concludes nothing if it does not. The test is `a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_again`,
+which was an expected failure. That costs reads only after damage: usually a few blocks, but all later ones, at each try, for a part that was delivered and is in no sound block.
+
+## A slot that the search lost
+
+**How it showed.** Seed 1010400150, in `failed-seeds.txt`: four singles missed the 2 s on an overridden ledger, though every group that it needed was back.
+
+**The cause.** A builder group that has restarted searches only once it has cleared every ledger. It dropped the requests that came before that, and a ledger asks only once a slot.
+
+**The fix.** The leader keeps the request, and begins as soon as the last ledger is cleared. The condition is the same. The test is `a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too`.
+A search of many links can still take longer than the 2 s, which is the known wait of an overridden ledger.
+
 ## What is left
 
 Each has an expected failure.
@@ -94,8 +124,17 @@ Each has an expected failure.
 So take two runs in which the lost single gave the buyer money, from Ann in one and from Bob in the other. Or it made the event with 10 seats in one, and 1,000 in the other. Every disk that is left is the same in both but for hashes.
 Whatever the ledger then does is wrong in one run: it takes from someone who never paid, or makes money or seats up. Either breaks promise 3.
 
-Only more copies would prevent it. Singles could stay final at once, if a ledger sent each block's singles to another group, and voted for no bundle until they were saved there. That has not been tried.
-It would put every single through a second log, and would not help in the usual case, in which the same hosts have taken that group's majority too. Five replicas keep the same copies more simply.
+**No design keeps the single itself.** By promise 5 it is final while one of its three replicas and all other groups are down. It is then on two disks, and those are the two that are lost.
+
+**Could a design keep the purchase from being split?** That argument does not say, since a purchase needs other groups to be up. Take the run in which one replica of the ticket ledger is cut off, the event is made, and a purchase comes. A design has three choices.
+
+| choice | what comes of it |
+| --- | --- |
+| It commits nothing until every replica has the single. | **Tried, and it failed.** On the branch `vote-only-on-what-all-replicas-have`, a ledger takes no offer until then. Nobody pays for the lost event (`nobody_pays_for_an_event_that_a_lost_single_made`). But one replica that is down, and one single, stop all that ledger's bundles until the replica is back or replaced (`tickets_are_sold_while_one_replica_is_down` fails). To wait only for the singles that a part needs would still sell no seat of a new event, and none to a buyer who has just been paid. |
+| It commits, and takes the payment back after the loss. | The purchase was told as applied, so that breaks promise 4. The seller may have spent the money. |
+| It commits, once the single is on every disk that may be left with the payment. | This is possible, and singles would still be final at once. **It was not built.** A part may need any earlier single, so each ledger would keep the log of every ledger that it trades with: that is more replicas of each ledger, in other owners' hands. A copy at the builder group alone is not enough, since the same hosts usually take its majority too. |
+
+So with the copies that a ledger has, a design either stops selling when one replica is down, or can split a purchase when the other two are lost. An operator who wants more copies can run five replicas.
 
 A part that needs an owed part is owed too, and a later lost part may take what an owed one needs.
 
@@ -166,16 +205,55 @@ An independent check took the first and the last fix out, and their stories fail
 
 **Two changes of disks.** A ledger goes to old disks and then back to newer ones, both unnoticed. If the newer ones are ahead by just as many blocks as the ledger misses slots, the slot less the height stays the same.
 No link then names a break there. An override passes over the history between, so its buyers **have no ticket, and the search is called complete**. One of ten timings showed it.
-No fix was tried: a builder group's log has only the heights at its own links, so the ledger would have to show which links its chain has.
-Expected failure: `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed`.
+It is [fixed since](#two-changes-of-disks).
 
 **What held.** Lost links are shown after 24 pauses of the builder group's leader, with or without marks getting through: `lost_links_are_shown_after_many_changes_of_the_builders_leader`.
 No part lands twice when they are read again, before or after they are pruned: `no_part_lands_twice_when_old_lost_links_are_read_again`.
-With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more.
+With a retention of 5 s and an override after 6 s, that story lost a part, and the builder group logged that it may have lost more. [That was not too early](#nothing-is-pruned-early).
 
 **The simulator's excuse** was read again. A builder group's override excuses no more than it did before it was narrowed, and an uncleared ledger now excuses only by its own trouble.
 The narrow rule would be wrong now: after an override on an empty disk, a ledger that had kept a later part waited for a third ledger that was down.
 After an override on a follower, with no break, it did not wait. There the excuse is wider than it must be.
+
+## Two changes of disks
+
+**The cause.** The search stops at a link that the ledger has, and goes on before the last break. That is right only if all the votes between two breaks are of one history. Heights alone do not show that.
+
+**The fix.** A ledger cannot change its disks and keep its leader, and each spell as leader has a random session number, which is in every answer. A builder group now logs it with each vote, and a vote from another session is a break.
+A ledger's chain has a beginning of what one leader wrote, or none of it, so the search can stop as before. The breaks by height stay, for snapshots, which keep their leader.
+More breaks only make the search ask more. What a ledger takes is checked as before.
+
+**The tests.** `lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed` was the expected failure. `lost_parts_come_back_from_every_history_...` goes back and forth among backups at random.
+With `STORY_SEEDS=0..60` it passes, and without the fix two of those seeds lose a ticket.
+
+**The cost.** Both formats are at version 8. A vote in the log has one more number, and so has a link for each of its ledgers. An overridden ledger is asked one more question for each of its changes of leader that is kept.
+If it changed its leader around an override of a builder group, its own overrides read that group's lost links again, as they did if it had missed a slot.
+
+**Not chosen.** Asking about the first link after each break needs no new format. But with a retention that link is often pruned, and a pruned id reads as one that the ledger has had.
+
+### Nothing is pruned early
+
+With a retention of 5 s, a lost ticket came back after overrides 3.5 to 5 s after it had landed, and was missing from 5.5 s on (`a_lost_part_comes_back_if_the_override_is_just_within_the_retention`).
+In 300 stories, with leaders that failed or paused, a receipt was pruned 5.0 to 6.2 s after its bundle had landed: `STORY_SEEDS=0..300 cargo test -p sb-sim --test stories what_restores_a_part`.
+So a loss after 6 s is the known case of `lost_parts_come_back_after_the_retention`. Pruning does not wait for a search, so the override needs a margin.
+
+### The lost links are read again
+
+A builder group loses about 40 links. A ledger that later loses one part is asked about 44 links. No fix was tried: the group cannot tell which of them are of a history that the ledger has given up.
+Expected failure: `an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago`.
+
+### An attempt to break the search at each change of leader
+
+**Two returns to snapshots.** A ledger keeps its leader, and so its session, when its machines go on from snapshots with their memory. An independent check took it to older snapshots and then to newer ones, unnoticed.
+When both returns went back equally far, nothing showed the second. The buyer of the history between **had no ticket, and the search was called complete**.
+
+A ledger's leader [draws a new number for its lead](bug-new-snapshots.md) when its clock has leapt by over 2 s, and that is in the mark of every answer. Now a change in it is a break too. Snapshots whose clocks are not set show no leap, but they are behind, and took no bundle in 50 s.
+The story is `lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed`, which fails without the fix.
+No format changed. A pause or a step of over 2 s makes a later search ask one more question.
+
+**What held.** After 300 changes of the ledger's leader, each with a link, its override took 7.5 s in the simulator, and 0.25 s after none. That is 24 ms for each that is kept, and it grows with the round trip. Every part was in its chain once.
+A ledger that names another session in every vote gets its parts back once, too: `lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote`.
+On real processes, a node refused a folder and peers of format 7, and named both versions.
 
 ## Earlier attempts
 

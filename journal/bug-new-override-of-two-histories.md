@@ -1,5 +1,8 @@
 # An override of a builder group that had two histories split bundles
 
+Found by: [a review of the fixes together](review-of-the-fixes-together.md), by reading and then in a story.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 **How it showed.** [A review of the fixes together](review-of-the-fixes-together.md) followed the advice for a builder group that has gone on from old disks: keep one
 history, and override. In a story, a purchase was then paid with no ticket, whichever history was kept.
 
@@ -93,7 +96,7 @@ Three more followed a plain power cut:
 - A later bundle that had missed a link could not expire, if its ledgers all kept the interrupted link open for a third (`after_a_power_cut_a_bundle_expires_…`).
 
 **Cost.** Commands, an answer and the replicas' reports have new fields. A ledger commits an entry for each question for its marks. While two ledgers are not cleared, old unknown ids and pruned ones are in doubt too.
-A ledger that hears a restarted group, cannot answer it, and is then down for 128 leads, is never cleared though nothing was lost: that takes an override.
+A ledger that hears a restarted group, cannot answer it, and is then down for 128 leads, was never cleared though nothing was lost. That is [fixed since](#a-ledger-that-was-asked-and-then-down-for-128-leads).
 
 The simulator's lying builder now keeps its mark current after it has stopped lying. Otherwise ledgers refused the certificates with which it relents, as those of an earlier term (seeds 23, 244 and 293).
 
@@ -134,7 +137,21 @@ Both only doubt more. A ledger that makes a revision up is merely never cleared,
 
 **Cost.** If half of a builder group restarts while a revision has reached ledgers and not the group, its last link stays held, and unknown ids are in doubt, until it has. New bundles go on: `a_power_cut_while_a_revision_goes_round_…`.
 
-**What is left.** Every ledger that is up may have missed that revision too: `what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown`. If the gateways have as well, every node that runs sees just what it would
+**An independent check** took out each half of the fix, and the test failed. A ledger that is added while another is awaited takes bundles and fails them as ever (`a_ledger_that_is_added_while_another_is_awaited_…`).
+But the cost is larger than was said. If the group was down during any change, **no bundle of the ledgers that have the new file fails or expires** until `admin finish` brings the group that file. Without the fix they do.
+The fix stays, since the old bug was a wrong answer. A pulse does not say what a revision has changed. Expected failure: `a_builder_group_that_was_down_during_a_change_fails_a_bundle`.
+
+**A narrower rule was tried, and undone.** It let the group end the bundles of each ledger that had shown no forgotten mark, since a ledger that the group has never heard of cannot be in a bundle whose body it has.
+An independent tester broke that on real processes. A newer file can also add a builder group, which moves ids' homes. The old group, back on backups, saved a bundle that the new one had landed, and told it as `expired`.
+That is worse than the wait. `a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed` fails with that rule.
+
+**Its receipt was still *not found*,** as the same check then showed. The group told that of every pending bundle. Now it says *in doubt* while none of the bundle's ledgers is cleared, and that test ends by asking for the receipt.
+The cost is that answer for any pending bundle just after a restart. Its status still reads *pending* at that gateway, which is not final. `admin finish` is refused then, and an override of the group ends it, as the refusal now says.
+
+**A gateway may be the only one that knows.** Every ledger that is up may have missed that revision too. So a gateway says *in doubt* in place of *unknown* or *never* while the builder group's revision is older than its own.
+`what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown` was the expected failure. The cost is that unknown ids are in doubt while any revision has reached the gateway and not that group.
+
+**What is left.** The gateway may lack it as well: `what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown`. Then every node that runs sees just what it would
 after a power cut with one ledger down, in a network that has never grown. With two new ledgers, not even one is down. So any design either says *unknown* here, or never does after a restart.
 
 ## A late certificate of a lead that nobody had heard of
@@ -152,5 +169,20 @@ takes the lead, and a forgotten one cannot.
 **Cost.** A field in what a witness logs. At the first failover after a restart, certificates wait for that check: a round trip, or half a second if a message is lost.
 
 An independent attempt found a second cost. A ledger that has logged the question, whose answer is lost, and which is then down for 128 leads, was never cleared and needed an override. But it took the certificates of new links.
-Now it takes none until that override, since no lead can check so old a mark: `a_ledger_that_was_asked_just_before_it_was_down_…` is the expected failure, and passes without the fix.
-To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. So the fix stays as it is: a split is worse than a wait.
+With this fix it took none until that override, since no lead could check so old a mark. To believe a lead that is 128 terms later would let in the forgotten leader of backups that old. The next section has the mend.
+
+## A ledger that was asked, and then down for 128 leads
+
+**How it showed.** A builder group restarted on intact disks. A ledger logged its question, and went down before it was cleared. It came back 130 leads later, and settled nothing more until the group was overridden.
+
+**Cause.** Its mark was of a lead after the restart. The group had forgotten that lead, and so could not tell it from one that backups had lost.
+
+**Fix.** While any ledger is not cleared, the group's state keeps the number and the last entry of each lead that ends. Every replica notes that by itself, as it applies the next lead's first entry.
+A mark within one of those is of this log's past, by the same test as for a recent lead. No other mark is believed that was not before.
+
+**Tests.** `a_ledger_that_was_asked_just_before_it_was_down_…` was the expected failure. It now also has a ledger that has heard later leads, and a second restart.
+In `a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared`, the backups are from the middle of a lead that is kept. It splits a purchase if a kept lead counts beyond its end.
+
+**Cost.** A field in the builder's checkpoint, as part of format 8. It grows by three numbers for each election, until every ledger is cleared. It has no bound, since any bound would bring the stop back.
+
+An independent check emptied each replica's disk in turn, so that all three had the leads from a checkpoint alone. The ledger was cleared: `replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard`.

@@ -1,5 +1,8 @@
 # After a step back of the clocks, what was saved before it got wrong answers
 
+Found by: reading the code for every comparison of a time with something saved earlier, and then stories in the simulator.
+Where an attempt to break the fix, a later check or a seed found a further case, the text says so.
+
 The first was found by reading. The others were found by looking at every place that compares a time with something saved earlier.
 Each has a story that failed before its fix:
 
@@ -44,7 +47,38 @@ an id that was never saved reads as *pruned* and not as *never*, until the true 
 To refuse such a bundle would be simpler, but ledgers that had once been far ahead would then get no bundles at all. The group's own time now counts only as far as most gateways bear it out, so a survivor that is ahead hides no failure.
 Tests: `a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_…` and `new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock`.
 
-**Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. The same holds if the survivor and most gateways were ahead at such an override. Bundles that land are told as ever.
+**Cost.** Where an id that was never saved reads as *pruned*, as told above, so does a bundle of those ledgers that fails. Bundles that land are told as ever.
+
+**An independent check** took out each half of this fix, and its test failed. A second override, on a slow clock and with the gateways an hour behind, kept the bundle *pruned* through a send and a cancellation
+(`…_stays_pruned_through_two_overrides_…`). But the rule was too narrow, even with right clocks.
+
+### Failures read as pruned after an override on fast clocks
+
+**How it showed.** The survivor and most gateways were an hour ahead at the override. For an hour after they were put right, every bundle that failed read as *pruned*.
+
+**Cause.** The group took it that the ledgers may have pruned whatever expires up to its own time.
+
+**An attempt that failed.** Going by the ledgers' time alone. Ledgers whose clocks have gone back prune bundles whose expiry they have not seen pass, and one that had landed then read as *unknown*:
+`a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_pruned_it_on_slow_clocks`.
+
+**Fix.** A ledger notes how far its history has come, to prune that far one retention later. It now also notes the latest expiry that had a status by then. Nothing in a pruned block expires later, whatever any clock says.
+The group's own time counts only up to that second. Test: `a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too`, which was an expected failure.
+
+**Cost.** Four bytes in that answer, in a checkpoint, and in each of its 256 notes.
+
+**What is left.** If the retention is shorter than a lifetime, that second can lie ahead by the difference. Expected failure: `a_new_bundle_fails_as_ever_after_such_an_override_though_the_retention_is_shorter_than_a_lifetime`.
+And a ledger that was ever overridden gives no such bound, since it cannot tell what was in the blocks that it has lost. *Pruned* is the safer error in both cases.
+
+### One ledger had pruned it, and the other had lost it
+
+**How it showed.** A builder group and the ticket's ledger were both overridden, on replicas that were older than the retention. The payment had landed. The purchase **was told as failed**, as `overridden`, or read as *unknown* if the survivor never had it.
+
+**Cause.** One ledger that had neither the part nor pruned blocks ruled the bundle out. An overridden ledger cannot rule anything out.
+
+**Fix.** Once one ledger may have pruned a bundle, an overridden one counts as if it had too. The same already held beside a ledger that is silent. It only turns a failure or *unknown* into *pruned*.
+The ticket is still missing, as is every part that the other groups have pruned. Test: `a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_…`, which failed before in all its four cases.
+
+**Cost.** Once a builder group and any ledger have been overridden, one ledger that has pruned, or says so, is enough to make an id read as *pruned* where it took two.
 
 ## A ledger that was overridden on a slow clock kept a bundle half applied
 

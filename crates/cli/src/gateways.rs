@@ -21,13 +21,24 @@ pub(crate) struct Gateways {
 
 impl Gateways {
     pub(crate) fn client(&self) -> Client {
-        Client::new(&self.urls).with_patience(std::time::Duration::from_secs(10))
+        client_of(&self.urls)
     }
+
+    /// A client for each gateway alone.
+    pub(crate) fn each(&self) -> impl Iterator<Item = Client> {
+        self.urls.chunks(1).map(client_of)
+    }
+}
+
+fn client_of(urls: &[String]) -> Client {
+    Client::new(urls).with_patience(std::time::Duration::from_secs(10))
 }
 
 /// Says how to print.
 #[derive(clap::Args, Clone, Copy)]
 pub(crate) struct Format {
+    // Gain: programs can parse the output. Not measured. Off because people read plain text more easily. Turn it
+    // on in scripts. It has no journal entry.
     /// Print JSON.
     #[arg(long)]
     pub(crate) json: bool,

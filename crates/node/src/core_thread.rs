@@ -171,7 +171,7 @@ impl<P: Hosted> Core<P> {
         self.file.allows(&file)?;
         file.check_seal()?;
         let policy = PolicySource { table, ..self.policy.clone() };
-        self.process.set_policy(policy.make()?);
+        self.process.set_policy(policy.make(&file.network)?);
         self.policy = policy;
         if file.network != self.file.network {
             tracing::info!(revision = file.network.revision, "the network has changed");
@@ -186,7 +186,7 @@ impl<P: Hosted> Core<P> {
 
     pub(crate) fn propose(&mut self, file: &NetworkFile) -> Result<(), String> {
         self.process.newest().ok_or("this node is not a replica")?;
-        self.file.allows(file)?;
+        self.file.allows(&file.with_endpoints_of(&self.file))?;
         file.check_seal()?;
         self.process.configure(file.configuration_for(self.id.group));
         Ok(())
@@ -202,7 +202,7 @@ impl<P: Hosted> Core<P> {
             return;
         }
         self.routed_by = Some((newest.clone(), hearsay.cloned()));
-        let mut file = NetworkFile::of(newest);
+        let mut file = NetworkFile::of(newest).with_endpoints_of(&self.file);
         hearsay.into_iter().for_each(|hearsay| file.let_in(hearsay));
         self.host.transport.set_network(Arc::new(file));
     }
@@ -211,7 +211,8 @@ impl<P: Hosted> Core<P> {
         let veto_percent = self.host.switches().and_then(|switches| switches.veto_percent);
         if veto_percent != self.policy.veto_percent {
             self.policy.veto_percent = veto_percent;
-            self.process.set_policy(self.policy.make().expect("this policy was accepted before"));
+            self.process
+                .set_policy(self.policy.make(&self.file.network).expect("this policy was accepted before"));
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use crate::{Context, Leader, OutsideTime};
+use crate::{Context, Leader, OutsideTime, running_time::TimeBounds};
 
 /// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
 /// 8 s. To any that are further behind it steps back.
@@ -29,7 +29,11 @@ impl LeaderClock {
 impl<L: Leader> Context<'_, L> {
     /// The group's time. It goes back only between two turns of [`Leader::advance`], in a step that is logged.
     pub fn time_ms(&self) -> u64 {
-        let now_ms = self.host.uptime_ms();
+        self.time_at(self.host.uptime_ms())
+    }
+
+    /// The same at the uptime `now_ms`, which must be the last that was read.
+    pub(crate) fn time_at(&self, now_ms: u64) -> u64 {
         let (time_ms, at_ms) = self.office.clock.taken.get();
         let (agreed_ms, slowed_ms) = (self.replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
         // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.
@@ -60,6 +64,25 @@ impl<L: Leader> Context<'_, L> {
         self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
     }
 
+    /// A witness group that is silent now may be heard again before a single's cut.
+    fn bounds_at_the_cut(&self) -> TimeBounds {
+        let outside_time = self.readings.by_last_words(self.network, self.group, self.host.uptime_ms());
+        self.machine().0.running.bounds(self.time_ms(), &outside_time)
+    }
+
+    /// The time that most of its witnesses have reached, by their last word, or 0.
+    pub(crate) fn witnessed_ms(&self) -> u64 {
+        self.bounds_at_the_cut().witnessed_ms
+    }
+
+    /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
+    /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
+    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
+        let bounds = self.bounds_at_the_cut();
+        let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
+        bounds.ahead_ms.filter(|_| self.saves_singles()).map_or(0, |it| it.saturating_add(wait_ms))
+    }
+
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
     pub(crate) fn foreseen_ms(&self) -> u64 {
         let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
@@ -68,7 +91,11 @@ impl<L: Leader> Context<'_, L> {
 
     /// The latest expiry that a bundle may have now.
     pub fn latest_expiry_s(&self) -> u64 {
-        self.time_ms().div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+        self.latest_expiry_s_at(self.time_ms())
+    }
+
+    pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
+        time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
     }
 
     /// Begins slots by a time that is `ahead_ms` ahead of the group's own, from now on.

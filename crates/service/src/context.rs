@@ -184,6 +184,16 @@ impl<L: Leader> Context<'_, L> {
             && !self.statuses().is_closed(id)
     }
 
+    /// Whether `id` is pending, or a send may yet make it so, unless the disk has a status for it.
+    pub fn may_yet_land(&self, id: &BundleId) -> bool {
+        // Its own time may be ahead, and go back. So that counts only as far as the gateways or the other groups agree.
+        let outside = self.outside_time();
+        let seconded_ms =
+            self.time_ms().min(outside.gateways_from_ms.max(outside.groups_from_ms).unwrap_or(0));
+        self.core().pending(id).is_some()
+            || self.could_be_saved(id) && !id.is_expired_at(seconded_ms.max(self.earliest_ms()))
+    }
+
     /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
     /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
     pub fn is_home(&self, id: &BundleId) -> bool {
@@ -214,7 +224,12 @@ impl<L: Leader> Context<'_, L> {
 
     /// The same, even if the disk turns out to have a final status for it.
     pub fn doubts_if_final(&self, id: &BundleId) -> bool {
-        self.core().doubts(self.epoch(), id, || true, self.machine().0.witness.overridden())
+        self.core().doubts(self.epoch(), id, || true, self.overridden())
+    }
+
+    /// Those of the groups that it witnesses whose logged marks show an override.
+    pub fn overridden(&self) -> impl Iterator<Item = Name> {
+        self.machine().0.witness.overridden()
     }
 
     /// Whether this group has made `mark`, and this leader's log may lack what it marks, having resumed from `end`.
@@ -294,6 +309,11 @@ impl<L: Leader> Context<'_, L> {
     /// Has the replica mend what a read found damaged.
     pub fn report(&mut self, error: StoreError) {
         self.replica.report(error);
+    }
+
+    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
+    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
+        self.replica.is_beyond_mending(error)
     }
 
     /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].

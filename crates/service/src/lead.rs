@@ -10,8 +10,8 @@ use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, e
 use sb_replica::{Barrier, Ticket};
 
 use crate::{
-    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, Leader, NoStatus, Pulse, Request, Response,
-    Route, Tidy, Trouble, Verdicts, Witness,
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, Core, LatestMarks, Leader, NoStatus, Pulse, Request,
+    Response, Route, Tidy, Trouble, Verdicts, Witness,
     intake::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
     lobby::callers,
     machine::Applied,
@@ -55,6 +55,7 @@ enum Awaited {
 pub(crate) struct Lead<L> {
     pub(crate) role: L,
     pub(crate) witness: Witness,
+    pub(crate) latest_marks: LatestMarks,
     senders: Senders,
     gathered: Gathered,
     /// The weight that has been taken in, and is not yet in the core.
@@ -80,9 +81,15 @@ impl<L: Leader> Lead<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
         let mut witness = cx.machine().0.witness.clone();
         witness.enter(cx.network, cx.group, cx.epoch());
+        let role = L::new(cx);
+        // An override is logged at once. A later leader would take the groups that are added meanwhile for lost ones.
+        if witness != cx.machine().0.witness {
+            cx.propose_any(&Command::Witness(witness.clone()));
+        }
         Self {
-            role: L::new(cx),
+            role,
             witness,
+            latest_marks: LatestMarks::default(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
             saving: 0,
@@ -200,6 +207,8 @@ impl<L: Leader> Lead<L> {
         // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
         let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
         let next_cut_ms = next_cut_ms(cx);
+        let overtaken_ms = cx.overtaken_ms(next_cut_ms);
+        let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
         let mut checked = verdicts.into_iter();
         let mut judge = |last_cut_ms: Result<u64, Refusal>| {
             let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
@@ -216,11 +225,12 @@ impl<L: Leader> Lead<L> {
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
             }
-            if bundle.id.is_expired_at(earliest_ms) && cx.is_new(&bundle.id) {
-                return Err(Refusal::Expired);
+            // It is left out, and refused in `acknowledge`, unless an earlier copy has been saved by then.
+            if bundle.id.is_expired_at(expired_ms) && cx.is_new(&bundle.id) {
+                return Ok(bundle.id);
             }
-            // Rule 10: its check has taken so long that it would not be final in time.
-            if next_cut_ms > last_cut_ms && cx.is_new(&bundle.id) {
+            // Rule 10: its check has taken so long that it would not be final in time. Nor would one that is overtaken.
+            if (next_cut_ms > last_cut_ms || bundle.id.is_expired_at(overtaken_ms)) && cx.is_new(&bundle.id) {
                 return Err(OVERLOADED);
             }
             self.role.admit(cx, &bundle)?;
@@ -242,12 +252,16 @@ impl<L: Leader> Lead<L> {
 
     fn flush(&mut self, cx: &mut Context<L>) {
         self.flushed_ms = cx.host.uptime_ms();
-        let Gathered { bundles, calls, .. } = mem::take(&mut self.gathered);
-        self.role.flush(cx, &bundles);
+        let Gathered { mut bundles, calls, .. } = mem::take(&mut self.gathered);
         if !calls.is_empty() {
-            let ticket = cx.propose_any(&Command::Save(bundles));
+            // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
+            let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
+            bundles.retain(|it| u64::from(it.id.expiry_s()) <= latest_expiry_s);
+            let ticket = cx.propose_any(&Command::Save(bundles.clone()));
             self.awaited.extend(ticket.map(|ticket| (ticket, Awaited::Save(calls))));
         }
+        // After the entry, so that whatever has expired by its time has by the role's too.
+        self.role.flush(cx, &bundles);
     }
 
     fn cancel(&mut self, cx: &mut Context<L>, call: Call, Cancellation { id, signature }: &Cancellation) {
@@ -309,13 +323,16 @@ impl<L: Leader> Lead<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out for its expiry, and one that is pruned may never have been saved.
+    /// left out for its expiry, and one that is pruned may never have been saved, unless it has ended so here.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving -= taken;
         let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
+        let has_ended_as_pruned = |id: &BundleId| cx.statuses().in_memory(id) == Some(Status::Pruned);
+        let ended: BTreeSet<_> = verdicts.iter().flatten().copied().filter(has_ended_as_pruned).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
+                (id, _) if ended.contains(&id) => Ok((id, Status::Pruned)),
                 (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
                     let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
                     Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
@@ -331,15 +348,17 @@ impl<L: Leader> Lead<L> {
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
         let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
-        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), is_own(id), cx.doubts(id))).collect();
+        let about = |id| (cx.is_home(id), is_own(id), cx.doubts(id), L::is_pruned_elsewhere(cx, id));
+        let asked: Vec<_> = ids.iter().map(about).collect();
         ids.retain(is_own);
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             // Only the disk may show that an id has a final status, which ends the doubt.
-            let told = asked.iter().map(|&(is_home, is_own, is_doubted)| {
+            let told = asked.iter().map(|&(is_home, is_own, is_doubted, may_have_landed)| {
                 let status =
                     is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
+                let status = status.filter(|&it| !may_have_landed || it != Status::Unknown);
                 status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
             });
             Response::Statuses(told.collect())
@@ -351,8 +370,10 @@ impl<L: Leader> Lead<L> {
             return cx.answer(call, Response::Trouble(Trouble::Unavailable));
         }
         self.close_soon(cx, &[id]);
-        self.tell(cx, call, vec![id], false, |statuses| {
-            Response::Cancelled(CancelOutcome::Status(statuses[0]))
+        let may_have_landed = L::is_pruned_elsewhere(cx, &id);
+        self.tell(cx, call, vec![id], false, move |statuses| match statuses[0] {
+            Status::Unknown if may_have_landed => Response::Trouble(Trouble::Unavailable),
+            status => Response::Cancelled(CancelOutcome::Status(status)),
         });
     }
 
@@ -504,9 +525,10 @@ impl<L: Leader> Lead<L> {
     }
 }
 
-/// The status of an id of which the group has no trace.
+/// The status of an id of which the group has no trace. *Pruned* says that it cannot land from now on. So one that is
+/// pruned elsewhere is unknown here until then, and must be told as in doubt.
 fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
-    if L::is_pruned_elsewhere(cx, id) { Status::Pruned } else { Status::Unknown }
+    if L::is_pruned_elsewhere(cx, id) && !cx.may_yet_land(id) { Status::Pruned } else { Status::Unknown }
 }
 
 /// The uptime at which the next slot begins.

@@ -20,6 +20,8 @@ use crate::OutsideTime;
 
 /// Times that are this close agree.
 const AGREEMENT_MS: u64 = 1000;
+/// A cut may come this much late, or hear witnesses whose readings took that much less time to come.
+const CUT_SLACK_MS: u64 = 200;
 /// A pending bundle's life may be this much off, since each change of leader loses some running time.
 const BELIEVED_STEP_MS: u64 = 10_000;
 /// Steps are gathered until they come to this much, so that drift does not make a record each second.
@@ -49,6 +51,10 @@ pub struct Tidy {
 pub(crate) struct TimeBounds {
     /// The true time has probably reached this, so what expired before it is neither saved nor landed.
     pub(crate) earliest_ms: u64,
+    /// The most that `earliest_ms` may be for a cut that is due now, if that is well ahead of the group's time.
+    pub(crate) ahead_ms: Option<u64>,
+    /// Most gateways and most witness groups say that they have reached this.
+    pub(crate) witnessed_ms: u64,
     /// It has not passed this, so what expires after it is neither failed as expired nor retired.
     pub(crate) latest_ms: Option<u64>,
     /// Witnesses that have taken no step have reached this, so the group's own steps up to it were real.
@@ -64,6 +70,8 @@ pub struct Deadline(u64);
 pub(crate) struct Horizon {
     pub(crate) record: u64,
     pub(crate) statuses: u64,
+    /// Nothing that had a status by then expires later.
+    pub(crate) expiry_s: u32,
 }
 
 /// Since the running time `since_ms`, the group's time has been at least `ahead_ms` ahead of the running time.
@@ -96,6 +104,15 @@ impl RunningTime {
 
     pub(crate) fn has_retention(&self) -> bool {
         self.retention_s.is_some()
+    }
+
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// The running time one retention ago, or 0.
+    pub(crate) fn retained_from_ms(&self) -> u64 {
+        self.retention_s.map_or(0, |retention_s| self.now_ms.saturating_sub(u64::from(retention_s) * 1000))
     }
 
     /// A step may come before the first housekeeping, so the first entry of any kind gives the time to doubt it by.
@@ -145,10 +162,20 @@ impl RunningTime {
         let carried_ms = self.agreed_ahead_ms.map_or(0, |it| self.now_ms.saturating_add_signed(it));
         let seconded_ms = if has_stepped { Some(0) } else { outside_time.groups_until_ms };
         let latest_ms = outside_time.gateways_until_ms.zip(seconded_ms).map(|(one, other)| one.max(other));
+        // A group tells its believed time as of its last housekeeping, so `witnessed_ms` lags, and catches up in leaps.
+        // So does `carried_ms`.
+        let present_ms = (witnessed_ms.saturating_add(AGREEMENT_MS).min(gateways_ms))
+            .min(outside_time.groups_until_ms.unwrap_or(0));
+        let spared_ms = if has_stepped { 0 } else { AGREEMENT_MS };
+        let earliest_by = |witnessed_ms: u64, carried_ms: u64| {
+            witnessed_ms.saturating_sub(spared_ms).max(carried_ms.min(gateways_ms))
+        };
         TimeBounds {
-            earliest_ms: proven_ms
-                .max(witnessed_ms.saturating_sub(AGREEMENT_MS))
-                .max(carried_ms.min(gateways_ms)),
+            earliest_ms: earliest_by(witnessed_ms, carried_ms),
+            ahead_ms: Some(earliest_by(present_ms, carried_ms.saturating_add(AGREEMENT_MS)))
+                .filter(|it| it.saturating_sub(time_ms) > AGREEMENT_MS)
+                .map(|it| it.saturating_add(CUT_SLACK_MS)),
+            witnessed_ms,
             latest_ms: latest_ms.map(|it| it.saturating_add(AGREEMENT_MS)),
             proven_ms,
         }
@@ -196,6 +223,11 @@ impl RunningTime {
         let old = self.notes.partition_point(|&(at_ms, _)| at_ms + retention_ms <= self.now_ms);
         self.notes.drain(..old.checked_sub(1)?);
         Some(self.notes[0].1)
+    }
+
+    /// No horizon that has been returned lies beyond this one.
+    pub(crate) fn oldest_note(&self) -> Option<Horizon> {
+        self.notes.front().map(|&(_, horizon)| horizon)
     }
 
     pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64) -> Deadline {
@@ -296,7 +328,7 @@ mod tests {
         let mut running = configured();
         for second in 1..30_000 {
             running.advance(second * 1000, &SECOND, 0);
-            let horizon = running.horizon(Horizon { record: second, statuses: 0 });
+            let horizon = running.horizon(Horizon { record: second, ..Horizon::default() });
             assert!(horizon.map_or(second <= 10_000, |it| (10_000..10_050).contains(&(second - it.record))));
             assert!(running.notes.len() <= 258);
         }

@@ -35,8 +35,9 @@ pub(crate) struct BundleWaits {
     /// When each ledger last vetoed parts at will or was off the time, and each builder group was misled about the slots.
     excused_ms: BTreeMap<Name, u64>,
     clock_errors: ClockErrors,
-    /// What ailed each replica at the last look, and whether it ran.
-    conditions: BTreeMap<NodeId, (Conditions, bool)>,
+    /// What ailed each replica at the last look, whether it ran, and since when it had been left alone.
+    /// The last shows a fault that has begun and ended between two looks.
+    conditions: BTreeMap<NodeId, (Conditions, bool, Option<u64>)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
 }
@@ -89,7 +90,7 @@ impl BundleWaits {
             self.excused_ms.insert(builder, world.now_ms);
         }
         for node in world.ids().into_iter().map(|id| world.node(id)) {
-            let now = (node.conditions.clone(), node.role().is_some());
+            let now = (node.conditions.clone(), node.role().is_some(), node.undisturbed_since_ms);
             if self.conditions.insert(node.id, now.clone()) != Some(now) {
                 self.changed_ms.insert(node.id.group, world.now_ms);
             }
@@ -145,4 +146,30 @@ fn is_off(world: &World, clock_errors: &ClockErrors, group: Name, way: Way) -> b
 
 fn is_far(world: &World, error_ms: u64) -> bool {
     error_ms * 100 > CLOCK_OFF_PERCENT * world.network.slot_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::action::kind::PAYMENTS;
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_restart_between_two_looks_is_a_fault_and_a_quiet_second_is_none() {
+        let network = Story::network(&[(PAYMENTS, 0)]);
+        let ledger = network.ledgers[0].name;
+        let (mut story, mut waits) = (Story::start(0, network, Story::genesis(1, 1)), BundleWaits::default());
+        waits.note_faults(&story.world);
+        let leader = story.leader(ledger);
+        story.kill(leader);
+        story.wait_ms(10);
+        story.boot(leader);
+        let restarted_ms = story.now_ms();
+        for _ in 0..2 {
+            waits.note_faults(&story.world);
+            assert_eq!(waits.changed_ms[&ledger], restarted_ms);
+            story.wait_ms(1000);
+        }
+    }
 }

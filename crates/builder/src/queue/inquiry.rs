@@ -11,11 +11,14 @@ use std::{
 };
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status};
-use sb_service::Change;
+use sb_service::{Change, Request};
 use serde::{Deserialize, Serialize};
 
 use super::{COUNTER_BITS, Head, Pending, Queue};
 use crate::Link;
+
+/// No more forgotten bundles are taken from the ledgers. The rest read as unknown until they are sent again.
+const MAX_FORGOTTEN: usize = Request::MAX_LINK_WEIGHT;
 
 /// The end of the log, which is not yet known to be committed.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -82,8 +85,15 @@ pub(super) struct Inquiry {
     ledgers: BTreeMap<Name, Option<BTreeSet<BundleId>>>,
     /// The ledgers that have pruned such links, each with the latest expiry of a bundle that it can have had in them.
     pruned: BTreeMap<Name, u32>,
+    /// The latest expiry that a bundle could have when each ledger was heard, by its clock, this group's or the gateways'.
+    horizons: BTreeMap<Name, u64>,
+    /// The parts that were open until the inquiry decided them, by bundle, while another ledger may have pruned it.
+    /// Their ledgers had voted for it, so they do not rule out that it has landed there.
+    were_open: BTreeMap<BundleId, BTreeSet<Name>>,
     /// The failures that the survivor's last entries gave. One may have been told, so it stands unless the bundle has landed.
     failures: BTreeMap<BundleId, Failure>,
+    /// The bundles that a ledger had staged before the override, and that this log lacked. None would be linked again.
+    forgotten: BTreeSet<BundleId>,
     /// The last link at each override, unless its decisions were known to be committed.
     unconfirmed_links: BTreeSet<u64>,
 }
@@ -105,10 +115,16 @@ impl Inquiry {
         self.pruned.get(ledger).is_some_and(|&expiry_s| id.expiry_s() <= expiry_s)
     }
 
-    /// The status of a `bundle` that ends in this `failure`. If all its ledgers may have pruned it, it may have landed
-    /// in a lost link. That holds for one that was saved since, too: a group that is behind takes it again.
-    pub(super) fn status_after(&self, bundle: &CheckedBundle, failure: Failure) -> Status {
-        let is_pruned = bundle.bundle.steps.iter().all(|step| self.may_have_pruned(&step.ledger, &bundle.id));
+    /// The status of a `bundle` that ends in this `failure`. If one of its ledgers may have pruned it, and each other has
+    /// too, had it open or was overridden, it may have landed in a lost link. That holds for one that was saved since, too: a group
+    /// that is behind takes it again.
+    pub(super) fn status_after(&self, change: &Change, bundle: &CheckedBundle, failure: Failure) -> Status {
+        let ledgers = || bundle.bundle.steps.iter().map(|step| &step.ledger);
+        let has_pruned = |ledger| self.may_have_pruned(ledger, &bundle.id);
+        let had_voted = |ledger| self.were_open.get(&bundle.id).is_some_and(|it| it.contains(ledger));
+        let is_pruned = ledgers().any(has_pruned)
+            && ledgers()
+                .all(|it| has_pruned(it) || had_voted(it) || change.overridden().any(|loser| loser == *it));
         if is_pruned { Status::Pruned } else { Status::Failed(failure) }
     }
 
@@ -215,7 +231,7 @@ impl Queue {
         change: &mut Change,
         ledger: Name,
         open: BTreeSet<BundleId>,
-        pruned_s: Option<u32>,
+        (pruned_s, time_ms): (Option<u32>, u64),
     ) {
         let inquiry = &mut self.head.inquiry;
         // One that was done with may have been searched again, and shown what it had denied.
@@ -226,12 +242,22 @@ impl Queue {
         inquiry.ledgers.extend((!open.is_empty()).then_some((ledger, Some(open))));
         // What it has pruned since its first answer is in the log already.
         inquiry.pruned.extend(pruned_s.filter(|_| before == Some(None)).map(|expiry_s| (ledger, expiry_s)));
+        if before == Some(None) {
+            let horizon_s = inquiry.horizons.entry(ledger).or_default();
+            *horizon_s = (*horizon_s).max(time_ms / 1000 + u64::from(Network::LONGEST_LIFETIME_S));
+        }
+        for id in before.into_iter().flatten().flatten() {
+            let is_pruned = inquiry.pruned.keys().any(|it| *it != ledger && inquiry.may_have_pruned(it, &id));
+            if is_pruned && !inquiry.awaits(&ledger, &id) && inquiry.were_open.len() < MAX_FORGOTTEN {
+                inquiry.were_open.entry(id).or_default().insert(ledger);
+            }
+        }
 
         // A lost leader may have told any of these as failed, so none may land.
         let ending = |Pending { bundle, .. }: &Pending| {
             let failure =
                 inquiry.failures.get(&bundle.id).copied().unwrap_or(Failure::whole(Reason::Overridden));
-            (bundle.id, inquiry.status_after(bundle, failure))
+            (bundle.id, inquiry.status_after(change, bundle, failure))
         };
         let inherited = self.head.line.range(..inquiry.first_new_turn).map(|(_, pending)| pending);
         let cleared = inherited.filter(|it| !inquiry.doubts(&it.bundle));
@@ -240,6 +266,30 @@ impl Queue {
             self.head.inquiry.failures.remove(&id);
             change.finish(id, status);
         }
+        if self.in_question().is_none() {
+            for id in std::mem::take(&mut self.head.inquiry.forgotten) {
+                let is_pruned = self.is_pruned_on_ledgers(&id, change.overridden());
+                if self.turn(&id).is_none() && change.is_unknown(&id) && !is_pruned {
+                    change.finish(id, Status::Failed(Failure::whole(Reason::Overridden)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn forgotten(&mut self, ids: Vec<BundleId>) {
+        for id in ids {
+            if self.may_note_as_forgotten(&id) {
+                self.head.inquiry.forgotten.insert(id);
+            }
+        }
+    }
+
+    pub(crate) fn may_note_as_forgotten(&self, id: &BundleId) -> bool {
+        let Inquiry { ledgers, forgotten, .. } = &self.head.inquiry;
+        !ledgers.is_empty()
+            && forgotten.len() < MAX_FORGOTTEN
+            && !forgotten.contains(id)
+            && self.may_have_lost(id)
     }
 
     /// Whether the status of `id`, which `is_final` here or not, may be other than a lost leader has told.
@@ -257,7 +307,9 @@ impl Queue {
                     Some(&turn) => {
                         inquiry.doubts_pending(Some(turn), &self.head.line[&turn].bundle, overridden)
                     }
-                    None => !is_final && inquiry.doubts_id(id, overridden),
+                    None => {
+                        !is_final && (inquiry.forgotten.contains(id) || inquiry.doubts_id(id, overridden))
+                    }
                 }
     }
 
@@ -297,10 +349,23 @@ impl Queue {
         u64::from(id.expiry_s()) <= self.head.inquiry.last_lost_expiry_s
     }
 
-    /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked.
-    pub(crate) fn is_pruned_on_ledgers(&self, id: &BundleId) -> bool {
+    /// Whether `id` may have landed in a lost link, on ledgers that had pruned it when they were asked. One is enough if
+    /// another has been `overridden`, and may have lost its part. But one may lie, so some other clock must allow that expiry.
+    pub(crate) fn is_pruned_on_ledgers(
+        &self,
+        id: &BundleId,
+        mut overridden: impl Iterator<Item = Name>,
+    ) -> bool {
         let inquiry = &self.head.inquiry;
-        inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count() > 1
+        let pruned = inquiry.pruned.keys().filter(|it| inquiry.may_have_pruned(it, id)).count();
+        let may_have_had = |ledger: &Name| {
+            self.may_have_lost(id)
+                || inquiry.awaits(ledger, id)
+                || inquiry.horizons.get(ledger).is_some_and(|&it| u64::from(id.expiry_s()) <= it)
+        };
+        pruned > 1
+            || inquiry.were_open.contains_key(id)
+            || pruned == 1 && overridden.any(|it| !inquiry.may_have_pruned(&it, id) && may_have_had(&it))
     }
 
     /// The ledgers that may have parts of those links open.

@@ -20,7 +20,7 @@ use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, Failure, GroupKey, LinkAt, Name, Reason, Status, Veto,
     sabotage::Bug, wire,
 };
-use sb_replica::probe::Position;
+use sb_replica::{Mark, probe::Position};
 use sb_service::{Cache, Change, Core, Deadline, FIRST_FREE_STREAM, OpenLinks};
 use sb_store::{Found, Shelf, ShelfReader, Store, StoreError, StreamId};
 use serde::{Deserialize, Serialize};
@@ -64,8 +64,9 @@ pub enum QueueCommand {
     /// Opens the next link of this `epoch`, of the bundles with these `turns`, simulated on the `bases` of `slot`.
     /// Those that are `chained` follow them, and may spend what those before them credit.
     Open { epoch: u64, slot: u64, turns: Vec<u64>, chained: Vec<u64>, bases: BTreeMap<Name, Base> },
-    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
-    Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one. Its leader has
+    /// answered in this `session`.
+    Vote { number: u64, ledger: Name, session: u64, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
     Close { number: u64 },
     /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
@@ -80,7 +81,8 @@ pub enum QueueCommand {
     Landed { number: u64, ids: Vec<BundleId> },
     /// All that `ledger` has applied of the links in question is in the log. It has these parts of them `open`.
     /// With `pruned_s`, it cannot tell of the bundles that expire up to that second.
-    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32> },
+    /// `time_ms` is the latest of its time, the group's and the gateways'.
+    Heard { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32>, time_ms: u64 },
     /// Each of these `ledgers` lacks no certificate on a link below that number, from the number `first` on.
     Settled { ledgers: Vec<(Name, u64)>, first: u64 },
     /// Changes nothing. A leader that sees it applied has all that was committed before it gave it.
@@ -95,6 +97,8 @@ pub enum QueueCommand {
     Certify { ledger: Name, link: LinkAt },
     /// Keeps no more links for `ledger` than it may lack, by what it has `shown`.
     LetGo { ledger: Name, shown: OpenLinks },
+    /// A ledger had staged these bundles before the override, and this log lacks them. They fail once all ledgers are heard.
+    Forgotten(Vec<BundleId>),
 }
 
 /// What a [`QueueCommand`] came to.
@@ -104,8 +108,8 @@ pub enum QueueEvent {
     /// The command to open a link was applied.
     Opened,
     /// Bundles of the link of `slot` were decided, and that was the last of those on these `ledgers`.
-    /// With `any_missed`, some are void and back in their old turns.
-    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool },
+    /// With `any_missed`, a ledger has missed some. With `any_kept_turn`, some are void and back in their old turns.
+    Decided { slot: u64, ledgers: Vec<(Name, LinkAt)>, any_missed: bool, any_kept_turn: bool },
     /// The command to certify for `ledger` has made this `certificate`, if any.
     Certified { ledger: Name, certificate: Option<Box<Certificate>> },
     /// Nothing that the leader waits for.
@@ -120,6 +124,8 @@ struct Pending {
     linked: bool,
     /// Whether a ledger has missed a link with it since it took this turn.
     was_missed: bool,
+    /// How often a ledger has said *not now* to it since it took this turn.
+    times_put_off: u8,
     /// In how many links it was void because a bundle that it came after was.
     void_lenders: u8,
 }
@@ -127,7 +133,7 @@ struct Pending {
 /// The state that checkpoints hold whole.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Head {
-    /// By turn: the order of arrival, but that a *not now* or a second miss sends a bundle to the back.
+    /// By turn: the order of arrival, but that a second miss, or as many *not now* as there are builder groups, sends a bundle to the back.
     line: BTreeMap<u64, Pending>,
     next_turn: u64,
     /// The links that are not wholly decided, by number. Rule 4 allows one.
@@ -198,7 +204,14 @@ impl Core for Queue {
 
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change) {
         let deadline = change.deadline(&bundle.id);
-        self.push(Pending { bundle, deadline, linked: false, was_missed: false, void_lenders: 0 });
+        self.push(Pending {
+            bundle,
+            deadline,
+            linked: false,
+            was_missed: false,
+            times_put_off: 0,
+            void_lenders: 0,
+        });
     }
 
     fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
@@ -223,6 +236,14 @@ impl Core for Queue {
         self.head.inquiry.include(ledger);
     }
 
+    fn end_lead(&mut self, last: Mark) {
+        self.head.resumption.end_lead(last);
+    }
+
+    fn remembers(&self, mark: &Mark) -> bool {
+        self.head.resumption.remembers(mark)
+    }
+
     fn changes(&self) -> u64 {
         self.head.tail.changes
     }
@@ -244,6 +265,7 @@ impl Core for Queue {
             let pending = self.take(&id).expect("it is in the line");
             self.end_unapplied(change, pending, Failure::whole(Reason::Expired));
         }
+        self.keep_doubted_statuses(change);
         self.decided.prune_below(change.store, self.first_needed_on_shelf().min(prune_before));
     }
 
@@ -254,7 +276,10 @@ impl Core for Queue {
                 change.compare(&self.undecided());
                 return QueueEvent::Opened;
             }
-            QueueCommand::Vote { number, ledger, vote } => {
+            QueueCommand::Vote { number, ledger, session, vote } => {
+                if let Some(link) = self.head.open.get_mut(&number) {
+                    link.note_voter(ledger, session, &mut self.head.last_breaks);
+                }
                 let network = change.network();
                 return self.decide(change, number, |link| {
                     link.record(ledger, vote.and_then(|vote| link.check_vote(network, ledger, vote.0)))
@@ -268,7 +293,9 @@ impl Core for Queue {
                 self.head.once_in_question.extend(self.in_question().map(|it| (it.start.min(first), it.end)));
             }
             QueueCommand::Landed { number, ids } => self.landed(change, number, ids),
-            QueueCommand::Heard { ledger, open, pruned_s } => self.heard(change, ledger, open, pruned_s),
+            QueueCommand::Heard { ledger, open, pruned_s, time_ms } => {
+                self.heard(change, ledger, open, (pruned_s, time_ms))
+            }
             QueueCommand::Confirm => {}
             QueueCommand::Resume { ledgers, end } => self.resume(change, ledgers, end),
             QueueCommand::Clear(ledger) => self.head.resumption.hear(ledger),
@@ -281,6 +308,7 @@ impl Core for Queue {
             QueueCommand::SentAgain(ids) => {
                 ids.iter().for_each(|id| self.try_to_fail(change, id, Failure::whole(Reason::Overridden)));
             }
+            QueueCommand::Forgotten(ids) => self.forgotten(ids),
             QueueCommand::Release(ledgers) => self.release(ledgers),
             QueueCommand::Settled { ledgers, first } => self.settled(&ledgers, first),
             QueueCommand::SetAside { ledger, links } => self.set_aside(ledger, links),
@@ -325,7 +353,8 @@ impl Queue {
 
     /// Gives its final status to a bundle that has been taken out of the line.
     fn end_unapplied(&mut self, change: &mut Change, pending: Pending, failure: Failure) {
-        change.finish(pending.bundle.id, self.head.inquiry.status_after(&pending.bundle, failure));
+        let status = self.head.inquiry.status_after(change, &pending.bundle, failure);
+        change.finish(pending.bundle.id, status);
         self.head.tail.note_end(pending, Some(failure));
     }
 
@@ -379,12 +408,14 @@ impl Queue {
         let Some(mut link) = self.head.open.remove(&number) else { return QueueEvent::Other };
         self.head.tail.note_link();
         let mut ledgers: Vec<_> = link.undecided_ledgers().collect();
-        let mut any_missed = false;
+        let (mut any_missed, mut any_kept_turn) = (false, false);
         let fates = decide(&mut link);
         change.compare(&fates);
         for (id, fate) in fates {
             any_missed |= matches!(fate, Fate::Missed | Fate::LenderVoid);
+            let turn = self.turn(&id);
             self.meet_fate(change, number, id, fate);
+            any_kept_turn |= self.turn(&id) == turn;
         }
         let undecided: Vec<_> = link.undecided_ledgers().collect();
         ledgers.retain(|ledger| undecided.binary_search(ledger).is_err());
@@ -400,7 +431,7 @@ impl Queue {
         } else {
             self.head.open.insert(number, link);
         }
-        QueueEvent::Decided { slot, ledgers, any_missed }
+        QueueEvent::Decided { slot, ledgers, any_missed, any_kept_turn }
     }
 
     fn certify(&self, store: &Store, ledger: Name, at: LinkAt) -> Option<Certificate> {
@@ -427,9 +458,14 @@ impl Queue {
         if is_missed && pending.may_be_open_in(number, &self.head.unreleased) {
             self.head.unsettled_voids.insert(id, number);
         }
-        if is_missed && !pending.was_missed {
+        // Another group's parts may have been in its way, so it keeps the turn until its group has been first in a block.
+        let is_put_off = matches!(fate, Fate::Vetoed(_, Veto::NotNow));
+        pending.times_put_off = pending.times_put_off.saturating_add(is_put_off.into());
+        if is_missed && !pending.was_missed
+            || is_put_off && usize::from(pending.times_put_off) < change.network().builders.len()
+        {
             self.linked_weight -= pending.linked_weight();
-            (pending.linked, pending.was_missed) = (false, true);
+            (pending.linked, pending.was_missed) = (false, pending.was_missed || is_missed);
             return;
         }
         let pending = self.take(&id).expect("it is pending");
@@ -442,7 +478,7 @@ impl Queue {
                 self.end_unapplied(change, pending, Failure::at(step, ledger, reason));
             }
             Fate::Missed | Fate::LenderVoid | Fate::Vetoed(..) => {
-                self.push(Pending { linked: false, was_missed: false, ..pending })
+                self.push(Pending { linked: false, was_missed: false, times_put_off: 0, ..pending })
             }
             Fate::Committed => {
                 self.head.unsettled_voids.remove(&id);
@@ -533,11 +569,6 @@ impl Queue {
         self.head.once_in_question.iter().map(|(&start, &end)| start..end)
     }
 
-    /// The number of the last link before the one with this `number`, of those that are set aside, or 0.
-    pub(crate) fn aside_before(&self, number: u64) -> u64 {
-        self.head.aside.range(..number).next_back().map_or(0, |(&number, _)| number)
-    }
-
     /// For the links that [`Queue::recent`] does not have.
     pub fn archive(&self, store: &Store) -> Archive {
         Archive(self.decided.reader(store), self.read_lately.clone(), self.head.aside.clone())
@@ -568,6 +599,13 @@ impl Pending {
 pub struct Archive(ShelfReader, Cache<u64, Link>, Aside);
 
 impl Archive {
+    /// The number of the last link before that `number` which may be found, or 0. This may read the disk.
+    pub(crate) fn number_before(&self, number: u64) -> u64 {
+        let Self(shelf, _, aside) = self;
+        let aside = aside.range(..number).next_back().map(|(&number, _)| number);
+        shelf.key_before(number).max(aside).unwrap_or(0)
+    }
+
     /// The link with this `number`. This may read the disk.
     pub fn get(&self, number: u64) -> Result<Found<Arc<Link>>, StoreError> {
         let Self(shelf, cache, aside) = self;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name};
-use sb_replica::probe::Position;
+use sb_replica::{Mark, probe::Position};
 use sb_service::Change;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,9 @@ pub(super) struct Resumption {
     uncleared: BTreeMap<Name, u64>,
     /// Where the log ended at the first restart since which each of them has not been cleared.
     ends: BTreeMap<Name, Position>,
+    /// Where each lead has ended, by its random number, for as long as a ledger is not cleared. That one may have heard
+    /// of any of them, and may stay away until the replicas have forgotten it.
+    leads: BTreeMap<u64, Position>,
     /// As `uncleared` was at the last override, whose inquiry searches them that far back.
     inquired: BTreeMap<Name, u64>,
     /// The bundles that have failed in the last entries before a restart, until one of their ledgers is cleared.
@@ -53,9 +56,22 @@ impl Resumption {
         }
     }
 
+    pub(super) fn end_lead(&mut self, last: Mark) {
+        if !self.uncleared.is_empty() {
+            self.leads.insert(last.lead, last.progress.position);
+        }
+    }
+
+    pub(super) fn remembers(&self, mark: &Mark) -> bool {
+        self.leads.get(&mark.lead).is_some_and(|&end| mark.progress.position <= end)
+    }
+
     pub(super) fn hear(&mut self, ledger: Name) {
         self.uncleared.remove(&ledger);
         self.ends.remove(&ledger);
+        if self.uncleared.is_empty() {
+            self.leads.clear();
+        }
         self.failures.retain(|_, (it, _)| it.bundle.bundle.part(ledger).next().is_none());
         for Interrupted { commits, uncleared, .. } in self.interrupted.values_mut() {
             uncleared.remove(&ledger);
@@ -127,6 +143,17 @@ impl Queue {
             uncleared.entry(ledger).or_insert(first);
             ends.entry(ledger).or_insert(end);
         }
+        self.keep_doubted_statuses(change);
+    }
+
+    /// A status that cannot be told yet must not be pruned. Until its id expires, it is not.
+    pub(super) fn keep_doubted_statuses(&self, change: &mut Change) {
+        let Resumption { failures, interrupted, .. } = &self.head.resumption;
+        for &id in failures.keys().chain(interrupted.values().flat_map(|it| it.commits.keys())) {
+            if id.is_expired_at(change.time_ms) {
+                change.keep_status(id);
+            }
+        }
     }
 
     /// The ledgers that are not cleared.
@@ -137,6 +164,11 @@ impl Queue {
     /// Whether some ledger has yet to show that a restart has made the group forget nothing.
     pub(crate) fn has_uncleared(&self) -> bool {
         !self.head.resumption.uncleared.is_empty()
+    }
+
+    /// Whether `id` is pending, and none of its ledgers has ruled out that it has landed all the same.
+    pub(crate) fn may_have_landed_unawares(&self, id: &BundleId) -> bool {
+        self.turn(id).is_some_and(|turn| self.head.resumption.doubts(&self.head.line[&turn].bundle))
     }
 
     /// The number of the first link that `ledger` may know better than this log does, unless it is cleared.

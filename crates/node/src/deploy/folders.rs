@@ -1,11 +1,13 @@
 //! Making the hosts' folders match the operator's network file. Every step can be repeated.
 
-use anyhow::Result;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
 use sb_protocol::NodeId;
 
-use super::Deployment;
+use super::{Deployment, Host};
 use crate::files::{self, InFile};
-use crate::{HostFolder, Switches};
+use crate::{HostFolder, NetworkFile, Switches};
 
 impl Deployment {
     /// Whether a node's files are still to be written, and may be.
@@ -15,15 +17,55 @@ impl Deployment {
         let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
         // The folder is about to be copied, and must not bring an old replica to a second machine.
         let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
-        !folder.config_file(id).exists() && has_its_number && !holds_old_replica
+        let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
+        !is_written && has_its_number && !holds_old_replica
+    }
+
+    /// Where the config of `id` belongs, if it has a host.
+    fn config_file(&self, id: NodeId) -> Option<PathBuf> {
+        Some(self.folder(self.host_of(id)?.name).config_file(id))
+    }
+
+    /// Names the configs that have been written, and are gone from the hosts' folders.
+    pub(super) fn warn_of_missing_configs(&self) {
+        for &id in &self.estate.provisioned {
+            if let Some(path) = self.config_file(id).filter(|path| !path.exists()) {
+                tracing::warn!(
+                    "{} is missing, and is not written again. Unless you have renamed it, copy the folder of {id} \
+                     back from its host, without its data. If that is lost too, run `superbuilder admin write-node {id}`",
+                    path.display()
+                );
+            }
+        }
+    }
+
+    /// Writes the files of a node again, as they were at first. A group that has lost them all could never come back otherwise.
+    pub fn write_node(&mut self, id: NodeId) -> Result<()> {
+        let path = self.config_file(id).with_context(|| format!("no host has a node {id}"))?;
+        ensure!(!path.exists(), "{} exists", path.display());
+        self.estate.provisioned.remove(&id);
+        self.save()?;
+        ensure!(path.exists(), "the files of {id} must wait for a change: run `superbuilder admin finish`");
+        tracing::warn!(
+            "{} has no `[policy]`, nor any other edit: make those again before you copy it",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// The network file, with the addresses and ports that have been edited in the folder of `host`.
+    pub(super) fn file_for(&self, host: Option<&Host>) -> NetworkFile {
+        let earlier = host.and_then(|host| NetworkFile::load(&self.folder(host.name).network_file()).ok());
+        let earlier = earlier.filter(|it| self.estate.issued.contains(&it.revision().digest));
+        self.file.with_endpoints_of(earlier.as_ref().unwrap_or(&self.file))
     }
 
     /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.
-    pub(super) fn write_folders(&self) -> Result<()> {
+    pub(super) fn write_folders(&mut self) -> Result<()> {
         let settings = &self.estate.hosts;
         for host in self.hosts() {
             let folder = self.folder(host.name);
-            self.file.save(&folder.network_file())?;
+            self.file_for(Some(host)).save(&folder.network_file())?;
             for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
                 if file(&self.template()).exists() && !file(&folder).exists() {
                     let source = file(&self.template());
@@ -42,6 +84,13 @@ impl Deployment {
                 tracing::debug!("wrote {}", folder.node_folder(id).display());
             }
         }
+        let mut written = self.file.members();
+        written.retain(|id| !self.estate.provisioned.contains(id));
+        written.retain(|&id| self.config_file(id).is_some_and(|path| path.exists()));
+        if !written.is_empty() {
+            self.estate.provisioned.extend(written);
+            self.save_estate()?;
+        }
         Ok(())
     }
 
@@ -53,7 +102,8 @@ impl Deployment {
             for (&group, &given_out) in &self.estate.numbers {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
-                    if !self.file.nodes.contains_key(&id) || !folder.has_run(id) {
+                    let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);
+                    if !is_kept {
                         folder.discard_keys(id)?;
                     }
                 }

@@ -118,6 +118,33 @@ fn a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead() 
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
+/// Bundles keep coming, so some are checked before the step and logged after it.
+#[test]
+fn a_bundle_that_is_on_its_way_to_the_log_at_a_step_back_does_not_stay_pending() {
+    let groups = [CASH, FEES, TICKETS, BUILDER];
+    let mut story = three_ledgers();
+    cut_off_fees(&mut story);
+    // The leader hears of the step with the answers to an entry. This gateway's batch has come for the next by then.
+    story.delay(NodeId::gateway(1), 3);
+    story.members(BUILDER).into_iter().for_each(|id| story.delay(id, 3));
+    story.wait_until_slot_age(300);
+    set_clocks(&mut story, &groups, -HOUR_MS);
+    story.wait_ms(19_900);
+    let mut calls = Vec::new();
+    for turn in 0..400 {
+        let bundle = pay_on(&mut story, &[CASH, FEES], 5).into();
+        calls.push(story.begin(turn % 2, SendBundle { bundle }));
+        story.wait_ms(1);
+    }
+    let answers = Vec::from_iter(calls.into_iter().map(|call| story.answer::<SendBundle>(call)));
+    assert!(answers.contains(&Err(Refusal::LivesTooLong.into())), "the story needs a step");
+    let ids = Vec::from_iter(answers.into_iter().flatten());
+    story.wait_ms(5000);
+    set_clocks(&mut story, &groups, HOUR_MS);
+    story.wait_ms(30_000);
+    assert_eq!(story.tally(&ids), [("expired", ids.len())].into());
+}
+
 /// Clocks that were set take 20 s to step, and wallets that were as wrong go on sending until then.
 #[test]
 fn a_correction_of_all_clocks_leaves_nothing_pending_that_has_expired() {
@@ -159,7 +186,7 @@ fn a_glitch_of_all_clocks_costs_no_refusal() {
 }
 
 /// The survivor never had the purchase, whose ledgers have pruned it. Its clock is put right after the override.
-fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId>) {
+fn assert_pruned_after_an_override(doubt_ms: u64, behind: impl Fn(&Story, NodeId) -> Vec<NodeId>) {
     let (mut story, survivor) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
     story.lose(move |_, from, to, _| [from, to].contains(&survivor));
     let purchase = purchase(&mut story, 1, 5);
@@ -174,9 +201,9 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
     behind.iter().for_each(|&id| story.move_clock(id, 700_000));
     // That step counts as a restart of the group, which doubts the id until its ledgers have answered, and no longer.
     let (set_ms, mut has_answered) = (story.now_ms(), false);
-    while story.now_ms() < set_ms + 1000 {
+    while story.now_ms() < set_ms + doubt_ms + 900 {
         let status = story.ask(0, GetStatus { id }).map(|it| it.status);
-        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + 500;
+        has_answered |= status != Err(ApiError::InDoubt) || story.now_ms() > set_ms + doubt_ms;
         assert!(!has_answered || status == Ok(Status::Pruned), "it has landed: {status:?}");
         story.wait_ms(5);
     }
@@ -189,12 +216,13 @@ fn assert_pruned_after_an_override(behind: impl Fn(&Story, NodeId) -> Vec<NodeId
 
 #[test]
 fn a_bundle_that_has_landed_is_not_unknown_after_an_override_on_a_slow_clock() {
-    assert_pruned_after_an_override(|_, survivor| vec![survivor]);
+    assert_pruned_after_an_override(100, |_, survivor| vec![survivor]);
 }
 
 #[test]
 fn a_bundle_that_has_landed_is_not_unknown_after_an_override_while_all_clocks_are_behind() {
-    assert_pruned_after_an_override(|story, _| members(story, &ALL));
+    // By those clocks it could still be sent, so the doubt lasts until the group follows their step, after 20 s.
+    assert_pruned_after_an_override(21_000, |story, _| members(story, &ALL));
 }
 
 /// The other ledgers need the word of `CASH` on a link that both it and the builder group have lost.
@@ -333,4 +361,146 @@ fn new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock() {
         story.wait_ms(3000);
         assert_eq!(story.tally(&ids), [("applied", 1), ("seat_taken", 1)].into(), "{by_ms} ms off");
     }
+}
+
+/// The builder group is overridden while it is ahead with the gateways. The purchase that `sign` makes has been pruned.
+fn fail_a_rival_after_an_override_while_ahead(sign: fn(&mut Story) -> SignedBundle) {
+    let ahead = [BUILDER, NodeId::GATEWAYS];
+    let (mut story, _, landed) = override_after_pruning(sign, &ahead, HOUR_MS);
+    set_clocks(&mut story, &ahead, -HOUR_MS);
+    story.wait_ms(30_000);
+    let rival = purchase(&mut story, 1, 60);
+    let id = story.send(&rival).unwrap();
+    story.wait_ms(3000);
+    let status = story.status(id);
+    assert!(matches!(story.status(landed), Status::Pruned | Status::Applied { .. }), "it has landed");
+    assert!(matches!(status, Status::Failed(_)), "its failure is not told: {status:?}");
+}
+
+#[test]
+fn a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_too() {
+    fail_a_rival_after_an_override_while_ahead(|it| purchase(it, 1, 5));
+}
+
+// Known issue: after an override while the gateways were ahead too, failures read as pruned up to the latest expiry in a pruned block.
+#[test]
+#[should_panic(expected = "its failure is not told")]
+fn a_new_bundle_fails_as_ever_after_such_an_override_though_the_retention_is_shorter_than_a_lifetime() {
+    fail_a_rival_after_an_override_while_ahead(|story| {
+        let long_lived = purchase(story, 2, 500);
+        story.send(&long_lived).unwrap();
+        story.wait_ms(2000);
+        purchase(story, 1, 5)
+    });
+}
+
+/// The ledgers' clocks go back before the purchase has expired, and they then prune it. So they have not seen its expiry pass.
+#[test]
+fn a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_pruned_it_on_slow_clocks() {
+    let (mut story, survivor) = start(Network { retention_s: Some(60), ..Story::network(&THREE_LEDGERS) });
+    story.lose(move |_, from, to, _| [from, to].contains(&survivor));
+    let signed = purchase(&mut story, 1, 50);
+    let id = story.send(&signed).unwrap();
+    story.wait_ms(15_000);
+    set_clocks(&mut story, &[CASH, FEES, TICKETS], -HOUR_MS);
+    story.wait_ms(90_000);
+    override_on(&mut story, survivor);
+    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)));
+}
+
+/// The ledgers go back before it expires, so no clock that the survivor believes has passed its expiry.
+#[test]
+fn a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_and_others_are_behind() {
+    for (is_survivor_behind, are_gateways_behind) in [(true, false), (true, true), (false, true)] {
+        let (mut story, survivor) =
+            start(Network { retention_s: Some(30), ..Story::network(&THREE_LEDGERS) });
+        story.kill(survivor);
+        let signed = purchase(&mut story, 1, 25);
+        let id = story.send(&signed).unwrap();
+        story.wait_ms(12_000);
+        let mut behind = [CASH, FEES, TICKETS].map(|it| story.members(it)).concat();
+        behind.extend(story.members(NodeId::GATEWAYS).into_iter().filter(|_| are_gateways_behind));
+        behind.iter().for_each(|&id| story.kill(id));
+        behind.iter().for_each(|&id| story.move_clock(id, -60_000));
+        behind.iter().for_each(|&id| story.boot(id));
+        story.move_clock(survivor, if is_survivor_behind { -60_000 } else { 0 });
+        story.wait_ms(40_000);
+        story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+        story.boot(survivor);
+        story.wait_ms(3000);
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(6000);
+
+        let case = format!("survivor: {is_survivor_behind}, gateways: {are_gateways_behind}");
+        let told = story.ask(0, GetStatus { id }).map(|it| it.status);
+        assert!(matches!(told, Ok(Status::Pruned) | Err(ApiError::InDoubt)), "{told:?}, with {case}");
+        let _saved_or_refused = story.send(&signed);
+        story.wait_ms(60_000);
+        assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)), "{case}");
+    }
+}
+
+/// The gateways alone are behind, so only the ledgers can say what they have pruned. The group then loses its log again.
+#[test]
+fn a_bundle_that_has_landed_stays_pruned_through_two_overrides_while_the_gateways_are_behind() {
+    let (mut story, signed, id) =
+        override_after_pruning(|it| purchase(it, 1, 5), &[NodeId::GATEWAYS], -HOUR_MS);
+    assert_eq!(story.status(id), Status::Pruned);
+    let survivor = story.leader(BUILDER);
+    let backup = story.back_up(survivor);
+    let later = purchase(&mut story, 2, 60);
+    story.send(&later).unwrap();
+    story.wait_ms(20_000);
+    story.kill(survivor);
+    story.swap_disk(survivor, &backup);
+    story.move_clock(survivor, -100_000);
+    story.boot(survivor);
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+    let _saved_or_refused = story.send(&signed);
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    let _cancelled_or_not = story.ask(0, Cancel { cancellation });
+    story.wait_ms(3000);
+    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(2)));
+}
+
+/// All clocks are ahead for 18 s, so each replica has told of its step. One is then silent, and never takes that back.
+#[test]
+fn a_step_that_a_dead_replica_has_foreseen_costs_no_refusal() {
+    let mut story = three_ledgers();
+    let leader = story.leader(CASH);
+    let dead = story.members(CASH).into_iter().find(|&id| id != leader).unwrap();
+    set_clocks(&mut story, &[CASH, NodeId::GATEWAYS], HOUR_MS);
+    story.wait_ms(18_000);
+    story.kill(dead);
+    set_clocks(&mut story, &[CASH], -HOUR_MS);
+    for second in 0..25 {
+        story.wait_ms(1000);
+        let single = pay_on(&mut story, &[CASH], 60);
+        assert_eq!(story.send(&single).err(), None, "after {second} s");
+    }
+}
+
+/// A time service trims all clocks while they are on their way to a correction, so the step comes as it was foreseen.
+#[test]
+fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() {
+    let mut story = three_ledgers();
+    let all = members(&story, &ALL);
+    reboot(&mut story, &all, 0, -HOUR_MS);
+    story.wait_ms(5000);
+    set_clocks(&mut story, &ALL, HOUR_MS);
+    let mut ids = Vec::new();
+    for turn in 0..100 {
+        for ledgers in [&[CASH][..], &[CASH, FEES]] {
+            let mut bundle = pay_on(&mut story, ledgers, 300).bundle;
+            bundle.expires_at -= 3600;
+            ids.extend(story.send(&Story::user(1).sign(bundle)));
+        }
+        story.move_clock(all[turn % all.len()], [400, -400][turn / all.len() % 2]);
+        story.wait_ms(220);
+    }
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", ids.len())].into());
+    assert!(ids.len() < 180, "the story needs a step");
 }

@@ -1,9 +1,9 @@
 //! Clocks that go wrong, and are put right.
 
-use sb_client::api::{GetHead, Simulate};
+use sb_client::api::{GetHead, SendBundle, Simulate};
 use sb_protocol::{BundleId, Name, Network, NodeId, Reason, Refusal, SignedBundle, Status, Step};
 use sb_service::{Message, TimeReading};
-use sb_sim::Story;
+use sb_sim::{ResumedClocks, Story};
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, genesis};
 
@@ -214,6 +214,30 @@ fn a_simulation_fails_as_expired_by_the_ledgers_time_and_not_by_the_gateways() {
     }
 }
 
+#[test]
+fn a_simulation_during_a_failover_does_not_go_by_the_gateways_time() {
+    for (by_ms, age_ms, expected) in [(HOUR_MS, 0, None), (-HOUR_MS, 6000, Some(Reason::Expired))] {
+        let mut story = three_ledgers();
+        story.move_clock(NodeId::gateway(0), by_ms);
+        let (bundle, members) = (pay_on(&mut story, &[CASH], 5).bundle, story.members(CASH));
+        story.wait_ms(age_ms);
+        let leader = story.leader(CASH);
+        // The others answer pings, and cannot elect.
+        story.kill(leader);
+        story.lose(|_, from, to, _| from.group == CASH && to.group == CASH);
+        story.wait_ms(500);
+        let call = story.begin(0, Simulate { bundle: bundle.clone() });
+        story.wait_ms(10);
+        story.heal();
+        let simulation = story.answer::<Simulate>(call).unwrap();
+        assert_eq!(simulation.failure.map(|failure| failure.reason), expected);
+
+        members.into_iter().filter(|&it| it != leader).for_each(|it| story.kill(it));
+        story.wait_ms(1000);
+        assert_eq!(story.ask(0, Simulate { bundle }).err(), Some(sb_client::ApiError::Unavailable));
+    }
+}
+
 /// Saves a bundle with a minute to live. All nodes are then off for `off_ms`, and boot with their clocks moved.
 fn bundle_through_a_restart_of_all(off_ms: u64, by_ms: i64) -> (Story, BundleId, Vec<NodeId>) {
     let mut story = three_ledgers();
@@ -329,6 +353,26 @@ fn a_ledger_whose_clocks_stood_still_in_its_outage_takes_no_expired_single_and_e
     story.wait_ms(3000);
     assert_eq!(story.send(&single), Err(Refusal::Expired.into()));
     assert_good_singles_land(&mut story);
+}
+
+/// The gateways go 90 s ahead. Then their machines and the ledger's stand still for 90 s, as paused virtual machines do.
+/// No process restarts. The ledger hears what the liar's victim hears in the next story, but here the time is true.
+#[test]
+fn a_ledger_whose_machines_stood_still_takes_no_expired_single() {
+    let until_the_pause = || {
+        let mut story = three_ledgers();
+        story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, 90_000));
+        story.wait_ms(1000);
+        story
+    };
+    let (mut story, mut paused) = (until_the_pause(), until_the_pause());
+    let single = pay_on(&mut story, &[CASH], 60);
+    let machines = members(&story, &[CASH, NodeId::GATEWAYS]);
+    machines.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(90_000);
+    machines.iter().for_each(|&id| story.resume_machine(id, &mut paused, ResumedClocks::Stale));
+    story.wait_ms(1000);
+    assert_eq!(story.send(&single), Err(Refusal::Expired.into()), "an expired single is taken");
 }
 
 // Known issue: a lying builder group gets a ledger's good singles refused, while most gateways' clocks are ahead.
@@ -550,10 +594,8 @@ fn a_ledger_takes_good_singles_though_its_witnesses_have_always_been_ahead() {
     assert_good_singles_land(&mut founded_ahead(&[BUILDER, NodeId::GATEWAYS]));
 }
 
-// Known issue: a single that expires by such witnesses' time between its saving and its cut stays pending.
-// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
+/// One that would expire by their time before its cut is refused, since it could then neither land nor fail.
 #[test]
-#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
 fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_been_ahead() {
     for by_ms in [0, 14_000] {
         let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
@@ -571,6 +613,169 @@ fn an_acknowledged_single_is_final_within_2_s_though_the_witnesses_have_always_b
                 "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
             );
         }
+    }
+}
+
+#[test]
+fn no_single_is_left_pending_however_far_its_witnesses_are_ahead_and_whenever_it_is_sent() {
+    for by_ms in [1400, 2003, 2500, 3100, 14_010, 14_250, 14_500, 14_750, 14_990] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let witnesses = members(&story, &[BUILDER, NodeId::GATEWAYS]);
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        for age_ms in [0, 5, 20, 490, 510, 980, 995] {
+            let ids = Vec::from_iter((-1..4).filter_map(|more_s| {
+                story.wait_until_slot_age(age_ms);
+                let single = pay_on(&mut story, &[CASH], (by_ms / 1000 + more_s) as u32);
+                story.send(&single).ok()
+            }));
+            story.wait_ms(2000);
+            assert!(!ids.is_empty(), "the ledger serves");
+            assert!(
+                ids.into_iter().all(|id| story.status(id).is_final()),
+                "{by_ms} ms ahead, at {age_ms} ms"
+            );
+        }
+    }
+}
+
+/// Sends singles that expire about when the time is `ahead_ms` ahead of the true one, at several moments of a slot.
+fn assert_no_single_is_left_pending(story: &mut Story, ahead_ms: i64, case: &str) {
+    for age_ms in [5, 250, 490, 750, 995] {
+        story.wait_until_slot_age(age_ms);
+        let lifetimes_s = (-1..6).filter_map(|more_s| u32::try_from(ahead_ms / 1000 + more_s).ok());
+        let singles = Vec::from_iter(lifetimes_s.map(|lifetime_s| pay_on(story, &[CASH], lifetime_s)));
+        let ids = story.send_all(&singles);
+        story.wait_ms(2000);
+        assert!(!ids.is_empty(), "the ledger serves");
+        assert!(
+            ids.into_iter().all(|id| story.status(id).is_final()),
+            "{case}: pending, sent at {age_ms} ms"
+        );
+    }
+}
+
+/// After a step of its own, a ledger goes by its witnesses with no second to spare.
+#[test]
+fn no_single_is_left_pending_by_witnesses_that_are_ahead_after_an_outage_of_its_ledger() {
+    for by_ms in [1400, 1900, 2500, 14_010, 14_250, 14_500, 14_750] {
+        let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+        reboot(&mut story, &witnesses, 0, by_ms);
+        story.wait_ms(10_000);
+        reboot(&mut story, &replicas, 15_000, 0);
+        story.wait_ms(5000);
+        assert_no_single_is_left_pending(&mut story, by_ms, &format!("{by_ms} ms ahead"));
+    }
+}
+
+/// It goes by the gateways, as far as its running time bears them out.
+#[test]
+fn no_single_is_left_pending_on_a_ledger_whose_clocks_have_gone_back() {
+    for by_ms in [1400, 1900, 2500, 14_010, 14_250, 14_500, 14_750] {
+        let mut story = three_ledgers();
+        let replicas = story.members(CASH);
+        reboot(&mut story, &replicas, 0, -by_ms);
+        story.wait_ms(10_000);
+        assert_no_single_is_left_pending(&mut story, 0, &format!("{by_ms} ms behind"));
+    }
+}
+
+/// The ledger is behind, and its witnesses are right. The first copy is on its way to the disks when the second comes.
+#[test]
+fn a_single_that_is_in_time_and_lands_is_not_refused_as_expired_when_it_is_sent_twice() {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let replicas = story.members(CASH);
+    reboot(&mut story, &replicas, 0, -14_100);
+    story.wait_ms(10_000);
+    replicas.iter().for_each(|&id| story.slow_disk(id, 150));
+    let mut landed = 0;
+    for (age_ms, lifetime_s) in (500..900).step_by(50).flat_map(|age_ms| [(age_ms, 1), (age_ms, 2)]) {
+        story.wait_until_slot_age(age_ms);
+        let single = pay_on(&mut story, &[CASH], lifetime_s);
+        let first = story.begin(0, SendBundle { bundle: single.clone().into() });
+        story.wait_ms(90);
+        let second = story.ask(1, SendBundle { bundle: single.into() });
+        let first = story.answer::<SendBundle>(first);
+        story.wait_ms(2000);
+        if first.is_ok_and(|id| matches!(story.status(id), Status::Applied { .. })) {
+            landed += 1;
+            assert_ne!(second, Err(Refusal::Expired.into()), "sent at {age_ms} ms, it has landed");
+        }
+    }
+    assert!(landed > 0);
+}
+
+/// The disks are so slow that the single has expired before its first copy is saved, with the cut that lands it.
+#[test]
+fn a_single_that_lands_is_not_refused_as_expired_while_its_first_copy_waits_for_slow_disks() {
+    let mut landed = 0;
+    for (lag_ms, lifetime_s) in [(0, 1), (0, 2), (400, 1), (400, 2), (800, 1), (800, 2)] {
+        for gap_ms in (100..1500).step_by(200) {
+            let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+            let replicas = story.members(CASH);
+            reboot(&mut story, &replicas, 0, -14_100 - lag_ms);
+            story.wait_ms(10_000);
+            story.wait_until_slot_age(500);
+            replicas.iter().for_each(|&id| story.slow_disk(id, 700));
+            let single = pay_on(&mut story, &[CASH], lifetime_s);
+            let id = single.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+            story.begin(0, SendBundle { bundle: single.clone().into() });
+            story.wait_ms(gap_ms);
+            let second = story.ask(1, SendBundle { bundle: single.into() });
+            replicas.iter().for_each(|&id| story.slow_disk(id, 0));
+            story.wait_ms(3000);
+            if matches!(story.status(id), Status::Applied { .. }) {
+                landed += 1;
+                assert_ne!(
+                    second,
+                    Err(Refusal::Expired.into()),
+                    "{lag_ms}, {lifetime_s}, {gap_ms}: it has landed"
+                );
+            }
+        }
+    }
+    assert!(landed > 0);
+}
+
+/// Sends a single to a ledger that has not heard the builder for 10 s, and hears it again before the cut.
+/// Says whether it was acknowledged, and is pending after 2 s.
+fn is_left_pending_by_a_builder_that_comes_back(ahead_ms: i64, has_restarted: bool) -> bool {
+    let mut story = Story::found(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+    let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+    reboot(&mut story, &witnesses, 0, ahead_ms);
+    story.wait_ms(10_000);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == CASH);
+    if has_restarted {
+        reboot(&mut story, &replicas, 0, 0);
+    }
+    story.wait_ms(10_000);
+    story.wait_until_slot_age(50);
+    let single = pay_on(&mut story, &[CASH], 10);
+    let sent = story.send(&single);
+    assert!(sent.is_ok() || ahead_ms > 0 && sent == Err(Refusal::Expired.into()), "{sent:?}");
+    story.heal();
+    story.wait_ms(2000);
+    sent.is_ok_and(|id| !story.status(id).is_final())
+}
+
+#[test]
+fn no_single_is_left_pending_by_witnesses_that_are_ahead_and_were_silent_at_its_saving() {
+    for by_ms in [0, 14_000] {
+        assert!(!is_left_pending_by_a_builder_that_comes_back(by_ms, false), "{by_ms} ms ahead");
+    }
+}
+
+// Known issue: a single that was saved before such witnesses were heard can stay pending.
+// The ledger may be behind, so it does not land it. They may be ahead, so it does not fail it.
+#[test]
+#[should_panic(expected = "with witnesses 14000 ms ahead, an acknowledged single is pending after 2 s")]
+fn a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving() {
+    for by_ms in [0, 14_000] {
+        assert!(
+            !is_left_pending_by_a_builder_that_comes_back(by_ms, true),
+            "with witnesses {by_ms} ms ahead, an acknowledged single is pending after 2 s"
+        );
     }
 }
 

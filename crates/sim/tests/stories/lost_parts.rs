@@ -12,6 +12,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetCertificate, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
+use sb_host::Disk;
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
     BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, PartStatus, Refusal, Share, SignedBundle,
@@ -21,13 +22,13 @@ use sb_protocol::{
 };
 use sb_replica::{Operation, Standing};
 use sb_service::{Message, Request, Response};
-use sb_sim::Story;
+use sb_sim::{ResumedClocks, Story};
 use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
 use crate::{
     BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     clocks::{HOUR_MS, reboot},
-    genesis, is_certificate,
+    genesis, is_certificate, is_offer,
     lost_links::{is_vote, lie_for},
     random_overrides::Dice,
 };
@@ -732,7 +733,17 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
 #[test]
 #[should_panic(expected = "seat 3 is paid for, with no ticket")]
 fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
-    let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
+    override_again_on_the_history_that_was_given_up(Some(40));
+}
+
+#[test]
+fn a_second_override_within_the_retention_settles_the_open_part_of_the_history_that_was_given_up() {
+    override_again_on_the_history_that_was_given_up(Some(70));
+    override_again_on_the_history_that_was_given_up(None);
+}
+
+fn override_again_on_the_history_that_was_given_up(retention_s: Option<u32>) {
+    let mut sale = Sale::start(Network { retention_s, ..Story::network(&THREE_LEDGERS) });
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.story.wait_ms(200_000);
     sale.story.lose(move |_, from, to, message| {
@@ -753,6 +764,43 @@ fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
         let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap();
         assert!(owner.value.is_some(), "seat {seat} is paid for, with no ticket");
     }
+}
+
+/// A disk of `TICKETS` has a purchase open. In one run that is committed. In the other it is void, and the buyer gives
+/// the shop as much by a single. Long after the retention, nothing tells the two apart but the ledger's present seats.
+#[test]
+fn nothing_is_left_to_say_how_a_part_has_ended_that_a_disk_has_open_from_before_the_retention() {
+    let [committed, void] = [true, false].map(|is_committed| {
+        let mut sale = Sale::start(Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) });
+        let (story, buyer) = (&mut sale.story, Story::user(1));
+        story.lose(move |_, from, to, message| {
+            to.group == TICKETS && is_certificate(message)
+                || !is_committed && from.group == CASH && is_vote(message)
+        });
+        let steps = buy_seats(buyer.address(), CASH, 3, 1);
+        let purchase = story.sign(&buyer, 3, steps.clone());
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(5000);
+        assert_eq!(story.ask(0, GetPart { ledger: TICKETS, id }), Err(ApiError::InDoubt));
+        let leader = story.leader(TICKETS);
+        let disk = story.back_up(leader);
+        story.heal();
+        if !is_committed {
+            let gift = story.sign(&buyer, 3, steps[..1].to_vec());
+            story.send(&gift).unwrap();
+        }
+        story.wait_ms(200_000);
+        let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
+        assert_eq!(story.ask(0, seat).unwrap().value.is_some(), is_committed);
+        sale.kill_peers(leader);
+        sale.go_back_to(leader, &disk);
+        let story = &mut sale.story;
+        assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
+        let balances = [buyer.address(), steps[0].to].map(|it| story.balance(CASH, it).unwrap());
+        (balances, story.status(id), story.ask(0, GetPart { ledger: CASH, id }))
+    });
+    assert_eq!(committed.1, Status::Pruned);
+    assert_eq!(committed, void);
 }
 
 const SHOW: Name = Name::new("show");
@@ -975,6 +1023,241 @@ fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
         sale.override_on(builder, 3000);
         sale.assert_whole();
     }
+}
+
+fn boot_damaged(story: &mut Story, survivor: NodeId, streams: &[u8]) {
+    let disk = story.back_up(survivor);
+    for (file, length) in disk.list().unwrap() {
+        if streams.iter().any(|stream| file.starts_with(&format!("store-{stream:03}"))) {
+            (0..length).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
+        }
+    }
+    story.swap_disk(survivor, &disk);
+    story.boot(survivor);
+}
+
+/// Overrides `TICKETS` on a disk whose files of these streams are damaged, long after the last purchase.
+fn override_on_damaged_history(streams: &[u8]) {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    sale.story.wait_ms(100_000);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    boot_damaged(&mut sale.story, survivor, streams);
+    sale.override_on(survivor, 1000);
+    assert_eq!(sale.lists(), [true], "the search has not ended");
+    // The statuses of the old purchases cannot be read.
+    sale.ids.drain(..302);
+    assert_eq!(sale.missing_on(TICKETS), [].into());
+}
+
+const STATUSES: u8 = 1;
+const LINKED_SECTIONS: u8 = 20;
+
+#[test]
+fn a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back() {
+    override_on_damaged_history(&[STATUSES]);
+}
+
+// Known issue: nothing is left to tell it whether it has those parts.
+#[test]
+#[should_panic(expected = "the search has not ended")]
+fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again() {
+    override_on_damaged_history(&[STATUSES, LINKED_SECTIONS]);
+}
+
+/// An earlier override has restored the old purchases, so they are in later blocks than their link's.
+fn override_again_with_damage_in(streams: &[u8]) {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.sell(300);
+    sale.override_on(survivor, 3000);
+    sale.story.revise(|network| {
+        let tickets = network.ledgers.iter_mut().find(|it| it.name == TICKETS).unwrap();
+        tickets.members = vec![survivor.number, 3];
+    });
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::AddMember(3)));
+    sale.story.wait_ms(100_000);
+    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    boot_damaged(&mut sale.story, survivor, streams);
+    sale.override_on(survivor, 1000);
+    assert_eq!(sale.lists(), [true, true], "the second search has not ended");
+    let old = sale.ids.len();
+    sale.sell(2);
+    assert_eq!(sale.named(), [].into(), "a part was run again");
+    // The statuses of the old purchases may be damaged.
+    sale.ids.drain(..old);
+    assert_eq!(sale.missing_on(TICKETS), [].into());
+}
+
+#[test]
+fn a_ledger_serves_again_after_a_second_override_long_after_the_first() {
+    override_again_with_damage_in(&[]);
+}
+
+#[test]
+fn a_ledger_whose_only_copy_of_the_status_of_a_restored_part_is_damaged_serves_again() {
+    override_again_with_damage_in(&[STATUSES]);
+}
+
+const LINKS: u8 = 4;
+
+/// Stops the builder group, and starts `damaged` again with damage in their links.
+fn damage_links(sale: &mut Sale, damaged: &[NodeId]) {
+    // Only a checkpoint keeps the links from being made anew from the log.
+    sale.story.wait_ms(100_000);
+    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    damaged.iter().for_each(|&id| boot_damaged(&mut sale.story, id, &[LINKS]));
+}
+
+/// The search looks at the last link before each change of the ledger's leader, however old that is.
+#[test]
+fn an_overridden_ledger_serves_again_though_an_old_link_is_damaged_on_an_overridden_builder_group() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    let leader = sale.story.leader(TICKETS);
+    sale.story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
+    (0..20).for_each(|_| sale.sell(1));
+    let builder = sale.story.leader(BUILDER);
+    damage_links(&mut sale, &[builder]);
+    sale.override_on(builder, 3000);
+    sale.sell(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+    sale.sell(1);
+}
+
+/// An override of the builder group leaves a gap in the numbers of its links.
+#[test]
+fn lost_parts_come_back_from_damaged_links_on_both_sides_of_an_override_of_the_builder_group() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.kill(survivor);
+    sale.sell(300);
+    let builder = sale.story.leader(BUILDER);
+    sale.override_on(builder, 3000);
+    sale.sell(300);
+    damage_links(&mut sale, &[builder]);
+    sale.story.wait_ms(3000);
+    sale.kill_peers(survivor);
+    sale.story.boot(survivor);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(10_000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+}
+
+/// A follower of `TICKETS` dies with a link open, in which 300 purchases land. One more is paid on `FEES`, where all that
+/// `is_lost` is lost in that slot, and lands later. The link is damaged on the builder group, and both groups are overridden.
+fn override_with_a_damaged_link_open(is_lost: fn(Option<&Message>) -> bool) -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (story, buyer) = (&mut sale.story, Story::user(1));
+    let leader = story.leader(TICKETS);
+    let survivor = NodeId { number: (leader.number + 1) % 3, ..leader };
+    let money = |seat| if seat == 303 { FEES } else { CASH };
+    let purchase = |seat| story.sign(&buyer, 60, buy_seats(buyer.address(), money(seat), seat, 1));
+    let purchases: Vec<_> = (3..=303).map(purchase).collect();
+    story.wait_until_slot_age(200);
+    story.lose(move |_, from, to, message| {
+        to.group == TICKETS && is_certificate(message)
+            || [from.group, to.group].contains(&FEES) && is_lost(message)
+    });
+    sale.ids.extend(story.send_all(&purchases));
+    story.wait_ms(1700);
+    story.kill(survivor);
+    story.heal();
+    story.wait_ms(5000);
+    sale.sell(300);
+    let builder = sale.story.leader(BUILDER);
+    damage_links(&mut sale, &[builder]);
+    sale.override_on(builder, 3000);
+    sale.kill_peers(survivor);
+    sale.story.boot(survivor);
+    sale.override_on(survivor, 3000);
+    sale.story.wait_ms(10_000);
+    sale
+}
+
+#[track_caller]
+fn assert_it_serves_again(sale: &mut Sale) {
+    assert_eq!(sale.lists(), [false], "the search has not ended");
+    assert_each_landed_once(sale);
+    sale.sell(1);
+}
+
+#[test]
+fn a_damaged_link_that_is_open_on_an_overridden_ledger_ends_as_it_has_on_the_others() {
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(|_| false));
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(is_vote));
+}
+
+// Known issue: an overridden ledger waits for a damaged link, if no other ledger has settled one of its open parts.
+#[test]
+#[should_panic(expected = "the search has not ended")]
+fn an_overridden_ledger_serves_again_though_it_alone_has_sealed_a_part_of_a_damaged_link() {
+    assert_it_serves_again(&mut override_with_a_damaged_link_open(is_offer));
+}
+
+/// A damaged link gives no receipt.
+fn assert_each_landed_once(sale: &mut Sale) {
+    assert_eq!(sale.missing_on(TICKETS), [].into());
+    let landed = landed(&mut sale.story, TICKETS);
+    assert!(sale.ids.iter().all(|id| landed.get(id) == Some(&1)), "{landed:?}");
+}
+
+/// `TICKETS` is overridden, and the links of its lost parts are damaged on two replicas of the builder group. The third is down.
+fn lose_parts_of_damaged_links() -> (Sale, NodeId) {
+    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
+    sale.sell(300);
+    sale.sell(1);
+    let builders = sale.story.members(BUILDER);
+    damage_links(&mut sale, &builders[..2]);
+    sale.story.wait_ms(3000);
+    sale.override_on(survivor, 3000);
+    assert!(sale.lists().is_empty(), "the third replica may have those links");
+    (sale, builders[2])
+}
+
+#[test]
+fn the_search_waits_for_a_replica_that_can_mend_a_link() {
+    let (mut sale, third) = lose_parts_of_damaged_links();
+    sale.story.boot(third);
+    sale.story.wait_ms(15_000);
+    assert_eq!(sale.lists(), [true]);
+    sale.assert_whole();
+}
+
+#[test]
+fn lost_parts_come_back_though_their_links_are_damaged_on_every_replica() {
+    let (mut sale, third) = lose_parts_of_damaged_links();
+    boot_damaged(&mut sale.story, third, &[LINKS]);
+    sale.story.wait_ms(15_000);
+    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
+    assert_each_landed_once(&mut sale);
+}
+
+/// The ledger asks only once a slot, and serves nothing meanwhile.
+#[test]
+fn a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(3);
+    let (fees, builders) = (sale.story.members(FEES), sale.story.members(BUILDER));
+    fees.iter().chain(&builders).for_each(|&id| sale.story.kill(id));
+    builders.into_iter().for_each(|id| sale.story.boot(id));
+    sale.override_on(survivor, 1000);
+    assert!(sale.lists().is_empty(), "it has searched before it had heard every ledger");
+
+    sale.story.wait_until_slot_age(0);
+    fees.into_iter().for_each(|id| sale.story.boot(id));
+    sale.story.wait_ms(999);
+    assert_eq!(sale.lists(), [true], "the search has not ended");
+    sale.story.wait_ms(3000);
+    sale.assert_whole();
 }
 
 /// Each of the two ledgers is cleared only after those that have lost nothing, and waits until all are cleared.
@@ -1718,10 +2001,8 @@ fn no_part_lands_twice_when_old_lost_links_are_read_again() {
 }
 
 /// The ledger goes to old disks and back to newer ones, both unnoticed. For one of the waits, the newer ones are ahead by
-/// just as many blocks as it misses slots, so its chain shows no break there.
-// Known issue: after two changes of disks that were not noticed, an override can miss the parts of the history between.
+/// just as many blocks as it misses slots, so only its change of leader shows the break there.
 #[test]
-#[should_panic(expected = "a ticket of the history between is missing")]
 fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
     for wait_s in 0..10 {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -1737,6 +2018,102 @@ fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
         sale.override_on(survivor, 3000);
         assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
     }
+}
+
+/// The ledger goes back and forth among backups of all its histories, and some of its leaders fail.
+#[test]
+fn lost_parts_come_back_from_every_history_that_the_ledger_has_had() {
+    crate::tell_all(0..4, |seed| {
+        let (mut dice, mut sale) = (Dice(seed), Sale::start(Story::network(&THREE_LEDGERS)));
+        let mut backups = vec![sale.back_up_tickets()];
+        for _ in 0..2 + dice.below(4) {
+            sale.sell(1);
+            sale.story.wait_ms(1000 * dice.below(10));
+            let next = dice.below(backups.len() as u64) as usize;
+            backups.push(sale.back_up_tickets());
+            sale.go_on_unnoticed(&backups[next]);
+            if dice.below(2) == 0 {
+                sale.sell(1);
+                let number = (sale.story.leader(TICKETS).number + 1) % 3;
+                sale.story.make_leader(NodeId { group: TICKETS, number });
+            }
+        }
+        sale.sell(1);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        sale.assert_whole();
+    });
+}
+
+/// Tells so many of these steps: a sale, a return to snapshots from before it, and a return to snapshots from after it.
+/// A sale follows each return.
+fn go_between_snapshots(steps: usize, wait_s: u64, clocks: ResumedClocks) -> Sale {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    if steps > 0 {
+        sale.sell(1);
+        sale.story.wait_ms(1000 * wait_s);
+    }
+    for step in 1..steps {
+        let (mut snapshot, story) = (go_between_snapshots(step - 1, wait_s, clocks), &mut sale.story);
+        story.lose(|_, _, _, message| matches!(message, Some(Message::Testimony(_))));
+        for id in story.members(TICKETS) {
+            story.resume_machine(id, &mut snapshot.story, clocks);
+        }
+        story.wait_ms(4000);
+        sale.sell(1);
+    }
+    sale
+}
+
+/// The ledger keeps its leader throughout. For one of the waits, both returns take it back equally far, so only the leap
+/// of its clock shows the second.
+#[test]
+fn lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed() {
+    for wait_s in 0..8 {
+        let mut sale = go_between_snapshots(3, wait_s, ResumedClocks::RanOn);
+        let survivor = sale.story.leader(TICKETS);
+        sale.override_on(survivor, 3000);
+        assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
+    }
+}
+
+/// The lies cost only its own search more questions.
+#[test]
+fn lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    let (story, buyer) = (&mut sale.story, Story::user(1));
+    let survivor = NodeId { group: TICKETS, number: (story.leader(TICKETS).number + 1) % 3 };
+    let lies = Arc::new(Mutex::new(Vec::new()));
+    for turn in 0..20 {
+        let caught = lies.clone();
+        story.lose(move |_, from, to, message| match message {
+            Some(vote @ Message::Answer { stamp, .. }) if from.group == TICKETS && is_vote(message) => {
+                if stamp.session != turn {
+                    caught.lock().unwrap().push((from, to, vote.clone()));
+                }
+                stamp.session != turn
+            }
+            _ => turn >= 15 && [from, to].contains(&survivor),
+        });
+        let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100 + turn as u32, 1));
+        sale.ids.push(story.send(&purchase).unwrap());
+        let mut told = 0;
+        for _ in 0..150 {
+            story.wait_ms(10);
+            let votes = std::mem::take(&mut *lies.lock().unwrap());
+            for (from, to, mut vote) in votes {
+                if let Message::Answer { stamp, .. } = &mut vote {
+                    stamp.session = turn
+                }
+                story.forge(from, to, &vote);
+                told += 1;
+            }
+        }
+        assert!(told > 0, "the story needs a lie");
+    }
+    sale.override_on(survivor, 3000);
+    sale.assert_whole();
+    assert_eq!(sale.lists(), [true]);
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.
@@ -1837,4 +2214,79 @@ fn after_random_overrides_of_a_ledger_each_bundle_is_whole_and_has_its_receipt()
     let seeds = first.parse().unwrap()..end.parse().unwrap();
     let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
     assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+}
+
+/// A purchase lands at some moment of a second, and leaders fail or pause. Its receipt is asked for until it is pruned.
+#[test]
+fn what_restores_a_part_is_kept_for_the_whole_retention() {
+    crate::tell_all(0..6, |seed| {
+        let (mut dice, slot_ms) = (Dice(seed), [1000, 300, 700][seed as usize % 3]);
+        let network = Network { retention_s: Some(5), slot_ms, ..Story::network(&THREE_LEDGERS) };
+        let (mut story, buyer) = (Story::start(seed, network, genesis(2, 100)), Story::user(1));
+        story.wait_ms(7000 + dice.below(3000));
+        let purchase = story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 1, 1));
+        let id = story.send(&purchase).unwrap();
+        while story.ask(0, GetPart { ledger: TICKETS, id }) == Ok(PartStatus::Absent) {
+            story.wait_ms(5);
+        }
+        let landed_ms = story.now_ms();
+        story.wait_ms(dice.below(2000));
+        let leader = story.leader([BUILDER, CASH][dice.below(2) as usize]);
+        match dice.below(3) {
+            0 => story.kill(leader),
+            1 => story.pause(leader, dice.below(1500)),
+            _ => {}
+        }
+        while story.ask(0, GetReceipt { id }).err() != Some(ApiError::Pruned) {
+            assert!(story.now_ms() < landed_ms + 60_000, "the story needs it pruned");
+            story.wait_ms(20);
+        }
+        let kept_ms = story.now_ms() - landed_ms;
+        assert!(kept_ms >= 5000, "it was kept for {kept_ms} ms");
+    });
+}
+
+#[test]
+fn a_lost_part_comes_back_if_the_override_is_just_within_the_retention() {
+    for after_ms in [3500, 4000, 4500] {
+        let mut sale = Sale::start(Network { retention_s: Some(5), ..Story::network(&THREE_LEDGERS) });
+        let ([survivor], buyer) = (sale.leave_behind([TICKETS]), Story::user(1));
+        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 3, 1));
+        let id = sale.story.send(&purchase).unwrap();
+        while !matches!(sale.story.status(id), Status::Applied { .. }) {
+            sale.story.wait_ms(5);
+        }
+        sale.story.wait_ms(1500);
+        sale.override_on(survivor, after_ms - 1500);
+        let owner = sale.story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 }).unwrap();
+        assert_eq!(owner.value, Some(buyer.address()), "after {after_ms} ms");
+    }
+}
+
+/// The ledger loses one part, long after the builder group has lost 40 links.
+// Known issue: each override of a ledger reads all the links again that a builder group has once lost.
+#[test]
+#[should_panic(expected = "it is asked about old links")]
+fn an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago() {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    (0..20).for_each(|_| sale.sell(1));
+    sale.override_builder_on_nothing();
+    sale.sell(1);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.sell(1);
+    sale.kill_peers(survivor);
+    let asked = Arc::new(Mutex::new(BTreeSet::new()));
+    let links = asked.clone();
+    sale.story.lose(move |_, _, _, message| {
+        if let Some(Request::Lacks { link, .. }) = request(message) {
+            links.lock().unwrap().insert(link.number);
+        }
+        false
+    });
+    sale.story.wait_ms(3000);
+    assert!(sale.story.operate(survivor, Operation::Override));
+    sale.story.wait_ms(15_000);
+    sale.assert_whole();
+    let count = asked.lock().unwrap().len();
+    assert!(count < 10, "it is asked about old links: {count} in all");
 }

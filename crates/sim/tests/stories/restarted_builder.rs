@@ -5,10 +5,10 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses},
+    api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses, SendBundle, WaitForOutcome},
 };
 use sb_host::MemoryDisk;
-use sb_protocol::{BundleId, Name, NodeId, PartStatus, Status, Step};
+use sb_protocol::{BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_replica::Operation;
 use sb_service::{Message, Response};
 use sb_sim::Story;
@@ -547,12 +547,14 @@ fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_hav
 }
 
 /// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
-/// the group comes back. The ledgers `uninformed` have missed that revision too.
+/// the group comes back. Those `uninformed` lack that revision then too.
 fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
     let (backups, informed) = (back_up(&story), story.leader(BUILDER));
     let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
-    others.extend(uninformed.iter().flat_map(|&it| story.members(it)));
+    others.extend(uninformed.iter().filter(|&&it| it != GATEWAYS).flat_map(|&it| story.members(it)));
+    let gateways = story.members(GATEWAYS).into_iter().filter(|_| uninformed.contains(&GATEWAYS));
+    let old_gateways: Vec<_> = gateways.map(|id| (id, story.back_up_machine(id))).collect();
     story.revise_without(&others, |network| {
         network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
     });
@@ -564,6 +566,7 @@ fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) 
 
     kill(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
     story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    old_gateways.iter().for_each(|(id, backup)| story.restore_machine(*id, backup));
     // The one replica with the newer file is not to lead.
     story.wipe(informed);
     story.heal();
@@ -589,11 +592,35 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
-// Known issue: a builder group on backups does not ask a ledger that neither it nor any ledger that answers has heard of.
 #[test]
-#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_only_another_ledger_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[GATEWAYS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
 fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn no_call_denies_what_has_landed_on_a_ledger_that_no_running_group_knows() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+    let certificate = story.ask(0, GetCertificate { group: BUILDER, link: 1, ledger: CASH });
+    assert_eq!(certificate.err(), Some(ApiError::InDoubt));
+    let outcome = story.ask(0, WaitForOutcome { id, timeout_ms: Some(3000) });
+    assert_eq!(outcome.err(), Some(ApiError::InDoubt));
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    assert_eq!(story.ask(0, Cancel { cancellation }).err(), Some(ApiError::OutcomeUnknown));
+}
+
+// Known issue: a builder group on backups does not ask a ledger that neither it, nor the gateway, nor any ledger that answers has heard of.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS, GATEWAYS]);
     assert_not_unknown(&mut story, id);
 }
 
@@ -778,27 +805,219 @@ fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
     }
 }
 
-// Known issue: a ledger that has heard a restarted group's question, and is then down for 128 of its leads, needs an override.
-#[test]
-#[should_panic(expected = "its part stays open")]
-fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
-    let mut story = start();
-    kill(&mut story, &[BUILDER]);
+/// The group restarts. `CASH` logs its question for the marks, but no answer gets through.
+fn restart_and_miss_the_marks_of_cash(story: &mut Story) {
+    kill(story, &[BUILDER]);
     story.lose(|_, from, _, message| {
         from.group == CASH
             && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
     });
-    boot(&mut story, &[BUILDER]);
+    boot(story, &[BUILDER]);
     story.wait_ms(2000);
+}
+
+/// It may have heard later leads too, and the group may restart again meanwhile.
+#[test]
+fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
+    for (later_leads, restarts_again) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        restart_and_miss_the_marks_of_cash(&mut story);
+        (0..later_leads).for_each(|_| pass_the_lead(&mut story));
+        kill(&mut story, &[CASH]);
+        story.heal();
+        outlast_the_remembered_leads(&mut story);
+        if restarts_again {
+            story.wait_ms(120_000);
+            power_cut(&mut story, &[]);
+        }
+        boot(&mut story, &[CASH]);
+        story.wait_ms(5000);
+        let id = order(&mut story, 1, CASH);
+        story.wait_ms(10_000);
+        let paid = has_part(&mut story, CASH, id);
+        override_the_leader(&mut story);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+        assert_eq!(paid, Ok(true), "its part stays open");
+    }
+}
+
+/// Each replica loses its disk in turn, so the leads that the ledger has heard of reach them all in checkpoints.
+#[test]
+fn replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    (0..3).for_each(|_| pass_the_lead(&mut story));
     kill(&mut story, &[CASH]);
     story.heal();
-    outlast_the_remembered_leads(&mut story);
+    for id in story.members(BUILDER) {
+        story.wait_ms(120_000);
+        story.kill(id);
+        story.wait_ms(100);
+        story.wipe(id);
+        story.boot(id);
+        story.wait_ms(5000);
+        (0..45).for_each(|_| pass_the_lead(&mut story));
+    }
     boot(&mut story, &[CASH]);
     story.wait_ms(5000);
     let id = order(&mut story, 1, CASH);
-    story.wait_ms(10_000);
-    let paid = has_part(&mut story, CASH, id);
+    story.wait_ms(5000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+/// The backups are from the lead that has resumed, so the group keeps the end of that lead. `CASH` has seen more of it.
+#[test]
+fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    let is_marks = |message: Option<&Message>| {
+        matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    };
+    let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+    story.lose(move |_, from, _, message| is_marks(message) || from.group == TICKETS && is_vote(message));
+    story.wait_until_slot_age(100);
+    let backups = back_up(&story);
+    story.lose(move |_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        is_marks(message) || from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    pass_the_lead(&mut story);
+    story.wait_ms(5000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
     override_the_leader(&mut story);
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
-    assert_eq!(paid, Ok(true), "its part stays open");
+}
+
+/// The operator makes a change while the builder group is down, which then starts with its old network file.
+fn miss_a_revision() -> Story {
+    let mut story = start();
+    kill(&mut story, &[BUILDER]);
+    story.revise(|network| network.retention_s = Some(86_400));
+    story.wait_ms(1000);
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(3000);
+    story
+}
+
+fn order_with_no_money(story: &mut Story) -> BundleId {
+    let id = order(story, 100, CASH);
+    story.wait_ms(60_000);
+    id
+}
+
+// Known issue: a restarted builder group that has missed a revision fails no bundle.
+#[test]
+#[should_panic(expected = "it is still pending")]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    assert!(matches!(story.status(id), Status::Failed(_)), "it is still pending");
+}
+
+// Known issue: nor does it let one expire.
+#[test]
+#[should_panic(expected = "they are still pending")]
+fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    let ids = open_a_link(&mut story);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&ids), [("expired", 2)].into(), "they are still pending");
+}
+
+/// The backups say that the ledgers have shown their marks, which was before the purchase landed.
+#[test]
+fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has landed");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+#[test]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle_once_it_has_the_file() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(3000);
+    assert!(matches!(story.status(id), Status::Failed(_)));
+}
+
+/// The group is cut off, so no witness has a mark that its backups lack. The newer file has moved the id's home.
+#[test]
+fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed() {
+    let mut network = Story::network(&CASH_AND_TICKETS);
+    let mut story = Story::start(0, network.clone(), genesis(5, 100));
+    story.lose(|_, from, to, _| (from.group == BUILDER) != (to.group == BUILDER));
+    story.wait_ms(3000);
+    let old = [story.members(BUILDER), vec![NodeId::gateway(1)]].concat();
+    let backups = Vec::from_iter(old.iter().map(|&id| story.back_up_machine(id)));
+    network.builders.push(Story::builder(1, 1));
+    story.revise(|it| it.builders.push(Story::builder(1, 1)));
+    story.wait_ms(3000);
+    kill(&mut story, &[BUILDER]);
+    story.heal();
+    story.wait_ms(3000);
+    let alice = Story::user(1);
+    let sign = || story.sign(&alice, 20, buy_seats(alice.address(), CASH, 1, 1));
+    let has_moved = |it: &SignedBundle| network.home(&it.bundle.id(&network).unwrap()) != Some(BUILDER);
+    let sale = std::iter::repeat_with(sign).find(has_moved).unwrap();
+    let id = story.send(&sale).unwrap();
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    story.kill(NodeId::gateway(1));
+    for (&id, backup) in old.iter().zip(&backups) {
+        story.restore_machine(id, backup);
+        story.boot(id);
+    }
+    story.wait_ms(3000);
+    _ = story.ask(1, SendBundle { bundle: sale.into() });
+    story.wait_ms(30_000);
+    let status = story.ask(1, GetStatus { id }).map(|it| it.status);
+    assert!(!matches!(status, Ok(Status::Failed(_))), "it has landed, and reads as {status:?}");
+    assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+}
+
+/// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
+#[test]
+fn a_ledger_that_is_added_while_another_is_awaited_takes_bundles_and_fails_them() {
+    for is_overridden in [false, true] {
+        let mut story = start();
+        order(&mut story, 1, FEES);
+        story.wait_ms(2000);
+        kill(&mut story, &[FEES]);
+        if is_overridden {
+            let survivor = story.leader(BUILDER);
+            override_on(&mut story, survivor);
+        } else {
+            kill(&mut story, &[BUILDER]);
+            boot(&mut story, &[BUILDER]);
+            story.wait_ms(3000);
+        }
+        let added = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+        let name = added.name;
+        story.revise(|network| network.ledgers.push(added));
+        story.wait_ms(5000);
+        let ids = [2, 100].map(|number| order(&mut story, number, name));
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("insufficient_funds", 1)].into());
+        let unknown = BundleId([7; 32]);
+        assert_ne!(story.ask(0, GetStatus { id: unknown }), Err(ApiError::InDoubt), "two are awaited");
+    }
 }

@@ -1,0 +1,92 @@
+//! Noticing that the network has been put back from backups that are older than the operator's folder.
+//!
+//! A saved file is safe to give to any node only because the groups' logs had agreed to it first. Logs that have gone
+//! back have not. The newest file may revoke voters that they count on, announce a group that has no disk any more,
+//! or give a new builder group the bundles that an old one has saved since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use sb_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+use super::Deployment;
+use crate::NetworkFile;
+
+/// Numbers of revisions, by group.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Milestones {
+    /// The last that it was seen to commit.
+    committed: BTreeMap<Name, u64>,
+    /// Those that revoked one of its replicas or put it into service. For a builder group, also those that confirmed a share.
+    changed: BTreeMap<Name, BTreeSet<u64>>,
+}
+
+impl Milestones {
+    pub(super) fn note_change(&mut self, old: &NetworkFile, new: &NetworkFile) {
+        let is_confirmed = new.announcement.is_none()
+            && old.new_builder().is_some_and(|announced| new.network.builder(announced).is_some());
+        // A group that is withdrawn leaves its name free.
+        self.changed.retain(|&group, _| new.network.members(group).is_some());
+        for group in new.network.groups() {
+            let has_lost_one = old.group(group).iter().any(|id| !new.nodes.contains_key(id));
+            let is_founded = old.founding.contains(&group) && !new.founding.contains(&group);
+            if has_lost_one || is_founded || is_confirmed && new.network.builder(group).is_some() {
+                self.changed.entry(group).or_default().insert(new.network.revision);
+            }
+        }
+    }
+}
+
+impl Deployment {
+    /// Records which groups have committed the file.
+    pub(super) fn note_commits(&mut self) -> Result<()> {
+        let revision = self.file.network.revision;
+        let mut groups: Vec<Name> = self.file.network.groups().filter(|&it| self.has_committed(it)).collect();
+        let committed = &mut self.estate.milestones.committed;
+        groups.retain(|&group| committed.insert(group, revision) != Some(revision));
+        if groups.is_empty() { Ok(()) } else { self.save_estate() }
+    }
+
+    /// Refuses if a group serves on an older file than it had committed, unless each group that was changed in between
+    /// shows that it still has that change. Such a group may not answer at all: those that serve in it are not in the file.
+    /// In an outage no group serves, so it also refuses if replicas answer, and none of them has heard of such a change.
+    pub(super) fn check_not_put_back(&self) -> Result<()> {
+        let Milestones { committed, changed } = &self.estate.milestones;
+        let replicas = |group| self.answers.iter().filter(move |status| status.id.group == group);
+        let logged = |group| replicas(group).filter_map(|it| Some(it.role.committed?.number)).max();
+        for (&group, &before) in committed {
+            // A leader commits its host's file before it serves.
+            let ready = replicas(group).filter(|status| status.role.ready);
+            let now = ready.filter_map(|it| Some(it.revision.max(it.role.committed?.number))).max();
+            let Some(now) = now.filter(|&now| now < before) else { continue };
+            for (&other, revisions) in changed {
+                let last = revisions.range(now + 1..=before).next_back();
+                if let Some(lost) = last.filter(|&&it| logged(other) < Some(it)) {
+                    bail!(
+                        "the network has been put back: {group} serves on revision {now}, and had committed {before}. \
+                         {other} may lack the change of revision {lost}, so this folder's file is not safe for it. \
+                         Put `operator` and `hosts` back to the same time as the network. But if only one builder group was \
+                         put back, and all other groups have gone on, stop all its replicas but one, and override that"
+                    );
+                }
+            }
+        }
+        let replicas = self.answers.iter().filter(|status| !status.id.is_gateway());
+        let heard = replicas.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max();
+        let last = committed
+            .values()
+            .max()
+            .and_then(|&before| changed.values().flatten().filter(|&&it| it <= before).max());
+        if let Some((heard, lost)) = heard.zip(last).filter(|&(heard, &last)| heard < last) {
+            bail!(
+                "the network may have been put back: no replica that answers knows more than revision {heard}, so this \
+                 folder's file may revoke what they count on. If it was, put `operator` and `hosts` back to the same time. \
+                 If they only missed revision {lost}, start a replica that did not. If there is none, copy their folders \
+                 to their hosts, and restart those"
+            );
+        }
+        Ok(())
+    }
+}
