@@ -381,7 +381,7 @@ impl Stage {
         let leader = self.leader(group);
         match wire::decode(bytes).unwrap() {
             Message::Time(_) => {}
-            Message::Poll { ids } => self.polled.push((NodeId { group, number }, ids)),
+            Message::Poll { ids, .. } => self.polled.push((NodeId { group, number }, ids)),
             _ if leader.cut_off.contains(&number) => {}
             Message::Ping { .. } if leader.number != number => {
                 let (from, message) = (NodeId { group, number }, wire::encode(&Message::NotLeading));

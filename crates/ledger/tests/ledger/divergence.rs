@@ -155,7 +155,8 @@ fn outcomes_of_an_overdraft(odd: u16) -> Heard {
     let (id, overdraft) = bundle_of(pay(&ALICE, 777));
     let save = Request::Save { bundles: vec![overdraft], watch: true, within_ms: Vec::new() };
     let (heard, odd_one) = run(odd, |uptime_ms, _| {
-        let first = if uptime_ms == 2500 { call(1, save.clone()) } else { Message::Poll { ids: vec![id] } };
+        let poll = Message::Poll { ids: vec![id], marks: Vec::new() };
+        let first = if uptime_ms == 2500 { call(1, save.clone()) } else { poll };
         let ask = call(2 + uptime_ms, Request::Status { ids: vec![id], watch: false });
         vec![(gateway(), first), (gateway(), ask)]
     });

@@ -1,6 +1,10 @@
 //! Machines are put back from snapshots with their memory, so that no process sees a restart.
 
-use sb_client::{ApiError, api::GetStatus};
+use sb_client::{
+    ApiError,
+    api::{GetStatus, WaitForOutcome},
+};
+use sb_gateway::CallId;
 use sb_protocol::{BundleId, Name, NodeId, SignedBundle, Status, Step};
 use sb_replica::Operation;
 use sb_service::{Message, Testimony};
@@ -336,4 +340,78 @@ fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a
     let status = story.ask(0, GetStatus { id }).map(|it| it.status);
     assert_eq!(status, Err(ApiError::Unavailable), "it was applied");
     assert!(has_stopped(&mut story));
+}
+
+/// Sends a payment that has 5 s to live, well before its cut, while only gateway 0 hears its ledger.
+fn until_a_payment_is_saved() -> (Story, BundleId) {
+    let (mut story, payer) = (start(), Story::user(1));
+    kill(&mut story, &[BUILDER]);
+    story.kill(NodeId::gateway(1));
+    story.wait_until_slot_age(300);
+    let payment = story.sign(&payer, 5, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+    let id = story.send(&payment).unwrap();
+    story.wait_ms(200);
+    (story, id)
+}
+
+/// From now on gateway 0 is slow to be heard with its marks, and a client waits there for the outcome of `id`.
+fn wait_unheard(story: &mut Story, id: BundleId) -> CallId {
+    story.lose(|_, from, _, message| {
+        from.is_gateway() && !matches!(message, Some(Message::Ping { .. } | Message::Poll { .. }))
+    });
+    story.begin(0, WaitForOutcome { id, timeout_ms: Some(8000) })
+}
+
+#[track_caller]
+fn assert_tells_no_outcome(story: &mut Story, wait: CallId) {
+    story.wait_ms(7000);
+    story.heal();
+    let status = story.answer::<WaitForOutcome>(wait).map(|it| it.status);
+    assert_eq!(status, Err(ApiError::Unavailable), "it was applied");
+}
+
+#[test]
+fn a_ledger_on_old_disks_tells_no_other_outcome_when_it_is_polled() {
+    let (mut story, id) = until_a_payment_is_saved();
+    let members = story.members(CASH);
+    let backups = Vec::from_iter(members.iter().map(|&it| story.back_up(it)));
+    story.wait_ms(1500);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+
+    kill(&mut story, &[CASH]);
+    story.lose(|_, from, to, _| from.is_gateway() || to.is_gateway());
+    story.wait_ms(6000);
+    for (&member, backup) in members.iter().zip(&backups) {
+        story.swap_disk(member, backup);
+        story.boot(member);
+    }
+    story.wait_ms(1000);
+    members.iter().for_each(|&it| _ = story.operate(it, Operation::Vouch));
+    story.leader(CASH);
+    story.wait_ms(8000);
+    wait_unheard(&mut story, id);
+    story.wait_ms(500);
+    let wait = wait_unheard(&mut story, id);
+    assert_tells_no_outcome(&mut story, wait);
+    story.wait_ms(2000);
+    assert!(has_stopped(&mut story));
+}
+
+/// The leader on the snapshot still has a watch for the gateway, and so tells it without being called.
+#[test]
+fn a_ledger_on_snapshots_tells_no_other_outcome_in_a_notice() {
+    let watched = || {
+        let (mut story, id) = until_a_payment_is_saved();
+        story.begin(0, WaitForOutcome { id, timeout_ms: None });
+        story.wait_ms(100);
+        (story, id)
+    };
+    let ((mut snapshot, _), (mut story, id)) = (watched(), watched());
+    story.wait_ms(8000);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+
+    let wait = wait_unheard(&mut story, id);
+    let members = story.members(CASH);
+    members.into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, ResumedClocks::RanOn));
+    assert_tells_no_outcome(&mut story, wait);
 }
