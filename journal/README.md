@@ -106,6 +106,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [Subscriptions to blocks in doubt held up those to a healthy ledger](bug-new-doubts-held-up-other-blocks.md)
 - new: [Subscriptions to a ledger with no leader held up a healthy ledger's blocks](bug-new-a-leaderless-ledger-held-up-other-blocks.md)
 - new: [A gateway that had told "applied" told "expired", by a poll or a notice](bug-new-polls-showed-no-mark.md)
+- new: [A ledger that was behind saved singles that had been expired for over a second](bug-new-a-second-that-was-two.md)
 - new: [A subscriber heard nothing while its gateway's questions to a leader were lost](bug-new-a-round-that-never-ends.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 

@@ -869,3 +869,20 @@ fn nothing_lands_after_its_expiry_on_a_ledger_that_comes_back_behind_after_an_ou
     story.wait_ms(2000);
     assert!(!matches!(story.status(id), Status::Applied { .. }), "it has landed after its expiry");
 }
+
+/// A witness group tells its believed time as of its last housekeeping, which is up to a second old.
+#[test]
+fn a_ledger_that_is_behind_saves_nothing_that_has_been_expired_for_over_a_second() {
+    let is_saved = |&late_ms: &u64| {
+        let mut story = three_ledgers();
+        let replicas = story.members(CASH);
+        // After this the time that it had agreed on with the gateways is of no use.
+        reboot(&mut story, &replicas, 8000, -1900);
+        story.wait_ms(3000);
+        story.wait_until_slot_age(late_ms - 1000);
+        let single = pay_on(&mut story, &[CASH], 1);
+        story.wait_ms(2000);
+        story.send(&single).is_ok()
+    };
+    assert_eq!(Vec::from_iter((1050..1900).step_by(100).filter(is_saved)), [0; 0]);
+}
