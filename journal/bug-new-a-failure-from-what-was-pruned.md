@@ -99,3 +99,11 @@ The word of two ledgers has no such bound, nor has a ledger's word for a bundle 
 The cost: if all three clocks are behind by more than the longest lifetime allows, a bundle that one ledger has pruned and the other has lost reads as if it had never been saved.
 Tests: `one_ledgers_lie_about_pruning_does_not_outlast_…`, which failed before, and `…_the_other_has_lost_is_not_unknown_on_a_slow_clock`, which passes before and after.
 That cost is in known issue 8, with the expected failure `…_is_not_unknown_though_all_other_clocks_are_slow`. While those clocks are behind, the group hears from the one right ledger just what it would from a liar.
+
+## Lost links hold up a first retention
+
+Found by an independent tester of the kept blocks, on real processes. **It is open**, as part of known issue 31.
+
+An overridden builder group says that every link after its survivor's last may still be needed, and that includes the lost ones, until it makes a new link. So if `retentionS` is first set in between, its ledgers keep their blocks for up to a day more.
+That costs disk only, and one bundle ends it. It is a cost of keeping those blocks, which stays, since the old bug split a bundle. To release lost links once the inquiry is over was not tried: one that is released too soon can split a bundle again.
+Expected failure: `a_first_retention_prunes_the_links_that_an_override_has_lost`.
