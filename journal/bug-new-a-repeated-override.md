@@ -23,6 +23,17 @@ A later command that finds the record first puts the group back as it was, and t
 `a_group_that_comes_back_after_its_override_was_cut_short…` used to expect the survivor alone after `finish`, and now expects all three.
 
 **Cost.** One more revision after an interrupted override, and a replica's status has its `epoch`. The others are let in again until the override is repeated, and the command that lets them in waits up to 3 s for them.
-A command that is killed between dropping the record and telling the survivor counts as carried out: only that survivor can be chosen. A host that runs on `hosts/` itself, and has heard of the revocation, still loses its edit of those replicas' ports.
+A command that is killed between dropping the record and telling the survivor is treated like [a write that failed](#the-survivor-could-not-write-its-override). A host that runs on `hosts/` itself, and has heard of the revocation, still loses its edit of those replicas' ports.
 
 **What was not done.** Overriding first and revoking afterwards needs no taking back. But a command that is killed in between would leave a survivor that serves, and an old majority that is still let in.
+
+## The survivor could not write its override
+
+An independent tester failed the survivor's disk at the override's own write. The record was gone, so the others stayed revoked, though nothing had been overridden. The repeat lost an applied single, and if the survivor stayed dead no replica could be chosen.
+
+The record is now only put aside when the survivor is told, until a command sees the group serve. The override is taken back if the survivor answers with its old epoch and the log that it had.
+If it is silent, an override of one of the others takes its place, and nothing is saved unless that revokes the first survivor. If that one had been overridden after all, the second may take the same epoch and stop, until one more override.
+`an_override_that_its_survivor_could_not_write_is_taken_back` and `another_replica_can_be_chosen_if_the_survivor_dies_as_it_writes_its_override` show both.
+
+**What is left.** Only a replica that answers can be chosen, and a host that has heard of the revocation does not start its own. To let the others in while the survivor is silent, as the first fix did, may let in two histories.
+`a_replica_whose_host_has_stopped_it_can_be_chosen…` is expected to fail (known issue 3).

@@ -4,6 +4,9 @@
 //! between, nothing is lost yet, and those replicas may still come back with more of the log. So the command keeps a
 //! record of how the group was, and drops it just before it tells the survivor. A command that finds such a record
 //! puts the group back before it does anything else. It needs no word from the survivor, which may have died or lost its disk.
+//!
+//! A survivor that has been told may still fail to write that down. So the record is only put aside, until the group has
+//! served. It counts again if the survivor answers with the log that it had, or if it is silent and the operator chooses another.
 
 use std::collections::BTreeSet;
 
@@ -11,8 +14,8 @@ use anyhow::Result;
 use sb_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Deployment;
-use crate::admin::{Admin, AdminError, NodeStatus, Operation};
+use super::{Deployment, Estate};
+use crate::admin::{Admin, AdminError, NodeStatus, Operation, Standing};
 
 /// What an override has changed in the operator's folder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub(super) struct BegunOverride {
     leaving: BTreeSet<NodeId>,
     /// The replicas that were still starting.
     starting: BTreeSet<NodeId>,
+    /// Where the survivor's log ended when it was told to go on alone.
+    last_index: Option<u64>,
 }
 
 impl BegunOverride {
@@ -36,6 +41,15 @@ impl BegunOverride {
         // A survivor that was empty may have learnt of an earlier override from the others, if they have come back.
         view.is_some_and(|view| {
             view.epoch > self.epoch && view.members.iter().all(|member| member.number == self.survivor.number)
+        })
+    }
+
+    /// Whether `status` shows the survivor just as it was before it was told. An empty disk shows nothing.
+    fn has_come_to_nothing(&self, status: &NodeStatus) -> bool {
+        let view = status.role.replica.as_ref().filter(|view| view.id == self.survivor);
+        view.is_some_and(|view| {
+            !matches!(view.standing, Standing::Loading | Standing::Fetching)
+                && (view.epoch, Some(view.last_index)) == (self.epoch, self.last_index)
         })
     }
 }
@@ -51,27 +65,48 @@ impl Deployment {
             revoked: those(&|id| id != survivor),
             leaving: those(&|id| self.is_leaving(id)),
             starting: those(&|id| self.file.starting.contains(&id)),
+            last_index: None,
         };
         self.estate.overrides.insert(survivor.group, begun);
     }
 
-    /// Tells `survivor` to go on alone. Unless it refuses, the others stay revoked from here on.
+    /// Tells `survivor` to go on alone. Unless it refuses, its silence is no reason to let the others in from here on.
     pub(super) async fn carry_out_override(&mut self, admin: &Admin, survivor: NodeId) -> Result<()> {
+        let group = survivor.group;
         // It may have died while the other nodes were told.
-        admin.status(survivor).await?;
-        let begun = self.estate.overrides.remove(&survivor.group);
+        let last_index = admin.status(survivor).await?.role.replica.map(|view| view.last_index);
+        let begun = self.estate.overrides.remove(&group);
+        let is_recorded = begun.is_some();
+        self.estate.told.extend(begun.map(|begun| (group, BegunOverride { last_index, ..begun })));
         self.save_estate()?;
         let outcome = admin.operate(survivor, Operation::Override).await;
-        if let (Err(AdminError::Refused(..)), Some(begun)) = (&outcome, begun) {
-            self.estate.overrides.insert(survivor.group, begun);
+        if is_recorded && matches!(outcome, Err(AdminError::Refused(..))) {
+            self.estate.overrides.extend(self.estate.told.remove_entry(&group));
             self.save_estate()?;
         }
         Ok(outcome?)
     }
 
+    /// Lets `chosen` take the place of a survivor that fell silent before its group had served. That one may have been
+    /// overridden, so this must be saved only with the override that revokes it.
+    pub(super) fn supersede_override(&mut self, chosen: NodeId) {
+        let is_superseded =
+            |it: &BegunOverride| it.revoked.contains(&chosen) && self.silent.contains(&it.survivor);
+        if self.estate.told.get(&chosen.group).is_some_and(is_superseded) {
+            let begun = self.estate.told.remove(&chosen.group).expect("it has just been found");
+            self.take_back(begun);
+        }
+    }
+
     /// Takes back any override that is on record, and tells the nodes, so that their hosts start what they have stopped.
     /// Returns the replicas that are let in again.
     pub(super) async fn take_back_overrides(&mut self) -> Result<BTreeSet<NodeId>> {
+        let Estate { overrides, told, leaving, .. } = &mut self.estate;
+        // Only a group that serves sees them off.
+        told.retain(|_, begun| begun.revoked.iter().all(|id| leaving.contains_key(id)));
+        overrides.extend(
+            told.extract_if(.., |_, begun| self.answers.iter().any(|it| begun.has_come_to_nothing(it))),
+        );
         let mut reinstated = BTreeSet::new();
         for (group, begun) in std::mem::take(&mut self.estate.overrides) {
             if !self.answers.iter().any(|status| begun.is_carried_out(status)) {
