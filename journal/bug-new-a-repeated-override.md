@@ -37,3 +37,9 @@ If it is silent, an override of one of the others takes its place, and nothing i
 
 **What is left.** Only a replica that answers can be chosen, and a host that has heard of the revocation does not start its own. To let the others in while the survivor is silent, as the first fix did, may let in two histories.
 `a_replica_whose_host_has_stopped_it_can_be_chosen…` is expected to fail (known issue 3).
+
+## A host had missed the taking back
+
+The same tester had a host hear of the revocation, and be off while it was taken back. It kept its replica stopped, and the repeated override passed over that newer log, since it asked first and gave out the file afterwards.
+Now it first gives the file to the nodes that are behind, if one of them shares a host with a silent replica of the group, and waits up to 3 s for that replica. A host that runs no other node must still be given its folder by hand.
+The test is `an_override_asks_a_replica_whose_host_has_missed_that_it_is_no_longer_revoked`.

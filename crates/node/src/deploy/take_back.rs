@@ -9,12 +9,13 @@
 //! served. It counts again if the survivor answers with the log that it had, or if it is silent and the operator chooses another.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use anyhow::Result;
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Deployment, Estate};
+use super::{Deployment, ELECTION_PATIENCE, Estate, POLL};
 use crate::admin::{Admin, AdminError, NodeStatus, Operation, Standing};
 
 /// What an override has changed in the operator's folder.
@@ -123,6 +124,29 @@ impl Deployment {
             self.publish(&self.admin()?, self.file.members()).await;
         }
         Ok(reinstated)
+    }
+
+    /// A host that has missed the taking back of an override still keeps its replica of `group` stopped, and that may have
+    /// the newest log. So any host of a silent replica that is behind gets the file, and a moment to start it.
+    pub(super) async fn wake_replicas(&mut self, group: Name) -> Result<()> {
+        let address = |id: &NodeId| self.file.nodes.get(id).map(|it| &it.address);
+        let behind = self.answers.iter().filter(|it| it.revision < self.file.network.revision);
+        let behind: Vec<NodeId> = behind.map(|status| status.id).collect();
+        let mut stopped = self.file.group(group);
+        stopped.retain(|id| self.silent.contains(id) && behind.iter().any(|it| address(it) == address(id)));
+        if stopped.is_empty() {
+            return Ok(());
+        }
+        self.save()?;
+        let admin = self.admin()?;
+        self.publish(&admin, behind).await;
+        let asked = Instant::now();
+        while asked.elapsed() < ELECTION_PATIENCE
+            && admin.statuses(stopped.clone()).await.values().any(Result::is_err)
+        {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
     }
 
     fn take_back(&mut self, begun: BegunOverride) {
