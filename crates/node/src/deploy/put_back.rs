@@ -52,14 +52,15 @@ impl Deployment {
     /// Refuses if a group serves on an older file than it had committed, unless each group that was changed in between
     /// shows that it still has that change. Such a group may not answer at all: those that serve in it are not in the file.
     /// In an outage no group serves, so it also refuses if replicas answer, and none of them has heard of such a change.
+    /// If only gateways answer, it goes by those.
     pub(super) fn check_not_put_back(&self) -> Result<()> {
         let Milestones { committed, changed } = &self.estate.milestones;
-        let replicas = |group| self.answers.iter().filter(move |status| status.id.group == group);
-        let logged = |group| replicas(group).filter_map(|it| Some(it.role.committed?.number)).max();
+        // A replica that is not ready may be alone with a later disk, beside the restored ones that serve.
+        let ready = |group| self.answers.iter().filter(move |it| it.id.group == group && it.role.ready);
+        let logged = |group| ready(group).filter_map(|it| Some(it.role.committed?.number)).max();
         for (&group, &before) in committed {
             // A leader commits its host's file before it serves.
-            let ready = replicas(group).filter(|status| status.role.ready);
-            let now = ready.filter_map(|it| Some(it.revision.max(it.role.committed?.number))).max();
+            let now = ready(group).filter_map(|it| Some(it.revision.max(it.role.committed?.number))).max();
             let Some(now) = now.filter(|&now| now < before) else { continue };
             for (&other, revisions) in changed {
                 let last = revisions.range(now + 1..=before).next_back();
@@ -73,8 +74,12 @@ impl Deployment {
                 }
             }
         }
-        let replicas = self.answers.iter().filter(|status| !status.id.is_gateway());
-        let heard = replicas.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max();
+        let heard_by = |gateways| {
+            let nodes = self.answers.iter().filter(|status| status.id.is_gateway() == gateways);
+            nodes.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max()
+        };
+        // A gateway would pass the file on to the replicas of its host.
+        let heard = heard_by(false).or(heard_by(true));
         let last = committed
             .values()
             .max()
