@@ -18,3 +18,6 @@ The documents now say to back up `hosts/` too.
 
 **The fix first had no such command.** An independent tester lost a ledger's machines together with `hosts/`. A group with no majority cannot replace a replica, so the backup of its data could not be used.
 `a_ledger_comes_back_from_a_backup_of_its_data_though_its_machines_and_their_folders_are_lost` shows that.
+
+**The command first refused a replica that `replace-host` had left behind**, whose files that had taken out of `hosts/`. The same tester had only a backup of that replica's data, and could not use it.
+Such a replica now gets a folder of its own, in `left-behind/`, to be run at its old address. The test is `a_replica_that_was_left_behind_can_be_chosen_though_only_its_data_is_left`.

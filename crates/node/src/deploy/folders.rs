@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 
 use super::{Deployment, Host};
 use crate::files::{self, InFile};
@@ -41,7 +41,7 @@ impl Deployment {
 
     /// Writes the files of a node again, as they were at first. A group that has lost them all could never come back otherwise.
     pub fn write_node(&mut self, id: NodeId) -> Result<()> {
-        let path = self.config_file(id).with_context(|| format!("no host has a node {id}"))?;
+        let Some(path) = self.config_file(id) else { return self.write_left_behind(id) };
         ensure!(!path.exists(), "{} exists", path.display());
         self.estate.provisioned.remove(&id);
         self.save()?;
@@ -49,6 +49,35 @@ impl Deployment {
         tracing::warn!(
             "{} has no `[policy]`, nor any other edit: make those again before you copy it",
             path.display()
+        );
+        Ok(())
+    }
+
+    /// A replica that has no host any more gets a folder of its own, since an override may yet choose it.
+    fn write_left_behind(&mut self, id: NodeId) -> Result<()> {
+        let endpoint = self.file.nodes.get(&id).with_context(|| format!("there is no node {id}"))?;
+        let address = endpoint.address.clone();
+        ensure!(
+            !self.estate.is_held_back && !self.file.starting.contains(&id),
+            "the files of {id} must wait for a change: run `superbuilder admin finish`"
+        );
+        let path = self.operator.path().with_file_name("left-behind");
+        let folder = HostFolder::at(&path.join(format!("{}.{}", id.group, id.number)));
+        ensure!(!folder.config_file(id).exists(), "{} exists", folder.config_file(id).display());
+        self.save()?;
+        let host = Host {
+            name: Name::default(),
+            address,
+            listen: None,
+            site: Name::default(),
+            runs: [self.role(id.group)?].into(),
+        };
+        self.write_folder(&host, &folder, [id])?;
+        tracing::warn!(
+            "{id} has no host: copy {} to {}, and run `superbuilder host` on it. Its config has no `[policy]`, nor \
+             any other edit: make those again first",
+            folder.path().display(),
+            host.address
         );
         Ok(())
     }
@@ -62,27 +91,9 @@ impl Deployment {
 
     /// Adds whatever the hosts' folders lack. A node's files, once written, are left as they are.
     pub(super) fn write_folders(&mut self) -> Result<()> {
-        let settings = &self.estate.hosts;
         for host in self.hosts() {
-            let folder = self.folder(host.name);
-            self.file_for(Some(host)).save(&folder.network_file())?;
-            for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
-                if file(&self.template()).exists() && !file(&folder).exists() {
-                    let source = file(&self.template());
-                    files::write_public(&file(&folder), &std::fs::read(&source).in_file(&source)?)?;
-                }
-            }
-            for id in self.nodes_on(host).into_iter().filter(|&id| self.is_due(id)) {
-                self.operator.provision(&folder, id, |config| {
-                    config.listen = settings.listen(host);
-                    config.vector_signatures = settings.vector_signatures;
-                    config.lab = settings.lab.then(Switches::default);
-                    if let (Some(data), Some(root)) = (&mut config.data, &settings.data) {
-                        *data = root.join(format!("{}.{}", id.group, id.number));
-                    }
-                })?;
-                tracing::debug!("wrote {}", folder.node_folder(id).display());
-            }
+            let due = self.nodes_on(host).into_iter().filter(|&id| self.is_due(id));
+            self.write_folder(host, &self.folder(host.name), due)?;
         }
         let mut written = self.file.members();
         written.retain(|id| !self.estate.provisioned.contains(id));
@@ -90,6 +101,34 @@ impl Deployment {
         if !written.is_empty() {
             self.estate.provisioned.extend(written);
             self.save_estate()?;
+        }
+        Ok(())
+    }
+
+    fn write_folder(
+        &self,
+        host: &Host,
+        folder: &HostFolder,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<()> {
+        let settings = &self.estate.hosts;
+        self.file_for(Some(host)).save(&folder.network_file())?;
+        for file in [HostFolder::genesis_file, HostFolder::recipe_file] {
+            if file(&self.template()).exists() && !file(folder).exists() {
+                let source = file(&self.template());
+                files::write_public(&file(folder), &std::fs::read(&source).in_file(&source)?)?;
+            }
+        }
+        for id in nodes {
+            self.operator.provision(folder, id, |config| {
+                config.listen = settings.listen(host);
+                config.vector_signatures = settings.vector_signatures;
+                config.lab = settings.lab.then(Switches::default);
+                if let (Some(data), Some(root)) = (&mut config.data, &settings.data) {
+                    *data = root.join(format!("{}.{}", id.group, id.number));
+                }
+            })?;
+            tracing::debug!("wrote {}", folder.node_folder(id).display());
         }
         Ok(())
     }
