@@ -6,7 +6,10 @@ Found by: an independent tester of the clients, on real processes. One single wa
 So that second was up to two. It showed on a ledger that was 1 to 2 s behind and had restarted: one that is further behind already refused by the witnesses' present time.
 
 **Fix.** The line goes by that present time too: the believed time plus a second, but no more than the gateways' and the witness groups' clocks show.
-The line used to reach that after each housekeeping, so it goes no further than it did.
+It always spares a second of that.
+
+**A first attempt** spared none on a ledger that had had an outage. An independent tester then saw a tenth of the singles in their last second expire, on right clocks, and most of them with witnesses that were ahead.
+`a_single_that_is_in_time_for_its_cut_lands_after_an_outage_though_the_witnesses_are_ahead` fails with that attempt.
 
 **Test.** `a_ledger_that_is_behind_saves_nothing_that_has_been_expired_for_over_a_second`. Before the fix it saved singles up to 1.55 s late.
 

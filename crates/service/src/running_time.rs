@@ -171,7 +171,7 @@ impl RunningTime {
             witnessed_ms.saturating_sub(spared_ms).max(carried_ms.min(gateways_ms))
         };
         TimeBounds {
-            earliest_ms: earliest_by(witnessed_ms.max(present_ms), carried_ms),
+            earliest_ms: earliest_by(witnessed_ms, carried_ms).max(present_ms.saturating_sub(AGREEMENT_MS)),
             ahead_ms: Some(earliest_by(present_ms, carried_ms.saturating_add(AGREEMENT_MS)))
                 .filter(|it| it.saturating_sub(time_ms) > AGREEMENT_MS)
                 .map(|it| it.saturating_add(CUT_SLACK_MS)),

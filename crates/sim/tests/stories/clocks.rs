@@ -886,3 +886,24 @@ fn a_ledger_that_is_behind_saves_nothing_that_has_been_expired_for_over_a_second
     };
     assert_eq!(Vec::from_iter((1050..1900).step_by(100).filter(is_saved)), [0; 0]);
 }
+
+/// A ledger that has had an outage goes by its witnesses with no second to spare, so it must not guess that they are further.
+#[test]
+fn a_single_that_is_in_time_for_its_cut_lands_after_an_outage_though_the_witnesses_are_ahead() {
+    let mut story = three_ledgers();
+    let (witnesses, replicas) = (members(&story, &[BUILDER, NodeId::GATEWAYS]), story.members(CASH));
+    reboot(&mut story, &replicas, 13_000, 0);
+    witnesses.iter().for_each(|&id| story.move_clock(id, 5000));
+    story.wait_ms(40_000);
+    let mut lost = Vec::new();
+    for age_ms in (50..900).step_by(100) {
+        story.wait_until_slot_age(age_ms);
+        let single = pay_on(&mut story, &[CASH], 1);
+        let sent = story.send(&single);
+        story.wait_ms(2500);
+        lost.extend(
+            sent.map_or(true, |id| !matches!(story.status(id), Status::Applied { .. })).then_some(age_ms),
+        );
+    }
+    assert_eq!(lost, [0; 0]);
+}
