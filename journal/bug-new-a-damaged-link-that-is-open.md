@@ -19,6 +19,6 @@ If any part is in no such certificate, or two of them differ, nothing is settled
 
 **What is left**, as part of known issue 9:
 
-- No other ledger has settled one of the open parts, because they missed that link. To void it for that reason could split its bundle, since a ledger that shows nothing may have pruned or lost a commit.
+- No other ledger has settled one of the open parts, because they missed that link, or vetoed all their parts of it, as an independent tester saw on real processes. To void it for that reason could split its bundle, since a ledger that shows nothing may have pruned or lost a commit.
   `an_overridden_ledger_serves_again_though_it_alone_has_sealed_a_part_of_a_damaged_link` is expected to fail.
 - By reading, and with no test: the search still waits for a damaged link that another ledger has open. And a damaged link that is older than where the search ends stays open, with its holds, though the ledger serves.

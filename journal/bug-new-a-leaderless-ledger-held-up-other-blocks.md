@@ -12,3 +12,5 @@ Found by: an independent tester of the clients, on real processes.
 **Test.** `a_subscription_to_a_ledger_with_no_leader_leaves_room_for_other_blocks`, against a scripted gateway.
 
 **Cost.** A subscription may get the first block of a new leader up to 100 ms later.
+
+**What is left.** An independent tester opened 100 subscriptions to old blocks of a ledger with no leader. Their first reads held up a healthy ledger's blocks on that connection once, for 6 s. Before the fixes it was 23 s, and growing.
