@@ -172,4 +172,4 @@ Each was read by an independent tester who had not written it.
 | `…_while_all_clocks_are_behind` allows 21 s of doubt, and not 100 ms | Kinder, and a cost of that fix. *Unknown* is still forbidden. |
 | `…_the_other_has_open_…` gets its pruning from a lie | Justified: its old story now ends whole, and has a stricter test. |
 | The audit accepts `overridden` for a bundle that touches a lying ledger, after its home's override | Kinder, for that case alone, with six cases that it must reject. It came after seed 1101500071 had failed, and `docs/security.md` now admits it. |
-| The two tests of crowded certificates, and the story of witnesses that are first heard late | As strict. The story's helper also accepts a refusal as expired, if they are ahead. |
+| The two tests of crowded certificates, and the story of witnesses that are first heard late | As strict. Its setup also accepts a refusal as expired, if they are ahead. |

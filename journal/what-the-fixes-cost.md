@@ -147,6 +147,18 @@ That is about 7 ms for all the fixes together. `builder-outage` has [its own run
 The fixes cost `federation` about 75 ms and 22% more CPU, which leaves it at its bound: one run of three missed it. It refused nothing.
 They cost `on-sale` 120 to 160 ms in the runs that kept up. One run of three did not keep up, as at `0aafaae`.
 
+## At format 8
+
+`09b39de` and `d53b5750` alternately, with `tidewell.toml`. All six runs met every bound, and refused and lost nothing.
+
+| | `09b39de` | `d53b5750` |
+| --- | --- | --- |
+| bundles' p99 (bound 1,100) | 1,029 / 1,038 / 1,024 | 1,048 / 1,037 / 1,027 |
+| singles' p99 | 1,002 / 1,005 / 1,001 | 1,008 / 1,004 / 1,002 |
+| CPU, µs a transaction | 538 / 604 / 476 | 624 / 604 / 511 |
+
+The differences are within the spread of the runs. No other scenario was timed against the older build.
+
 ## The commands
 
 In a checkout of each commit, and then in each in turn, three times:
