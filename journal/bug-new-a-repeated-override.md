@@ -32,11 +32,14 @@ A command that is killed between dropping the record and telling the survivor is
 An independent tester failed the survivor's disk at the override's own write. The record was gone, so the others stayed revoked, though nothing had been overridden. The repeat lost an applied single, and if the survivor stayed dead no replica could be chosen.
 
 The record is now only put aside when the survivor is told, until a command sees the group serve. The override is taken back if the survivor answers with its old epoch and the log that it had.
-If it is silent, an override of one of the others takes its place, and nothing is saved unless that revokes the first survivor. If that one had been overridden after all, the second may take the same epoch and stop, until one more override.
-`an_override_that_its_survivor_could_not_write_is_taken_back` and `another_replica_can_be_chosen_if_the_survivor_dies_as_it_writes_its_override` show both.
+`an_override_that_its_survivor_could_not_write_is_taken_back` shows that.
+The others' keys and configs stay in `hosts/` meanwhile. At first they did not, and a tester whose hosts ran on that folder lost a single at the repeat: `the_others_keep_their_files_while_an_override_may_yet_be_taken_back`.
 
-**What is left.** Only a replica that answers can be chosen, and a host that has heard of the revocation does not start its own. To let the others in while the survivor is silent, as the first fix did, may let in two histories.
-`a_replica_whose_host_has_stopped_it_can_be_chosen…` is expected to fail (known issue 3).
+**Choosing another replica while the survivor is silent was tried, and undone.** An independent tester let the first survivor write its override and die, and interrupted the second override. Taking that back let the first survivor in again.
+When it booted, it led alone, and singles that had been confirmed meanwhile were gone. That is worse than a group that cannot go on.
+
+**What is left.** If the survivor stays silent or gets another disk, the others can be neither asked nor chosen. To let them in may let in two histories.
+`another_replica_can_be_chosen_if_the_survivor_dies_as_it_writes_its_override` is expected to fail (known issue 3).
 
 ## A host had missed the taking back
 

@@ -142,7 +142,7 @@ impl Deployment {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
                     let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);
-                    if !is_kept {
+                    if !is_kept && !self.may_be_let_in_again(id) {
                         folder.discard_keys(id)?;
                     }
                 }

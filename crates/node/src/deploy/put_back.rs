@@ -89,7 +89,7 @@ impl Deployment {
                 "the network may have been put back: no replica that answers knows more than revision {heard}, so this \
                  folder's file may revoke what they count on. If it was, put `operator` and `hosts` back to the same time. \
                  If they only missed revision {lost}, start a replica that did not. If there is none, copy their folders \
-                 to their hosts, and restart those"
+                 to their hosts, and restart those. If only gateways answer, and they missed it, stop them first"
             );
         }
         Ok(())

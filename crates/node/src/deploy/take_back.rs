@@ -6,7 +6,7 @@
 //! puts the group back before it does anything else. It needs no word from the survivor, which may have died or lost its disk.
 //!
 //! A survivor that has been told may still fail to write that down. So the record is only put aside, until the group has
-//! served. It counts again if the survivor answers with the log that it had, or if it is silent and the operator chooses another.
+//! served. It counts again if the survivor answers with the log that it had.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -88,15 +88,10 @@ impl Deployment {
         Ok(outcome?)
     }
 
-    /// Lets `chosen` take the place of a survivor that fell silent before its group had served. That one may have been
-    /// overridden, so this must be saved only with the override that revokes it.
-    pub(super) fn supersede_override(&mut self, chosen: NodeId) {
-        let is_superseded =
-            |it: &BegunOverride| it.revoked.contains(&chosen) && self.silent.contains(&it.survivor);
-        if self.estate.told.get(&chosen.group).is_some_and(is_superseded) {
-            let begun = self.estate.told.remove(&chosen.group).expect("it has just been found");
-            self.take_back(begun);
-        }
+    /// Whether an override has revoked `id` whose survivor has been told, and has not been seen to serve.
+    pub(super) fn may_be_let_in_again(&self, id: NodeId) -> bool {
+        let revoked = self.estate.told.get(&id.group).map(|begun| &begun.revoked);
+        revoked.is_some_and(|it| it.contains(&id) && it.iter().all(|id| self.estate.leaving.contains_key(id)))
     }
 
     /// Takes back any override that is on record, and tells the nodes, so that their hosts start what they have stopped.
