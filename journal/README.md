@@ -73,6 +73,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
 - new: [Seven tests that failed on a starved machine](seven-failures-under-load.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
+- new: [The last fresh seeds: four that failed, all after an override of a ledger](last-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)
 - new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)

@@ -1067,6 +1067,37 @@ fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves
     override_on_damaged_history(&[STATUSES, LINKED_SECTIONS]);
 }
 
+/// Overrides `TICKETS` on a replica that was emptied, and has fetched the state before its peers die.
+fn override_on_fetched_state(has_history: bool) {
+    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
+    sale.sell(300);
+    sale.story.wait_ms(100_000);
+    let [survivor] = sale.leave_behind([TICKETS]);
+    sale.story.kill(survivor);
+    sale.story.wipe(survivor);
+    sale.story.heal();
+    sale.story.boot(survivor);
+    let lacks_history = |story: &Story| story.replica(survivor).is_some_and(|it| it.lacks_history);
+    sale.story.wait_for("the state", lacks_history);
+    if has_history {
+        sale.story.wait_for("the history", |story| !lacks_history(story));
+    }
+    sale.override_on(survivor, 3000);
+    assert_eq!(sale.lists(), [true], "the search has not ended");
+}
+
+#[test]
+fn a_ledger_serves_again_on_a_survivor_that_has_just_fetched_its_history() {
+    override_on_fetched_state(true);
+}
+
+// Known issue: history that never came is like damaged history.
+#[test]
+#[should_panic(expected = "the search has not ended")]
+fn a_ledger_serves_again_on_a_survivor_that_had_yet_to_fetch_its_history() {
+    override_on_fetched_state(false);
+}
+
 /// An earlier override has restored the old purchases, so they are in later blocks than their link's.
 fn override_again_with_damage_in(streams: &[u8]) {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
