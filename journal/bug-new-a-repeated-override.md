@@ -34,6 +34,8 @@ An independent tester failed the survivor's disk at the override's own write. Th
 The record is now only put aside when the survivor is told, until a command sees the group serve. The override is taken back if the survivor answers with its old epoch and the log that it had.
 `an_override_that_its_survivor_could_not_write_is_taken_back` shows that.
 The others' keys and configs stay in `hosts/` meanwhile. At first they did not, and a tester whose hosts ran on that folder lost a single at the repeat: `the_others_keep_their_files_while_an_override_may_yet_be_taken_back`.
+Another tester then found that those files kept new nodes on the same hosts from being written, and that a new node took such a replica's ports, which lost a single too. They now keep their ports and block nothing:
+`a_new_node_leaves_room_for_a_replica_whose_override_may_yet_be_taken_back`.
 
 **Choosing another replica while the survivor is silent was tried, and undone.** An independent tester let the first survivor write its override and die, and interrupted the second override. Taking that back let the first survivor in again.
 When it booted, it led alone, and singles that had been confirmed meanwhile were gone. That is worse than a group that cannot go on.

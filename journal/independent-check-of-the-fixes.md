@@ -320,3 +320,29 @@ The same build ran 2,925 fresh seeds from 995000000, in 21 modes. **Five failed.
 | 995000063 | [An overridden ledger waits for a part that its policy denies](bug-new-a-ledgers-lost-parts.md#a-ledger-that-has-voted-against-its-own-policy), a cost of the check on restored parts | 9 |
 | 996000041, 996100015 | [A single can neither land nor fail](bug-new-a-single-between-two-times.md), a cost of the fix for ledgers that were founded behind | 18 |
 | 996000026 | [Clocks that were far ahead keep a new builder group out](bug-07-second-home.md) | 18 |
+
+## The eighth check, and the testers
+
+Independent testers each took the core, the clients or the operator's tools, on real processes, and others then attacked each round of fixes. Their finds are the entries in this journal that name a tester.
+Nearly every round found something, often in the last round's fixes, and three fixes were undone for it. So **the search was not exhausted**, above all for overrides, restores and pruning in combination.
+
+Before those fixes, seed 210601 ran the 25 trials at a load average of up to 600: 13 passed, 10 were late, `disks` met known issue 10, and `mixes` showed [a new bug](bug-new-refused-and-then-overridden.md).
+The runs below came after them, side by side on one machine of 32 cores, at a load average of 55 to 180. `ff00d039` lacks only later changes to the operator's commands, and [one to expiry](bug-new-a-second-that-was-two.md).
+
+| build | what ran | result |
+| --- | --- | --- |
+| `ff00d039` | 24 trials, seed 220601 | 22 passed. **`disks` met known issue 10, and `clocks` issue 20.** |
+| `c3944680` | `panics`, seed 220601; `commands`, `backups` and `changes`, seed 220603 | All passed. |
+| `c3944680` | `overrides`, `losses` and `replacements` with five replicas, seed 220602 | All passed. |
+| `ff00d039` | 17 scenarios, once each | No violation, and nothing lost. Eleven met their bounds, `soak` among them. **Six missed**, as below. |
+| `ff00d039` | 14,148 fresh seeds from 1200000000 and 1210000000, in all 21 modes | **Four failed**, all by [known issue 9](last-seeds.md). |
+
+| scenario | what it missed |
+| --- | --- |
+| `tidewell` | Bundles' p99 was 1,123 ms, and that of their acknowledgements 108 ms. [Alone on a machine](what-the-fixes-cost.md#at-format-8) it met its bounds three times of three. |
+| `builder-outage` | 7,122 bundles were refused, and three ledgers had gaps of 1.6 s. |
+| `builder-skew` | One bundle took 2,045 ms. |
+| `empty-key-one-outage` | 98 healthy bundles were refused. |
+| `attacks`, `more-attacks` | Bundles' p99 was 3.9 and 3.7 s. 17,549 and 10,164 bundles and over 2,000 singles each were refused, and some waits and receipts failed. |
+
+The machine was overloaded, but that this caused those misses is not proved. `growth` needs more disk than it had.

@@ -12,11 +12,16 @@ use crate::{HostFolder, NetworkFile, Switches};
 impl Deployment {
     /// Whether a node's files are still to be written, and may be.
     pub(super) fn is_due(&self, id: NodeId) -> bool {
-        let Some(folder) = self.host_of(id).map(|host| self.folder(host.name)) else { return false };
+        let Some(host) = self.host_of(id) else { return false };
+        let folder = self.folder(host.name);
         // Until its group has committed a new replica's number, a backup of this folder could give that out again.
         let has_its_number = !self.file.starting.contains(&id) || self.has_committed(id.group);
         // The folder is about to be copied, and must not bring an old replica to a second machine.
-        let holds_old_replica = self.estate.leaving.keys().any(|&old| folder.config_file(old).exists());
+        let holds_old_replica = self
+            .estate
+            .leaving
+            .keys()
+            .any(|&old| folder.config_file(old).exists() && !self.may_be_let_in_again(old, host));
         let is_written = self.estate.provisioned.contains(&id) || folder.config_file(id).exists();
         !is_written && has_its_number && !holds_old_replica
     }
@@ -142,7 +147,7 @@ impl Deployment {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
                     let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);
-                    if !is_kept && !self.may_be_let_in_again(id) {
+                    if !is_kept && !self.may_be_let_in_again(id, host) {
                         folder.discard_keys(id)?;
                     }
                 }

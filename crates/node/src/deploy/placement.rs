@@ -115,7 +115,13 @@ impl Deployment {
     fn next_endpoint(&self, host: &Host, role: Role) -> Result<Endpoint> {
         // A replica that is leaving keeps its ports, unless its machine goes with it: its group may yet need it to restart.
         let is_there = |id: NodeId| !self.is_leaving(id) || self.new_machine != Some(host.name);
-        let nodes = self.file.nodes.iter().filter(|&(&id, it)| it.address == host.address && is_there(id));
+        let revoked = self.estate.leaving.iter().filter(|&(&id, _)| self.may_be_let_in_again(id, host));
+        let nodes = self
+            .file
+            .nodes
+            .iter()
+            .filter(|&(&id, it)| it.address == host.address && is_there(id))
+            .chain(revoked);
         let taken = nodes.map(|(_, endpoint)| endpoint.peer_port);
         let first = taken.max().map_or(self.estate.hosts.base_port, |last| last + PORTS_PER_NODE);
         ensure!(

@@ -15,7 +15,7 @@ use anyhow::Result;
 use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Deployment, ELECTION_PATIENCE, Estate, POLL};
+use super::{Deployment, ELECTION_PATIENCE, Estate, Host, POLL};
 use crate::admin::{Admin, AdminError, NodeStatus, Operation, Standing};
 
 /// What an override has changed in the operator's folder.
@@ -88,10 +88,11 @@ impl Deployment {
         Ok(outcome?)
     }
 
-    /// Whether an override has revoked `id` whose survivor has been told, and has not been seen to serve.
-    pub(super) fn may_be_let_in_again(&self, id: NodeId) -> bool {
+    /// Whether an override has revoked `id` on `host`, and its survivor has been told but not been seen to serve.
+    pub(super) fn may_be_let_in_again(&self, id: NodeId, host: &Host) -> bool {
         let revoked = self.estate.told.get(&id.group).map(|begun| &begun.revoked);
         revoked.is_some_and(|it| it.contains(&id) && it.iter().all(|id| self.estate.leaving.contains_key(id)))
+            && self.estate.leaving[&id].address == host.address
     }
 
     /// Takes back any override that is on record, and tells the nodes, so that their hosts start what they have stopped.
