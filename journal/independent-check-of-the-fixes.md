@@ -335,7 +335,7 @@ The runs below came after them, side by side on one machine of 32 cores, at a lo
 | `c3944680` | `panics`, seed 220601; `commands`, `backups` and `changes`, seed 220603 | All passed. |
 | `c3944680` | `overrides`, `losses` and `replacements` with five replicas, seed 220602 | All passed. |
 | `ff00d039` | 17 scenarios, once each | No violation, and nothing lost. Eleven met their bounds, `soak` among them. **Six missed**, as below. |
-| `ff00d039` | 14,148 fresh seeds from 1200000000 and 1210000000, in all 21 modes | **Four failed**, all by [known issue 9](last-seeds.md). |
+| `ff00d039` | 20,004 fresh seeds from 1200000000 and 1210000000, in all 21 modes | **Six failed**, [all after overrides](last-seeds.md). |
 
 | scenario | what it missed |
 | --- | --- |

@@ -54,3 +54,11 @@ Issue 9 again: "and every ledger too if a builder group was overridden". Its las
 `builder-1` was overridden at 6,950 ms, and `loyalty-0` at 10,600 and again at 16,900. The other two builder groups had delivered by 17,346.
 `builder-1` asked the four other ledgers what they have of the links that it may have lost, from number 5 on. From 18,435 on that took 15 calls, one at a time, of about 100 to 300 ms each, and it delivered at 21,471: 4.6 s after the override.
 The single was sent at 19,810, refused as overloaded at 19,853 and 20,896, acknowledged at 22,025, and final at 22,123.
+
+## Two more, from the rest of that run
+
+Both have the options of the mode `members-disaster`. No fix was tried for either, and each is now an expected failure.
+
+- **1210600202** is like 1210400401: an overridden ledger refused a single for a second, and it was final after 2,005 ms. `a_single_just_after_an_override_of_its_ledger_is_final_within_2_s`, known issue 9.
+- **1210601204:** a bundle was saved half a second after its builder group's override, and applied 3 s later. Its own ledgers were up, and a third was down. The cause was not found.
+  `a_bundle_just_after_an_override_of_its_builder_group_is_in_time`, known issue 21.

@@ -84,6 +84,27 @@ fn the_seeds_that_ever_failed_with_options_pass() {
     }
 }
 
+/// A change to the nodes may redraw these seeds. One that then passes shows no fix.
+fn pass_with_an_override(seed: u64) {
+    let options = "--changes override,replace-machine,restart-in-turn --disaster \
+        --faults wipe,roll-back,corrupt,unreadable,full-disk,power-loss,clock-jump";
+    pass([seed].into_iter(), &focus_of(options.split_whitespace()));
+}
+
+// Known issue: a single that an overridden ledger has refused is sent again too late for the 2 s.
+#[test]
+#[should_panic(expected = "is not final: sent at 3015 ms to a healthy payments-0")]
+fn a_single_just_after_an_override_of_its_ledger_is_final_within_2_s() {
+    pass_with_an_override(1210600202);
+}
+
+// Known issue: a bundle that is sent just after an override of its builder group can be late.
+#[test]
+#[should_panic(expected = "is late: sent at 7325 ms to healthy groups")]
+fn a_bundle_just_after_an_override_of_its_builder_group_is_in_time() {
+    pass_with_an_override(1210601204);
+}
+
 /// What these options of `superbuilder sim` ask for.
 fn focus_of<'a>(options: impl IntoIterator<Item = &'a str>) -> Focus {
     let matches = Focus::augment_args(Command::new("sim").no_binary_name(true)).get_matches_from(options);
