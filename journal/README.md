@@ -73,6 +73,7 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [After an override, a builder group believes its own false commit](bug-new-a-false-commit-outlives-an-override.md)
 - new: [Seven tests that failed on a starved machine](seven-failures-under-load.md)
 - new: [Five seeds that failed: three errors of the simulator, and two cases of a known issue](five-seeds.md)
+- new: [The last fresh seeds: four that failed, all after an override of a ledger](last-seeds.md)
 - new: [After an override, the receipt of a bundle that had landed was "not found"](bug-new-receipt-denied-after-an-override.md)
 - new: [After a restart of a builder group, an instalment took back an earlier one](bug-new-an-instalment-after-a-restart.md)
 - new: [After a step back of the clocks, what was saved before it got wrong answers](bug-new-steps-back-and-what-was-saved.md)
@@ -105,6 +106,8 @@ The numbered ones come from separate reviews of each part of `bc5612f`, and from
 - new: [A subscriber to blocks was not told that an override had forked the chain](bug-new-a-subscriber-and-a-fork.md)
 - new: [Subscriptions to blocks in doubt held up those to a healthy ledger](bug-new-doubts-held-up-other-blocks.md)
 - new: [Subscriptions to a ledger with no leader held up a healthy ledger's blocks](bug-new-a-leaderless-ledger-held-up-other-blocks.md)
+- new: [A gateway that had told "applied" told "expired", by a poll or a notice](bug-new-polls-showed-no-mark.md)
+- new: [A ledger that was behind saved singles that had been expired for over a second](bug-new-a-second-that-was-two.md)
 - new: [A subscriber heard nothing while its gateway's questions to a leader were lost](bug-new-a-round-that-never-ends.md)
 - new: [A lying builder group can split a bundle, and no protocol with these promises prevents it](bug-new-a-builder-that-decides-twice.md)
 
