@@ -76,8 +76,8 @@ A [later look](starved-machines.md) reproduced the failure.
 
 The mends of two false alarms excuse more than they should. No seed is known to hide behind them. Both have since been [tightened](tighter-checks.md).
 
-- **Seed 90001848** (`sim/src/wrong_clocks.rs`). A group's wrong time is excused until the storm ends if clock jumps are *planned* at all. Only that group's own jumps should extend it.
-- **Seed 100005569** (`audit/src/judge/failures.rs`). After a step back of a ledger's time, a `held` is excused by any hold that is dated after the point that the time went back to.
+- **Seed 90001848** (`verify/sim/src/wrong_clocks.rs`). A group's wrong time is excused until the storm ends if clock jumps are *planned* at all. Only that group's own jumps should extend it.
+- **Seed 100005569** (`verify/audit/src/judge/failures.rs`). After a step back of a ledger's time, a `held` is excused by any hold that is dated after the point that the time went back to.
   The time should also have to reach that date again, and a test should show a false `held` being caught.
 
 The review also noted that adding `Renumber` to the liar's plans changed how about 60% of the kept liar seeds replay, and that `more-attacks.toml` had lost its 500 connections from 32 addresses.

@@ -6,7 +6,7 @@ Found by: CI, where `scripts/deliberate-bugs` failed; a review of the documents 
 
 **Cause.** Any change to the nodes redraws the seeds. Two rows were caught by 4 seeds of 2,400 and by 3 of 1,680, and the script gives up after 2,400.
 
-**Fix.** Those two rows have stories in `crates/sim/tests/deliberate_bugs.rs`, which the same check of the record judges. Each passes without its bug, and names the
+**Fix.** Those two rows have stories in `crates/verify/sim/tests/deliberate_bugs.rs`, which the same check of the record judges. Each passes without its bug, and names the
 promise with it, in about half a second. The other rows stay with seeds.
 
 Later fixes hid two rows, and the checks were mended, not the planted bugs:

@@ -10,7 +10,7 @@ restored, and started first. It served alone though two intact disks existed, an
 **Fix.** [A witness must vouch](bug-05-old-disks.md), and a lone replica cannot vouch for another group until it leads. So nothing on the
 restored machine can vouch for the rest of it. That also covers a group that was founded with one replica.
 
-**Tests.** `one_machine_restored_to_just_after_an_override_does_not_fork_its_ledger` in `crates/sim/tests/admitted.rs`,
+**Tests.** `one_machine_restored_to_just_after_an_override_does_not_fork_its_ledger` in `crates/verify/sim/tests/admitted.rs`,
 `a_machine_that_is_restored_to_when_it_was_the_whole_network_…` among the stories, and on real processes
 `a_machine_that_is_restored_to_just_after_an_override_does_not_serve_alone`.
 

@@ -46,7 +46,7 @@ a ledger's failover and a second override during the inquiry. It checks parts, s
 
 On real processes, `checks/independent/run BINARY --seed 2 --only overrides` kept every check of safety. Eight bundles passed its bound of 2 s, by up to 0.73 s, at a load average of up to 336 on 32 cores.
 
-Two stories in `lost_decisions` demanded the split. They now demand a whole bundle, and keep their other checks. A certificate that disowns another is still tested in `crates/ledger/tests`.
+Two stories in `lost_decisions` demanded the split. They now demand a whole bundle, and keep their other checks. A certificate that disowns another is still tested in `crates/roles/ledger/tests`.
 
 ## An independent attempt to break it
 

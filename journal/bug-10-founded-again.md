@@ -17,7 +17,7 @@ The group went on without 100 acknowledged commands.
 **Fix.** Nobody campaigns in a new group until every founder has said that its disk shows it has begun. A blank founder in a group that has
 been led is then always a loss. It counts as an empty disk, and notes that on its own disk until it has caught up.
 
-**Tests.** In `crates/replica/tests/group/intact_copies.rs`: `one_replica_founded_again_and_one_empty_stop_a_group_of_three`,
+**Tests.** In `crates/infra/replica/tests/group/intact_copies.rs`: `one_replica_founded_again_and_one_empty_stop_a_group_of_three`,
 `a_group_gets_over_the_loss_of_a_disk_in_its_first_moments` and `a_replica_that_is_founded_again_counts_as_empty_until_it_has_caught_up`.
 The last two fail on the first attempt. Three of those five seeds were recorded, and pass now, as do about 5,300 more.
 

@@ -14,7 +14,7 @@ lower index, since writing an entry replaces all from its index on. They are joi
 It also took them for committed up to the commit on the disk, and a reader feared that two damages and two restarts could commit a lost branch that way.
 That was never reproduced, and cannot happen now that nothing before a gap is taken for committed.
 
-**Tests.** In `crates/replica/tests/group/intact_copies.rs`: `an_override_keeps_the_sound_commands_before_a_damaged_one`, and
+**Tests.** In `crates/infra/replica/tests/group/intact_copies.rs`: `an_override_keeps_the_sound_commands_before_a_damaged_one`, and
 `an_override_keeps_the_commands_before_a_damaged_first_entry_of_a_term_…`, which fails on the first attempt.
 `entries_before_a_damaged_one_are_not_taken_for_committed` damages a log twice, so that a replaced entry seems to come before the gap.
 

@@ -11,7 +11,7 @@ JSON error, such as 504, was thrown as a refusal. Each time the bundle was appli
 Only the codes with which a gateway turns a call down are believed. A first fix still believed -32008 ("the answer is too long", so the call has run), and the SDK took
 `{"result": null, "error": …}` for success.
 
-**Tests.** `client/tests/lost_answers.rs`, and those of `call` and of the proxy in `e2e/edge/retries.test.mjs`.
+**Tests.** `core/client/tests/lost_answers.rs`, and those of `call` and of the proxy in `e2e/edge/retries.test.mjs`.
 
 **Cost.** A few more 2001s. Behind a proxy that only gives its own errors, a call lasts for the client's whole patience.
 

@@ -13,8 +13,8 @@ for one that its believed time has run through, so a stranger cannot make a grou
 leader lost to an override can have saved. Both clients' `wait` and the SDK's `cancel` go on through a bare 0, and end as *outcome unknown* 30 s after the expiry.
 The audit calls it a breach if an id that read *never* is ever saved.
 
-**Tests.** The last three of `ledger/tests/ledger/clocks.rs`; `a_bundle_that_landed_under_a_lost_leader_is_not_called_never_saved`;
-`a_wait_goes_on_while_…` in `client/tests/lost_answers.rs`; "outlasts a send" and "is called never saved" in `e2e/edge/retries.test.mjs`.
+**Tests.** The last three of `roles/ledger/tests/ledger/clocks.rs`; `a_bundle_that_landed_under_a_lost_leader_is_not_called_never_saved`;
+`a_wait_goes_on_while_…` in `core/client/tests/lost_answers.rs`; "outlasts a send" and "is called never saved" in `e2e/edge/retries.test.mjs`.
 
 **Cost.** One status, one log command, and one field in a builder's checkpoint. A wait for a bundle that was never sent lasts until about 7 s after its expiry.
 Questions can make an idle group log one more entry a second. If it was founded on clocks that were ahead, it later refuses what expires in the seconds so closed.

@@ -9,14 +9,14 @@ a payment to a new one failed as `held` after some singles had passed through an
 **Cause.** A chained debit is held less only what it has borrowed, though it lands only with all of its lenders' credits, and theirs in turn. And each single widened the bounds
 on the state's size as if it might be void.
 
-**Fix.** A single that *depends* while a chain is open is run again on the exact range of its counters (`crates/execution/src/fates/mod.rs`). The ends of that range are the heaviest
+**Fix.** A single that *depends* while a chain is open is run again on the exact range of its counters (`crates/core/execution/src/fates/mod.rs`). The ends of that range are the heaviest
 sets of open parts that include their lenders, which a maximum flow finds. Seals, votes and reads keep the sums of the holds. Near the cap, a single moves each bound by
 its own change of that bound. More can now be held of a counter than is there, so the size's bounds are worked out from the settled value.
 
 The audit now believes a single's `held` only if, during one cut, an open part and the single contend for a cell, or the open parts' fates change what a step does on a counter,
 or the cap is within their reach.
 
-**Tests.** `crates/ledger/tests/false_held.rs` and `crates/sim/tests/held_by_a_chain.rs` have the cases that first showed it, and a longer chain. `every_fate.rs` now demands a cause for each `held`
+**Tests.** `crates/roles/ledger/tests/false_held.rs` and `crates/verify/sim/tests/held_by_a_chain.rs` have the cases that first showed it, and a longer chain. `every_fate.rs` now demands a cause for each `held`
 by the true range of each counter. `fates/mod.rs` compares the flow with all subsets, for every order among five parts. For the audit, `a_single_is_held_on_a_counter_only_if_…`.
 The stricter audit accepted all 352 `held` of 850 simulator seeds.
 
@@ -51,7 +51,7 @@ Three false `held` were left. Near the cap, each key's size was bounded by itsel
 towards the sums, for every later single of that cut. And a single that read a cell which an open part writes was held, though either value would do.
 
 **The missing principle** was that a failure needs a witness. A single is now `held` only if there is a fate in which it fails, or does something else. An end of an exact range is such a fate.
-Any other doubt is put to a trial (`crates/execution/src/fates/trial.rs`): the single is run on each fate of the parts that bear on it. If it does the same in all, it lands.
+Any other doubt is put to a trial (`crates/core/execution/src/fates/trial.rs`): the single is run on each fate of the parts that bear on it. If it does the same in all, it lands.
 Of more than ten parts, only four fates are tried. If those show nothing, or the cut's steps are used up, the single is *undecided*. At first it then waited for the link to be settled.
 
 **Tests.** The three expected failures in `false_held.rs` pass as they were written.

@@ -8,7 +8,7 @@ Where an attempt to break the fix, a later check or a seed found a further case,
 
 **Cause.** A group went by its own clocks alone, though it hears gateways and other groups all the time. The simulation never looked at the expiry.
 
-**Fix.** Gateways and leaders tell the groups that they witness their time (`crates/service/src/outside_time.rs`). A leader logs what most of them say with each cut and each
+**Fix.** Gateways and leaders tell the groups that they witness their time (`crates/infra/group/src/time/outside.rs`). A leader logs what most of them say with each cut and each
 housekeeping, and `RunningTime::bounds` makes an earliest and a latest time of it. Nothing is saved or lands that expired before the earliest, and nothing fails as `expired`
 that expires after the latest. A group never takes their time for its own. A simulation goes by the time of the bundle's ledgers.
 

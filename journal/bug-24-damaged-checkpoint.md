@@ -29,7 +29,7 @@ older checkpoint were still in the files of the logs, and were not used.
 
 ## The groups that stayed stopped
 
-Those seeds were not kept, so the search was made again: the storm of `crates/replica/tests/group/storm.rs`, with up to three bytes of one store flipped after one fault in four.
+Those seeds were not kept, so the search was made again: the storm of `crates/infra/replica/tests/group/storm.rs`, with up to three bytes of one store flipped after one fault in four.
 For each group that stopped, a tool put all its disks together, to see whether some checkpoint could be made whole and the log reached back to it.
 
 | stores damaged at once | seeds | stopped | |

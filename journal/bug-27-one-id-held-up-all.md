@@ -10,7 +10,7 @@ One wait for a status that was damaged on every replica did the same to all late
 **Fix.** Ids that the leader could not tell are kept in lots of their own. A lot that fails is halved, and an id leaves its lot when nobody watches it.
 The first fix kept one more copy of an id each time that a client dropped it and watched it anew, without bound. Now only the last round that asked for an id keeps it.
 
-**Tests.** The first three of `gateway/tests/stuck_watches.rs`, and "a stranger watches one made-up id" in `e2e/edge/outcomes.test.mjs`.
+**Tests.** The first three of `roles/gateway/tests/stuck_watches.rs`, and "a stranger watches one made-up id" in `e2e/edge/outcomes.test.mjs`.
 The damaged status is "one wait for a status that no replica can read", in the same file. Its first set-up had two races: signing 500 bundles had to beat their 5 s expiry (it took 1.4 s on a busy machine),
 and a checkpoint's file has its length before its replica stops reading from memory. Now it counts what is saved, and goes on until a wait has failed.
 

@@ -2,7 +2,7 @@
 
 Found by: a review of the ledger, with a faulty builder on real processes.
 
-**How it showed.** On real processes, with one builder replica's keys. Each test is in `crates/ledger/tests/costly_builder.rs`.
+**How it showed.** On real processes, with one builder replica's keys. Each test is in `crates/roles/ledger/tests/costly_builder.rs`.
 
 | the replica | before | cause | fix | rerun: longest single |
 | --- | --- | --- | --- | --- |

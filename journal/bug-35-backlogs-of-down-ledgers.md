@@ -10,7 +10,7 @@ And a backlog, unlike every other queue, took heavy bundles as readily as ordina
 
 **Fix.** All down ledgers together get half of the group's bound. Within both bounds, the heavier a bundle is, the sooner they are full for it.
 That left one outage at 247 refused. So what is saved beyond an eighth of a backlog's bound is now run once on its ledgers that are up, and fails if it surely fails there.
-Its gateway then also takes the sender for a flood. The tests are in `crates/builder/src/leader/staging_tests.rs`, and `an_empty_key_does_not_fill_the_backlog_of_a_down_ledger`.
+Its gateway then also takes the sender for a flood. The tests are in `crates/roles/builder/src/leader/staging_tests.rs`, and `an_empty_key_does_not_fill_the_backlog_of_a_down_ledger`.
 
 **Rerun.** With a development build on a busy machine, neither scenario refused a healthy bundle. Six outages were run before the last change only.
 In the other, 15 honest bundles that touch the down ledger were refused, where 573 had been.

@@ -10,8 +10,8 @@ overloaded just after the builder came back.
 
 | cause | fix | test |
 | --- | --- | --- |
-| A ledger checked staged bundles and singles in one queue, and shed singles by that queue's delay. | Singles have their own queue and threads, on the leader and on the followers that help it. | `crowded_checks` in `crates/ledger`; `the_bundles_that_piled_up_in_a_builders_outage_cost_no_single_a_refusal` |
-| Retries have no credit at their gateway, and probation let 2,048 of weight through, a third as many bundles as singles. | Three times that for a builder group. | `bursts` in `crates/gateway` |
+| A ledger checked staged bundles and singles in one queue, and shed singles by that queue's delay. | Singles have their own queue and threads, on the leader and on the followers that help it. | `crowded_checks` in `crates/roles/ledger`; `the_bundles_that_piled_up_in_a_builders_outage_cost_no_single_a_refusal` |
+| Retries have no credit at their gateway, and probation let 2,048 of weight through, a third as many bundles as singles. | Three times that for a builder group. | `bursts` in `crates/roles/gateway` |
 | A bundle whose deadline ran out while there was no leader was refused, and counted as overload, which cut everyone's patience. | It is answered *unavailable*. | `retries` in the stories |
 
 The ledger's test bench now lets the two queues take turns on its one core, as threads of one priority do.

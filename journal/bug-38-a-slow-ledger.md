@@ -11,7 +11,7 @@ The tests are in the stories `stalled_bundles.rs` and `passed_over.rs`, in `admi
 | stages nothing | Its backlog filled the others' candidates, and was sent to them again in each slot. | What a ledger has lacked for a slot is passed over, and sent again only to it. |
 | says that all is held, and does not show it | Bundles beyond the bound on those that are tried again counted as new for ever. | After a third such slot they are *stuck* on it, and a draft takes 8,192 of their weight. The rest closes that ledger to new bundles. |
 | votes last, and late | The link was late, so the builder took fewer bundles from everyone: up to 1,004 of 6,000 were refused. | The wait for the last vote does not count, unless that ledger had the largest candidate. |
-| misses one read | 20 of a chain of 30 failed for lack of funds, 19 of them with no part on it. | A bundle that may be paid by one which was left untried is not failed, for up to five slots (`reprieve.rs`). |
+| misses one read | 20 of a chain of 30 failed for lack of funds, 19 of them with no part on it. | A bundle that may be paid by one which was left untried is not failed, for up to five slots (`leader/slot/deferrals.rs`). |
 
 **Cost.** A bundle without funds may hear of its failure five slots later, if a bundle for a silent ledger names its account. The bundles of a ledger that keeps missing lose their place in line.
 

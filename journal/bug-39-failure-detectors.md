@@ -22,7 +22,7 @@ to the leader took 1.1 s. A cut that healed and struck again cost 2.2 s. Over re
 | A gateway that was further off than `delayMs` says kept to a cut way for the whole cut | Only a prompt pong could change the way | `a_way_that_is_late_is_better_than_one_that_is_cut` |
 | A gateway that was held up twice for 200 ms failed its clients' waits on healthy groups | Its own pause counted as the group's silence | `a_gateway_that_is_held_up_twice_…` |
 
-The other tests are in `crates/sim/tests/lossy_leader.rs` too, and the cut that strikes again is in `stories/partitions.rs`.
+The other tests are in `crates/verify/sim/tests/lossy_leader.rs` too, and the cut that strikes again is in `stories/partitions.rs`.
 
 **Cost.** One more field in Raft's messages, and more pings for 500 ms after a stall. By reading: a cut of a leader of about 150 ms can now cost an election; with a follower down, a leader that stalls twice
 for 150 ms has its gateways fail their calls; and a gateway that is 50 ms further off than `delayMs` pings every member all the time.

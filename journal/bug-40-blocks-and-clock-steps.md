@@ -8,7 +8,7 @@ Found by: simulator seeds 15, 58, 63 and 81 (too fast), which a review of the si
 
 **Cause.** Each step forward began a slot, and so a block, at once. That came on top of the 5% by which clocks lean.
 
-**Fix.** A leader budgets its cuts by uptime, at 105% of real time with two to spare, and lets a slot that comes much too soon go by (`crates/ledger/src/leader/slot.rs`).
+**Fix.** A leader budgets its cuts by uptime, at 105% of real time with two to spare, and lets a slot that comes much too soon go by (`crates/roles/ledger/src/leader/slot.rs`).
 Merely delaying the cut was tried first. A block that is cut late takes no bundles, so they starved for up to 138 s.
 
 **Tests.** `cargo test -p sb-sim --test staircase`, which also lands bundles throughout, and `a_staircase_of_small_steps_…` in `admitted.rs`.

@@ -16,7 +16,7 @@ ahead of the witnesses' time, until a million are in memory.
 Asking only for the witnesses' present time would be wrong. When all clocks go ahead together, everything that is pending would fail falsely
 (`witnesses_whose_clocks_went_ahead_too_make_no_bundle_fail`).
 
-**Tests.** In `crates/sim/tests/admitted.rs`, `what_a_builder_saved_on_slow_clocks_…` and `a_ledger_that_was_founded_on_clocks_ahead_…`, which first showed it.
+**Tests.** In `crates/verify/sim/tests/admitted.rs`, `what_a_builder_saved_on_slow_clocks_…` and `a_ledger_that_was_founded_on_clocks_ahead_…`, which first showed it.
 In `stories/clocks.rs`, `what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back`.
 On real processes, the trial `outages` kept `final_soon_after_its_expiry` through six builder outages of 20 s.
 

@@ -12,7 +12,7 @@ Found by: a review of the gateway and the clients. A subscriber's silence was al
 when the group is back. Ending the subscription was rejected: one ledger that is down would end everyone's. A subscription to blocks or headers is for one ledger, so it does end:
 at once if the gateway hears no leader, and after 10 s if it cannot read the next block.
 
-**Tests.** `a_subscriber_is_told_…` in `gateway/tests/stuck_watches.rs`, and "is told when" in `e2e/edge/outcomes.test.mjs`.
+**Tests.** `a_subscriber_is_told_…` in `roles/gateway/tests/stuck_watches.rs`, and "is told when" in `e2e/edge/outcomes.test.mjs`.
 
 **Cost.** `sb_outcomes` has a second kind of item, with no `status`. A subscriber to blocks must subscribe again after its ledger has been down for 10 s.
 
@@ -25,7 +25,7 @@ at once if the gateway hears no leader, and after 10 s if it cannot read the nex
 **Fix.** On those two codes each other gateway gets a turn. A gateway cannot always know that it is behind, so the cure is in the clients. An earlier attempt had
 a gateway that knew it answer 2007 instead, which broke the simulator's seeds.
 
-**Tests.** `it_gets_past_a_gateway_that_missed_a_ledger_…` in `client/tests/retries.rs`, and the first of `e2e/edge/claims.test.mjs`.
+**Tests.** `it_gets_past_a_gateway_that_missed_a_ledger_…` in `core/client/tests/retries.rs`, and the first of `e2e/edge/claims.test.mjs`.
 
 **Cost.** A call that is really invalid goes to every gateway. If one of them is frozen, it lasts for the client's whole patience, and a send then ends as *outcome unknown*.
 

@@ -18,7 +18,7 @@ Found by: a review of the simulator, and a review of the documents against the c
 **One excuse is wider.** Since gateways now hear of a new ledger early, a client sends again after `unknown_ledger` until every group has committed that ledger, as rule 11 tells it to.
 After that the refusal is still a breach.
 
-**Tests.** `crates/sim/tests/seeds.rs`.
+**Tests.** `crates/verify/sim/tests/seeds.rs`.
 
 **Cost.** None to the nodes.
 

@@ -68,7 +68,7 @@ A second reader went through each case, and found the argument sound. But it sho
 The trial made three changes. A vote has a share for every other ledger, so that an empty one is a signed refusal. A ledger that is offered a link after its seal signs a refusal of all of it.
 And a ledger takes *void* only with the genuine vote of another of the bundle's ledgers that leaves the bundle out, or with a void lender of its own.
 
-It cures the lie: the ledger refuses the false *void*, and then takes the true certificate. But in `crates/sim/tests/stories/silent_ledgers.rs` the ticketing ledger dies between an offer and its vote.
+It cures the lie: the ledger refuses the false *void*, and then takes the true certificate. But in `crates/verify/sim/tests/stories/silent_ledgers.rs` the ticketing ledger dies between an offer and its vote.
 Alice has 100, of which that purchase holds 60 on a healthy ledger. The builder group is honest and well. All four stories pass as the code stands, and all fail with the trial:
 
 | story | promise | with the trial |

@@ -32,7 +32,7 @@ The same cause had two more forms, which this mends too. A commit could take bac
 
 ## The tests
 
-`a_builder_group_that_has_lied_finishes_its_links_after_an_override` and the next three in `crates/sim/tests/stories/false_commits.rs`. Each fails with "it believes its own lie" if the list is ignored.
+`a_builder_group_that_has_lied_finishes_its_links_after_an_override` and the next three in `crates/verify/sim/tests/stories/false_commits.rs`. Each fails with "it believes its own lie" if the list is ignored.
 The seed passes with the fix. So did 120 fresh seeds: 30 each with those options, with a lying ledger, with three overrides, and with pruning and an override.
 
 ## The cost

@@ -231,7 +231,7 @@ Every replica checks them, works out what is committed, and signs the certificat
 - By reading, the entry also takes the leader's word on which bundles the log had failed. Those are on disk, which no command can read.
 - It changes the wire and the log, and one entry holds all ledgers' sections of a link. That was not run with large links.
 
-A fix is not impossible. Each answer would have to name its question under the checksum, and the replicas would have to keep each ledger's search themselves. That is a rewrite of `inheritance.rs`, and was not tried.
+A fix is not impossible. Each answer would have to name its question under the checksum, and the replicas would have to keep each ledger's search themselves. That is a rewrite of `leader/recovery/after_override.rs`, and was not tried.
 
 ## Searching twice
 

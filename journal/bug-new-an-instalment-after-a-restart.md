@@ -12,9 +12,9 @@ is not yet cleared, so its next instalment calls them open. That decides all tha
 
 **Fix.** A certificate that calls a part open which the ledger has settled changes nothing there. It contradicts no decision, and the whole one follows once the other ledger is cleared.
 
-**Tests**, in `crates/sim/tests/stories/instalments.rs`: `a_ledger_shows_the_certificate_that_committed_its_part` and `what_an_instalment_committed_before_a_restart_stays_whole_through_an_override`. Both failed before the fix.
+**Tests**, in `crates/verify/sim/tests/stories/instalments.rs`: `a_ledger_shows_the_certificate_that_committed_its_part` and `what_an_instalment_committed_before_a_restart_stays_whole_through_an_override`. Both failed before the fix.
 
-Two tests in `crates/ledger/tests/ledger/evidence.rs` demanded that such a certificate be taken. One now demands the same proof of the last certificate. That case of the other is now `a_certificate_that_leaves_a_settled_part_open_changes_nothing`.
+Two tests in `crates/roles/ledger/tests/ledger/evidence.rs` demanded that such a certificate be taken. One now demands the same proof of the last certificate. That case of the other is now `a_certificate_that_leaves_a_settled_part_open_changes_nothing`.
 
 **Cost.** On that ledger, the rest of that link stays held until the ledger that is down is back.
 

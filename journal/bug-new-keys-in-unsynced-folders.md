@@ -7,7 +7,7 @@ that they had just created, such as `operator/`, which holds the authority and e
 
 **Fix.** `key new` syncs the folder before it prints the address. Whatever creates folders for a node's or the operator's files syncs the parent of each.
 
-**Tests.** `crates/cli/tests/operations/syncs.rs` traces `key new` and `init`. It runs on Linux, and fails there without `strace`, which `scripts/test` installs or asks for.
+**Tests.** `crates/app/cli/tests/operations/syncs.rs` traces `key new` and `init`. It runs on Linux, and fails there without `strace`, which `scripts/test` installs or asks for.
 
 **Cost.** One sync for each new folder.
 

@@ -161,7 +161,7 @@ Those that a hostile look found are in [`a-hostile-look.md`](a-hostile-look.md).
 
 - **Symptom:** by reasoning, not seen in a run: a healthy ledger gets no bundles for as long as another answers its reads late.
 - **Cause:** one miss can bring a ledger's cap down to 1,024 parts, and only a vote raised it. If the first 1,024 in line also touch the slow ledger, none is linked, so there is no vote.
-- **Found by:** reading: the simulator's lines are shorter than the smallest cap. `crates/builder/tests/builder/starvation.rs` now reaches it, and fails without the fix.
+- **Found by:** reading: the simulator's lines are shorter than the smallest cap. `crates/roles/builder/tests/builder/starvation.rs` now reaches it, and fails without the fix.
 - **Fix:** a ledger that answers its read and is offered nothing has its cap raised too.
 
 ## A ledger's bundles could be refused long after its backlog had gone
@@ -175,7 +175,7 @@ Those that a hostile look found are in [`a-hostile-look.md`](a-hostile-look.md).
 
 - **Symptom:** by reasoning, not seen in a run: bundles that could land wait behind ones that cannot, until those expire.
 - **Cause:** only a decided link widened the draft, and a draft of held bundles makes none. A ledger refused all staging from a group whose share was full, renewals too.
-- **Found by:** reading. `starvation.rs` and `crates/ledger/tests/ledger/staging.rs` now reach them, and each fails without its fix.
+- **Found by:** reading. `starvation.rs` and `crates/roles/ledger/tests/ledger/staging.rs` now reach them, and each fails without its fix.
 - **Fix:** a slot with no link widens the draft too, and what is already staged may always be renewed.
 
 ## The check called a true failure dishonest
@@ -217,7 +217,7 @@ Those that a hostile look found are in [`a-hostile-look.md`](a-hostile-look.md).
 
 - **Symptom:** a bundle that had been acknowledged ended as `unknown`.
 - **Cause:** the command fixed the new group's first expiry before any node had heard of it. Killed, it left the old group saving bundles past that expiry. `finish` then published it unchanged, which gave them a new home.
-- **Found by:** killing the command on real processes, and running `finish` after the notice (`crates/cli/tests/operations/interruptions.rs`).
+- **Found by:** killing the command on real processes, and running `finish` after the notice (`crates/app/cli/tests/operations/interruptions.rs`).
 - **Fix:** the group is [announced, and then confirmed](changing-a-running-network.md#a-new-builder-group). `status` also reports a group that is still being added, which it had not.
 
 ## A degraded leader and a failover took a single past 2 s

@@ -5,7 +5,7 @@ A ledger makes one block a slot, so a bundle that misses its slot by a milliseco
 ## The measure
 
 The simulator's traffic contends on purpose, so its waits say little. It now also sends *probes*, which no state can stop, and times those whose
-groups are healthy ([`bundle_waits.rs`](../crates/sim/src/bundle_waits.rs)). Below, a probe *lost a slot* if it took 1.5 s or more in one-second slots.
+groups are healthy ([`bundle_waits.rs`](../crates/verify/sim/src/bundle_waits.rs)). Below, a probe *lost a slot* if it took 1.5 s or more in one-second slots.
 
 ## One change of leader
 
@@ -55,7 +55,7 @@ Those logs also showed a deposed leader waking and passing on its slot. By reaso
 
 Its time follows them at 5%, and it began its slots by that time. Once 200 ms ahead, it gave up on reads before the ledgers had cut; once 400 ms behind, they had sealed. So a skew of
 *t* seconds stalled all its bundles for up to 2*t*, less the time to drift out and back in. It now begins its slots by the median of the ledgers' times and its own
-([`pace.rs`](../crates/builder/src/leader/pace.rs)); pongs already carried them. Expiry still goes by its own time.
+([`leader/slot/clock.rs`](../crates/roles/builder/src/leader/slot/clock.rs)); pongs already carried them. Expiry still goes by its own time.
 
 `builder-skew.toml`, with 2 s of skew for 15 s each way, one run each: the longest bundle took **23,206 ms** before, and **1,076 ms** after.
 

@@ -14,9 +14,9 @@ At 32,000 tx/s, the threads that check signatures took half of all samples, the 
 | --- | --- |
 | Build `libsecp256k1` otherwise | Not tried. Its window is already the largest, and flags cannot give a multiple. |
 | Remember users' keys, and verify | Reasoned: saves one square root, about a tenth, and only for users seen lately. |
-| Eight recoveries at once with AVX-512 IFMA | Built: `crates/wide`. |
+| Eight recoveries at once with AVX-512 IFMA | Built: `crates/core/signatures`. |
 
-Measured with `cargo run --release -p sb-wide --example speed`, the best of 200 tries:
+Measured with `cargo run --release -p sb-signatures --example speed`, the best of 200 tries:
 
 | at once | 1 | 2 | 3 | 8 | 64 |
 | --- | --- | --- | --- | --- | --- |

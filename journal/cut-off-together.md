@@ -16,7 +16,7 @@ That should be 0.4 s, and was up to 1.2 s, because any pong counted as reaching 
 | Always ping every replica | Three times the pings, for a rare fault. |
 | **A pong says whether it answers a ping, from a leader that heard a majority in the last 100 ms** | Chosen. Only such a pong puts off the search, and the gateway's verdict. Calls still go to any leader that is heard. |
 
-Measured in simulated time (`crates/sim/tests/stories/partitions.rs`): the longest wait in ms, before and after, of a client that changes gateway only on an error.
+Measured in simulated time (`crates/verify/sim/tests/stories/partitions.rs`): the longest wait in ms, before and after, of a client that changes gateway only on an error.
 
 | lost | 1 ms each way | 10 ms | 20 ms |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 An instalment committed one bundle of a link. The group was then overridden on a replica that had the link but no votes, and that one voided the bundle. The ledger refused every
-certificate that did not repeat the instalment, so the link's other parts were held for ever. Reproduced in `crates/sim/tests/stories/lost_decisions.rs`.
+certificate that did not repeat the instalment, so the link's other parts were held for ever. Reproduced in `crates/verify/sim/tests/stories/lost_decisions.rs`.
 
 The certificate of a lost link had a path of its own, and two faults. It was not kept. And each copy that came before the first was applied was logged again: 100 copies made 100 entries (measured).
 

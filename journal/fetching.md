@@ -2,7 +2,7 @@
 
 ## The problems
 
-Both were seen on real processes, and then in `crates/replica/tests/group/fetching.rs`.
+Both were seen on real processes, and then in `crates/infra/replica/tests/group/fetching.rs`.
 
 - A manifest travelled as one message, and holds the machine's head, which holds every pending bundle. At 206 MB its senders aborted, 120 times in 67 s.
 - Repair read the whole store to see what it lacked. By then its peers had deleted the journal that it needed, so it took a newer manifest, and read the

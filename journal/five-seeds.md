@@ -3,7 +3,7 @@
 Found by: fresh seeds of the simulator: the first five in [the third independent check of the fixes](independent-check-of-the-fixes.md#the-third-check), and the others in later runs. Each section names its seed.
 
 [The third independent check](independent-check-of-the-fixes.md#the-third-check) left five seeds of the simulator failing. Each was traced at `3a80c9f`, where
-`superbuilder sim --verbose --log debug --seed SEED` replays it with its options from `crates/sim/tests/failed-seeds.txt`.
+`superbuilder sim --verbose --log debug --seed SEED` replays it with its options from `crates/verify/sim/tests/failed-seeds.txt`.
 **None lost data.** Three were errors of the simulator. Two are cases of the known issue of witnesses that are ahead. No node was changed.
 
 ## 951500264: the simulator read the blocks too slowly

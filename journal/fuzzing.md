@@ -6,7 +6,7 @@ No bytes from the network or the disk may panic a node. Random bytes prove littl
 turns nearly all of them away, and the panics lie behind the decoder, in what is done with the value.
 
 Coverage-guided fuzzing was not tried, since `cargo fuzz` needs a nightly compiler and a second way to
-run tests. `crates/fuzz` is ordinary seeded tests instead. They run real processes on a small host of
+run tests. `crates/verify/fuzz` is ordinary seeded tests instead. They run real processes on a small host of
 their own, take samples from them, and change a little: a varint to an edge value, a node of a JSON tree,
 a span of bytes. Checksums are mended and bundles signed again, and messages go into *live* processes
 just ahead of the real one. Each test fails if fewer than 1% of its inputs get past the decoder.

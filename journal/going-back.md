@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two forks were reproduced on real processes, and then as failing tests in `crates/replica/tests/group/loss.rs`.
+Two forks were reproduced on real processes, and then as failing tests in `crates/infra/replica/tests/group/loss.rs`.
 
 - One replica of three is cut off. The other two commit without it, and come back on empty disks. All three answered the probe, the stale log was the
   newest, and it was elected.
@@ -46,7 +46,7 @@ leader could void a link that its successor had opened.
 
 ## The model (measured)
 
-`crates/model/src/rejoin` calls the production `Probe` for every decision. Each scope is in CI; all but the last two have no witness.
+`crates/verify/model/src/rejoin` calls the production `Probe` for every decision. Each scope is in CI; all but the last two have no witness.
 
 | scope | states |
 | --- | --- |

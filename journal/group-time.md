@@ -22,7 +22,7 @@ peer's last offset is kept. Of an even number the earlier is taken. A leader alw
 A steady clock steps in two cases, each either way: when its wall clock has not been set for 20 s and is still over 100 ms away; and when its wall clock agrees with the group's time and it
 does not (it started on a wrong clock that has since been put right). At first it stepped only forward, after a minute, and a group's time never went back. [`way-back.md`](way-back.md) says why that changed.
 
-## Measured, in simulated time (`crates/replica/tests/group/time.rs`)
+## Measured, in simulated time (`crates/infra/replica/tests/group/time.rs`)
 
 - One of three clocks off by an hour either way, or a replica paused: the group's time stays within 2 ms of the truth.
 - All clocks off by 0.9 s, 2 s or an hour: for 19 s no second is longer or shorter by more than 55 ms, and after 21 s the group has followed.

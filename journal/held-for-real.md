@@ -5,7 +5,7 @@
 Bundles that wait for each other have a bound, and those beyond it failed as `held` on the simulation's word. [`weight.md`](weight.md) took that to be honest.
 It is not. The simulation counts parts as open that may never be sealed, and it cannot tell a bundle's own void part from another's.
 
-Measured in simulated time, in `crates/sim/tests/stories/held.rs`:
+Measured in simulated time, in `crates/verify/sim/tests/stories/held.rs`:
 
 | story | failed as `held` before | now |
 | --- | --- | --- |

@@ -138,7 +138,7 @@ All eighteen trials ran at `6ca8e89`, after the last change to the nodes: seed 1
 Every other check of safety and of time held, and the other sixteen trials passed. An odd seed and five replicas were not run on this build.
 
 On the same build 5,850 fresh seeds of the simulator ran, from 950000000 on, in 21 mixes of bad disks, disasters, overrides, changes of members, wrong clocks and liars. **Five failed.**
-They have [since been traced](five-seeds.md), and are in `crates/sim/tests/failed-seeds.txt` with their options.
+They have [since been traced](five-seeds.md), and are in `crates/verify/sim/tests/failed-seeds.txt` with their options.
 
 - **951500264**, with a lying gateway, a retention of 4 s and a builder group's override. The audit never got the blocks of one ledger, and reports applied bundles that are in no block. No fault touched that
   ledger's disks.

@@ -42,4 +42,4 @@ terms, so under that rule a user's second `list` at the same price would fail as
 with the first one open, and `builder-outage.toml` allows no failed single. Writes that agree commute, so the rule
 as built is: a write is admitted if every open write has the same value, and no open reader saw another. We also had
 to add holds for *reads*, which the design leaves out: without them a seller could change the price under an open purchase.
-The property test in `crates/execution/tests` covers both.
+The property test in `crates/core/execution/tests` covers both.

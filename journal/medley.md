@@ -1,6 +1,6 @@
 # A medley of faults and changes
 
-Many fixes had been checked only by reading. `crates/sim/tests/medley.rs` runs them against each other.
+Many fixes had been checked only by reading. `crates/verify/sim/tests/medley.rs` runs them against each other.
 
     MEDLEY_SEEDS=0..500 cargo test -p sb-sim --test medley
 

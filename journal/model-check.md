@@ -8,7 +8,7 @@ several builder groups were reasoned about, and nothing tied that model to the c
 
 ## How
 
-`crates/model` searches breadth first over three ledgers, two builder groups and two slots. Every step is a command applied by the
+`crates/verify/model` searches breadth first over three ledgers, two builder groups and two slots. Every step is a command applied by the
 real `GroupMachine<Chain>` or `GroupMachine<Queue>`, with real votes, and certificates that pass through `Chain::check_certificate`.
 
 | choice | why |
@@ -51,4 +51,4 @@ voided and sealed again within one move for two open parts.
 
 Whatever is in a leader and not in its machine: timing, the comparison of bases, whether a failure's reason was true, and the
 answer to a read (so not `absent-for-open-part`). Nor Raft, nor a builder that lies. Those are for the ledger's transcripts in
-`crates/ledger/tests`, and for the simulator.
+`crates/roles/ledger/tests`, and for the simulator.

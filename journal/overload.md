@@ -29,11 +29,11 @@ it sent again at least every 400 ms; and it polled the status of a refused attem
   pace. That is 700 to 900 ms for a single, by where in the slot it comes, and 1,100 for a bundle; heavy connections get three quarters of it. Once over a tenth is
   being refused the limits shrink, to a quarter at most. Time without a leader does not count, nor does a stall under a light load.
 - **Probation** lets through as many as the leader answers in 200 ms, and refuses what has waited too long.
-- **The door** (`rpc/door.rs`) refuses a whole call unread while the gateway's thread is 250 ms behind.
+- **The door** (`rpc/overload/shedder.rs`) refuses a whole call unread while the gateway's thread is 250 ms behind.
 - **The builder has a quota** (`admission.rs`): what the last late links would have decided in 80% of a slot. One late link leaves room for twice that, and one that a
   ledger missed is not counted. A ledger that leaves 4,096 bundles over in three slots running gets no more.
 - **Drafting** starts halfway through the slot if the link is still open, and a draft that is not whole goes as it is.
-- **After slow reads the next slot's deadlines move out** three times as far for its load (`allowance.rs`).
+- **After slow reads the next slot's deadlines move out** three times as far for its load (`leader/overload/extension.rs`).
 - **Clients back off**: each pause doubles, to 16 times the first, with jitter. For the runs below, [but no longer](#the-driver-got-its-pace-back), the driver's doubled to 3.2 s, also when it leaves a gateway. It still takes a refusal
   as the end, and counts every wait from the due time.
 

@@ -46,7 +46,7 @@ Heartbeats come every 50 ms. Voters time out at 300 ms, 330 ms and so on in the 
 (own fsync, plus round trip, loss and fsync of the nearest majority) stays above twice a peer's and 60 ms more hands over. A leader applies what a majority
 has on disk even before its own fsync returns, so its slow disk does little harm meanwhile.
 
-Measured **in simulated time** (`crates/replica/tests/group/elections.rs`; links of 1 ms, fsyncs of 1 to 3 ms, groups of 3 and 5, 500 seeds a row): the
+Measured **in simulated time** (`crates/infra/replica/tests/group/elections.rs`; links of 1 ms, fsyncs of 1 to 3 ms, groups of 3 and 5, 500 seeds a row): the
 longest wait for a commit after the fault.
 
 | fault | mean of seeds | worst |

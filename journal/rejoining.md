@@ -33,7 +33,7 @@ than telling a forked replica from a lagging one.
 
 ## What was tested
 
-`crates/replica/tests/group/storm.rs` strikes a group of 3 or 5 sixty times in about 23 simulated seconds: kills and power loss part of the way through jobs, whole-group restarts,
+`crates/infra/replica/tests/group/storm.rs` strikes a group of 3 or 5 sixty times in about 23 simulated seconds: kills and power loss part of the way through jobs, whole-group restarts,
 wiped, old and damaged disks on a minority, pauses, one-way cuts, loss up to 30%, repeats, reordering, slow disks, hand-overs and changes of members.
 Seeds 0 to 19,999 pass; what they found on the way is in `bugs-found.md`.
 With three bytes flipped on each of three replicas at once, all 5,000 seeds tried recovered in full.

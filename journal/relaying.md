@@ -15,7 +15,7 @@ bundles waited for as long as the cut lasted. The simulator hid the gateways' ca
 
 ## What is built
 
-[`route.rs`](../crates/service/src/route.rs). A message carries its route, of at most one follower at each end, and relays keep no state. The caller
+[`route.rs`](../crates/infra/group/src/rpc/route.rs). A message carries its route, of at most one follower at each end, and relays keep no state. The caller
 alone chooses the way. In a one-way cut the leader still hears direct pings that it cannot answer, so it goes by the caller's last *call*, not its last message.
 A caller on a relayed way also pings directly, and goes back at the first direct pong.
 

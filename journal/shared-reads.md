@@ -18,7 +18,7 @@ Sharing alone left the second half of the bug: 16,384 calls for a balance still 
 
 ## Measured
 
-`gateway/tests/gateway/subscribers.rs`: 16,384 calls for one header put 1,639 reads to the leader at once and had a receipt turned away. Now they make one read.
+`roles/gateway/tests/gateway/subscribers.rs`: 16,384 calls for one header put 1,639 reads to the leader at once and had a receipt turned away. Now they make one read.
 
 `more-attacks.toml`, unchanged, on 32 cores that other work kept at a load of 40 to 70, so the times are noisy. Neither run had a violation.
 

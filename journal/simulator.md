@@ -48,7 +48,7 @@ Eight bugs, all in [`bugs-found.md`](bugs-found.md). None was in the commit rule
 
 A fix moves every later message, so a seed that passes after it proves little. With its fix taken out again, the split group fails 8 of
 the 40 seeds of its own test, and the false acknowledgement 19 of 200 ordinary seeds. The lost outcome failed none of those 200, so it has a
-transcript in `crates/ledger/tests`. For the lossy leader, seeds with bad links alone went from 3 failures in 400, after a first attempt, to none in 800.
+transcript in `crates/roles/ledger/tests`. For the lossy leader, seeds with bad links alone went from 3 failures in 400, after a first attempt, to none in 800.
 
 Seeds 3384 and 3390 failed on one version and passed on the next by luck, so they were traced on the old one. 3390 was the lossy leader again.
 The guess that 3384 was the overfull block was wrong: two leaders had died in a row.

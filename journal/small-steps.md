@@ -2,7 +2,7 @@
 
 **Problem.** A step of the group's time of up to 10 s was believed at once, because every change of leader makes a small one. Nothing summed them. Two of three clocks
 gained 9 s every 21 s, twelve times, and were then corrected. The ids of the next 108 s had left memory, so singles with those expiries were refused. In the test
-(`crates/sim/tests/stories/clocks.rs`), all 20 singles sent from 29 s after the correction were refused.
+(`crates/verify/sim/tests/stories/clocks.rs`), all 20 singles sent from 29 s after the correction were refused.
 
 | option (reasoned) | |
 | --- | --- |

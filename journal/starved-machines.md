@@ -5,7 +5,7 @@ Six tests of real networks once failed together with *not saved*, at a load aver
 
 ## The six tests (measured)
 
-*Not saved* comes from the traffic of the operations tests (`cli/tests/operations/load.rs`). One thread signs and sends 200 transactions a second, and each lives for 10 s.
+*Not saved* comes from the traffic of the operations tests (`app/cli/tests/operations/load.rs`). One thread signs and sends 200 transactions a second, and each lives for 10 s.
 So a transaction that is held up for 10 s fails the test; the client's patience of 30 s need not run out.
 
 We ran `a_ledger_is_added` (a development build) beside busy loops that were confined to one, two or four cores with `taskset`. The loops were in the test's own session, because with

@@ -10,12 +10,12 @@ damaged has to be mended by its peers without stalling them. Blocks and statuses
 
 Everything durable is an append-only stream whose bytes follow from the Raft log alone. Live state is a map in memory with a
 journal (`Table`). History is on disk with a sparse index (`Shelf`). Statuses are in memory until their ids expire, then sorted
-onto a shelf (`Registry`). A checkpoint is an fsync and a small manifest. The front page of `crates/store` has the details.
+onto a shelf (`Registry`). A checkpoint is an fsync and a small manifest. The front page of `crates/infra/store` has the details.
 
 ## Measured: memory against an on-disk store
 
 Both sides were built behind one interface. Commit `6599c22` adds the side on `fjall` 3.1.13, and `e30b3bc` is the version that
-was measured. The benchmark without it is `crates/store/examples/state_bench`.
+was measured. The benchmark without it is `crates/infra/store/examples/state_bench`.
 
 - **Accounts**: 4.2 million; 100 slots of 20,000 transfers, senders Zipf 0.6 and receivers Zipf 1.0. An update is a read and a write.
 - **Statuses**: 120 slots of 50,000 ids that live 30 slots, each looked up (a miss) and inserted. Then 44,500 lookups of expired ids.
@@ -87,7 +87,7 @@ batch looks torn: with that on both its holders, a test read stale state. Such a
 
 ## How it is tested
 
-`crates/store/tests` runs random logs against a plain model on a disk in memory. The disk fails between any two operations and then
+`crates/infra/store/tests` runs random logs against a plain model on a disk in memory. The disk fails between any two operations and then
 loses power; segments are flipped, cut and removed. The survivor must match the model, and match byte for byte a replica that never
 crashed and checkpointed at other moments. These tests found no bug, so they were tried on eight deliberate ones (each of four syncs
 left out, the tidying position forgotten, the journal cut too far, late ids not restored, a checksum that skips the payload), and

@@ -1,6 +1,6 @@
 # The vector code is opt-in
 
-**Problem.** `crates/wide` ran on every processor that could run it, unless an environment variable said no. It is unaudited, and its yes
+**Problem.** `crates/core/signatures` ran on every processor that could run it, unless an environment variable said no. It is unaudited, and its yes
 lets money move. Nothing in a report said whether it had run.
 
 **Its Keccak counts too** (reasoned). It hashes the bundle into the digest that is signed, and the recovered key into the address that is

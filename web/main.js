@@ -1,4 +1,4 @@
-// The live page. These files are served as they are, from inside the binary: see crates/node/src/rpc/live_page.rs.
+// The live page. These files are served as they are, from inside the binary: see crates/app/node/src/rpc/live_page.rs.
 
 import { startControls } from './controls.js'
 import { Figures } from './figures.js'

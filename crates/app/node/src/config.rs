@@ -1,0 +1,105 @@
+//! One node's config file.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{Path, PathBuf};
+
+use sb_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Switches;
+use crate::files::{self, SetupError};
+use crate::rpc::RpcConfig;
+
+/// What one node needs to start. Relative paths count from the folder that holds the file.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Who it is, such as `payments-0/2`. Its role follows from the network file.
+    pub id: NodeId,
+    /// The [`NetworkFile`](crate::NetworkFile).
+    pub network: PathBuf,
+    /// The certificate of the network's authority.
+    pub authority: PathBuf,
+    /// Its own certificate and that certificate's secret key.
+    pub identity: PathBuf,
+    /// Its group's secret key. A gateway has none.
+    pub group_key: Option<PathBuf>,
+    /// The ledgers' opening state. Only a ledger reads it.
+    pub genesis: Option<PathBuf>,
+    /// Its data directory. A gateway has none.
+    pub data: Option<PathBuf>,
+    // Gain: recovering a signer takes 9.7 µs, eight at a time, against 37.7 µs (best of 200 tries on a busy Xeon).
+    // Its share in a whole network's CPU was not measured apart. Off because the curve arithmetic and the Keccak
+    // are our own and unaudited: an error could let a forger spend another's money. Turn it on if signatures limit
+    // a node, its processor has AVX-512 IFMA, and you have reviewed `crates/core/signatures` or accept that risk. Journal:
+    // journal/vector-code-opt-in.md, journal/cpu.md.
+    /// Lets our own vector code check users' signatures, if the processor can run it.
+    #[serde(default)]
+    pub vector_signatures: bool,
+    /// The interfaces on which it listens. The ports are in the network file.
+    #[serde(default)]
+    pub listen: Listen,
+    /// A ledger's policy.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub policy: toml::Table,
+    /// A gateway's public port.
+    #[serde(default, skip_serializing_if = "RpcConfig::is_default")]
+    pub rpc: RpcConfig,
+    // Gain: an operator can cut, delay, skew or fail a running node, to rehearse faults. There is no gain in speed
+    // to measure. Off because whoever holds the operator's key could then break a node at will. Turn it on only in
+    // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
+    /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
+    pub lab: Option<Switches>,
+}
+
+/// The interface of each port: loopback unless told otherwise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Listen {
+    /// For other nodes.
+    pub peer: IpAddr,
+    /// For the operator.
+    pub admin: IpAddr,
+    /// For health checks and metrics, which need no credential.
+    pub monitor: IpAddr,
+    /// For a gateway's clients.
+    pub rpc: IpAddr,
+}
+
+impl Listen {
+    /// Every port on one interface.
+    pub fn on(interface: IpAddr) -> Self {
+        Self { peer: interface, admin: interface, monitor: interface, rpc: interface }
+    }
+}
+
+impl Default for Listen {
+    fn default() -> Self {
+        Self::on(Ipv4Addr::LOCALHOST.into())
+    }
+}
+
+impl NodeConfig {
+    /// Reads the file, and resolves the paths in it.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        let mut config: Self = files::read_toml(path)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let optional = [&mut config.group_key, &mut config.genesis, &mut config.data].into_iter().flatten();
+        for path in
+            [&mut config.network, &mut config.authority, &mut config.identity].into_iter().chain(optional)
+        {
+            *path = folder.join(&path);
+        }
+        for path in config.rpc.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]) {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Changes the file in place.
+    pub fn edit(path: &Path, change: impl FnOnce(&mut Self)) -> Result<(), SetupError> {
+        let mut config = files::read_toml(path)?;
+        change(&mut config);
+        files::write_toml(path, &config)
+    }
+}

@@ -1,0 +1,218 @@
+//! The one thread that runs a node's process, and how other threads reach it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use sb_group::{Configuration, MemberHint};
+use sb_host::{Fatal, Host, Process};
+use sb_ledger::Policy;
+use sb_protocol::{Name, NodeId};
+use tokio::sync::oneshot;
+
+use crate::NetworkFile;
+use crate::admin::{Health, NodeStatus, Operation, RoleStatus};
+use crate::host::RealHost;
+use crate::mailbox::Mailbox;
+use crate::policy::PolicySource;
+use crate::transport::Envelope;
+
+/// With less room than this on its disk, a node calls itself degraded.
+const LOW_DISK_BYTES: u64 = 1 << 30;
+/// Turns of the core thread are measured from this length on. A leader's that passes 200 ms may cost an election.
+const LONG_TURN_MS: u64 = 10;
+
+/// What an operator can ask of a [`Process`].
+pub trait Hosted: Process + 'static {
+    /// How it is doing.
+    fn status(&self, host: &dyn Host) -> RoleStatus;
+
+    /// Takes a newer revision of its host's network file.
+    fn configure(&mut self, file: Configuration);
+
+    /// The newest revision that a replica knows, which it may have learnt from its group's log.
+    fn newest(&self) -> Option<&Arc<Configuration>> {
+        None
+    }
+
+    /// The replicas that a replica lets in on a peer's word.
+    fn member_hint(&self) -> Option<&Arc<MemberHint>> {
+        None
+    }
+
+    /// Begins an operation on its group.
+    fn operate(&mut self, _host: &mut dyn Host, _operation: Operation) -> Result<(), String> {
+        Err("this node is not a replica".into())
+    }
+
+    /// Takes another policy. Only a ledger has a use for one.
+    fn set_policy(&mut self, _policy: Box<dyn Policy>) {}
+}
+
+type Call<P> = Box<dyn FnOnce(&mut Core<P>) + Send>;
+
+/// Runs closures on the core thread, between two calls of [`Process::advance`].
+pub struct Remote<P>(pub(crate) Mailbox<Call<P>>);
+
+impl<P: 'static> Remote<P> {
+    /// Has `call` run soon. The caller bounds how many it has outstanding.
+    pub fn send(&self, call: impl FnOnce(&mut P, &mut dyn Host) + Send + 'static) {
+        self.0.post(Box::new(|core| call(&mut core.process, &mut core.host)));
+    }
+
+    /// Has `call` run soon, and waits for its result.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut P, &mut dyn Host) -> T + Send + 'static,
+    ) -> T {
+        self.with_core(|core| call(&mut core.process, &mut core.host)).await
+    }
+
+    pub(crate) async fn with_core<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Core<P>) -> T + Send + 'static,
+    ) -> T {
+        let (reply, result) = oneshot::channel();
+        self.0.post(Box::new(|core| drop(reply.send(call(core)))));
+        match result.await {
+            Ok(result) => result,
+            // The core thread has stopped, and the process is on its way out.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl<P> Clone for Remote<P> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+pub(crate) struct Core<P> {
+    pub(crate) process: P,
+    pub(crate) host: RealHost,
+    /// Its host's. A group's log never changes that, since nodes of other groups read it too.
+    pub(crate) file: Arc<NetworkFile>,
+    /// The revision by which a replica's transport finds its peers and lets them in, and any member hint beside it.
+    routed_by: Option<(Arc<Configuration>, Option<Arc<MemberHint>>)>,
+    id: NodeId,
+    run: u64,
+    policy: PolicySource,
+    kinds: Vec<Name>,
+}
+
+impl<P: Hosted> Core<P> {
+    pub(crate) fn new(
+        id: NodeId,
+        process: P,
+        host: RealHost,
+        file: Arc<NetworkFile>,
+        policy: PolicySource,
+        kinds: Vec<Name>,
+    ) -> Self {
+        Self { process, host, file, routed_by: None, id, run: rand::random(), policy, kinds }
+    }
+
+    pub(crate) fn run(&mut self, remote: &Remote<P>) -> Result<Infallible, Fatal> {
+        let mut woke_ms = self.host.uptime_ms();
+        loop {
+            self.follow_veto_switch();
+            let wake_at_ms = self.process.advance(&mut self.host)?;
+            self.follow_newest();
+            let turn_ms = self.host.uptime_ms() - woke_ms;
+            if turn_ms >= LONG_TURN_MS {
+                self.host.observe("long_turn_ms", turn_ms);
+            }
+            self.host.wait_until(wake_at_ms);
+            woke_ms = self.host.uptime_ms();
+            for done in self.host.finished_jobs() {
+                self.process.complete(&mut self.host, done)?;
+            }
+            while let Some(Envelope { peer, channel, message }) = self.host.next_message() {
+                self.process.receive(&mut self.host, peer, channel, message);
+            }
+            while let Some(peer) = self.host.next_hang_up() {
+                self.process.hung_up(&mut self.host, peer);
+            }
+            remote.0.take().into_iter().for_each(|call| call(self));
+        }
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        let mut role = self.process.status(&self.host);
+        if let Some(free_bytes) = self.host.disk_free_bytes() {
+            role.gauges.insert("disk_free_bytes".into(), free_bytes as f64);
+            if free_bytes < LOW_DISK_BYTES && role.health == Health::Good {
+                role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
+            }
+        }
+        if let Some(written_bytes) = self.host.disk_written_bytes() {
+            role.gauges.insert("disk_written_bytes_total".into(), written_bytes as f64);
+        }
+        role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
+        let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
+        let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
+        let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
+        NodeStatus {
+            id: self.id,
+            run: self.run,
+            time_ms,
+            revision: self.file.network.revision,
+            file: self.file.revision(),
+            vector_signatures: self.host.signature_code().is_vector(),
+            kinds: self.kinds.clone(),
+            role,
+            points,
+            measures,
+        }
+    }
+
+    /// Changes both, or neither.
+    pub(crate) fn reload(&mut self, file: NetworkFile, table: toml::Table) -> Result<(), String> {
+        self.file.allows(&file)?;
+        file.check_seal()?;
+        let policy = PolicySource { table, ..self.policy.clone() };
+        self.process.set_policy(policy.make(&file.network)?);
+        self.policy = policy;
+        if file.network != self.file.network {
+            tracing::info!(revision = file.network.revision, "the network has changed");
+            self.process.configure(file.configuration_for(self.id.group));
+        }
+        self.file = Arc::new(file);
+        if self.process.newest().is_none() {
+            self.host.transport.set_network(self.file.clone());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn propose(&mut self, file: &NetworkFile) -> Result<(), String> {
+        self.process.newest().ok_or("this node is not a replica")?;
+        self.file.allows(&file.with_endpoints_of(&self.file))?;
+        file.check_seal()?;
+        self.process.configure(file.configuration_for(self.id.group));
+        Ok(())
+    }
+
+    fn follow_newest(&mut self) {
+        let Some(newest) = self.process.newest() else { return };
+        let member_hint = self.process.member_hint();
+        if let Some((last, last_member_hint)) = &self.routed_by
+            && Arc::ptr_eq(last, newest)
+            && last_member_hint.as_ref().map(Arc::as_ptr) == member_hint.map(Arc::as_ptr)
+        {
+            return;
+        }
+        self.routed_by = Some((newest.clone(), member_hint.cloned()));
+        let mut file = NetworkFile::of(newest).with_endpoints_of(&self.file);
+        member_hint.into_iter().for_each(|member_hint| file.let_in(member_hint));
+        self.host.transport.set_network(Arc::new(file));
+    }
+
+    fn follow_veto_switch(&mut self) {
+        let veto_percent = self.host.switches().and_then(|switches| switches.veto_percent);
+        if veto_percent != self.policy.veto_percent {
+            self.policy.veto_percent = veto_percent;
+            self.process
+                .set_policy(self.policy.make(&self.file.network).expect("this policy was accepted before"));
+        }
+    }
+}

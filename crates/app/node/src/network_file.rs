@@ -1,0 +1,437 @@
+//! The file that all nodes share: the network, and where its nodes are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use sb_group::{Configuration, MemberHint, SealCheck};
+use sb_protocol::{
+    BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network, NodeId,
+    PublicKey, wire,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+use crate::files::{self, InFile, SetupError};
+
+/// No bundle lives long enough for a longer slot or delay to be of use.
+const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
+
+/// The public description of a network, and each node's address. It holds no secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    /// The hash of the ledgers' opening state, so that no replica can start from another.
+    pub genesis: Hash,
+    /// Shows that an operator's command saved this revision. No node runs on a file that it does not fit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Seal>,
+    /// Groups that the operator is adding. Their replicas found them if they start on an empty disk.
+    /// Until a ledger is founded no other group or gateway knows of it, so it can still be withdrawn.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub founding: BTreeSet<Name>,
+    /// New replicas of groups that are in service, which have not yet caught up. They are let in and are sent the
+    /// log, but they are not listed as members and cannot vote, so a replica that restarts need not wait for them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub starting: BTreeSet<NodeId>,
+    /// Set while the last builder group is only announced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<Announcement>,
+    /// What clients also see.
+    pub network: Network,
+    /// The only nodes that are let in: taking one out revokes its certificate.
+    pub nodes: BTreeMap<NodeId, Endpoint>,
+}
+
+/// The first half of adding a builder group. The other builder groups leave its share alone, but
+/// ledgers and gateways go on without it, so its `fromExpiryS` can still be put off, or the group withdrawn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Announcement {
+    /// How long after each putting off the first bundle of its share can be sent.
+    pub notice_s: u32,
+}
+
+/// One network file. An operator's folder from a backup could give a number to a second one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// Its `network.revision`.
+    pub number: u64,
+    /// Covers all of it but the addresses. Those of new replicas count, since they say which machine has a number.
+    pub digest: Hash,
+    /// The file's `seal`, which the digest does not cover.
+    pub seal: Option<Seal>,
+}
+
+impl Revision {
+    /// Whether its seal was made with `key`, for this number and digest.
+    fn is_sealed_by(&self, key: PublicKey) -> bool {
+        self.seal.is_some_and(|seal| seal.key == key && key.signed(&self.sealed_digest(), &seal.signature))
+    }
+
+    fn sealed_digest(&self) -> Hash {
+        Hasher::new("network-file-seal").bytes(&wire::encode(&(self.number, self.digest))).finish()
+    }
+}
+
+/// The operator's signature of one [`Revision`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    /// The same in every revision. A node believes the one in the file that it was started with.
+    pub key: PublicKey,
+    /// Covers the revision's number and digest.
+    pub signature: GroupSignature,
+}
+
+/// Where one node listens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    /// A host name or an IP address.
+    pub address: String,
+    /// For other nodes.
+    pub peer_port: u16,
+    /// For the operator.
+    pub admin_port: u16,
+    /// For health checks and metrics.
+    pub monitor_port: u16,
+    /// For a gateway's clients.
+    pub rpc_port: Option<u16>,
+}
+
+impl Endpoint {
+    /// A gateway's public API.
+    pub fn rpc_url(&self) -> Option<String> {
+        Some(format!("http://{}:{}", self.address, self.rpc_port?))
+    }
+}
+
+impl NetworkFile {
+    /// The file of a new network, with no addresses yet.
+    pub fn new(network: Network, genesis: &Genesis) -> Self {
+        Self {
+            genesis: genesis_hash(&wire::encode(genesis)),
+            seal: None,
+            founding: BTreeSet::new(),
+            starting: BTreeSet::new(),
+            announcement: None,
+            network,
+            nodes: BTreeMap::new(),
+        }
+    }
+
+    /// Reads the opening state at `path`, which must be this network's.
+    pub fn read_genesis(&self, path: &Path) -> Result<Genesis, SetupError> {
+        let bytes = std::fs::read(path).in_file(path)?;
+        if genesis_hash(&bytes) != self.genesis {
+            return Err(SetupError::new(path, "this is not the `genesis` that the network file names"));
+        }
+        wire::decode(&bytes).in_file(path)
+    }
+
+    /// Reads and checks the file.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        let file: Self = files::read_toml(path)?;
+        file.check().in_file(path)?;
+        Ok(file)
+    }
+
+    /// Checks the contents, and replaces the file in one step.
+    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+        self.check().in_file(path)?;
+        files::write_toml(path, self)
+    }
+
+    /// Saves it over the file at `path`, unless that is of a later revision or of another network.
+    /// One whose seal does not fit counts for nothing, whatever its revision. Of any other, the endpoints are kept.
+    pub(crate) fn supersede(&self, path: &Path) -> Result<(), SetupError> {
+        let saved = Self::load(path)?;
+        if saved.check_seal().is_err() {
+            return self.save(path);
+        }
+        let next = self.with_endpoints_of(&saved);
+        saved.allows(&next).in_file(path)?;
+        if saved == next { Ok(()) } else { next.save(path) }
+    }
+
+    /// This file as a host is to use it whose `own` file may have edited addresses and ports.
+    /// No command ever moves a node, so the host's word on one that it knows already still holds.
+    pub(crate) fn with_endpoints_of(&self, own: &Self) -> Self {
+        let mut file = self.clone();
+        for (id, endpoint) in &mut file.nodes {
+            let Some(edited) = own.nodes.get(id) else { continue };
+            // An operator's folder from a backup may have given this name to another machine.
+            let is_starting = self.starting.contains(id) || own.starting.contains(id);
+            let is_same_node = self.network.key(id.group) == own.network.key(id.group)
+                && (!is_starting || edited.address == endpoint.address);
+            if is_same_node {
+                endpoint.clone_from(edited);
+            }
+        }
+        file
+    }
+
+    /// Signs it as it is now, unless it has been sealed with another key before.
+    pub(crate) fn seal_with(&mut self, key: &GroupKey) -> Result<(), &'static str> {
+        if self.sealing_key().is_some_and(|earlier| earlier != key.public()) {
+            return Err("this is not the key that has sealed the network file so far");
+        }
+        self.seal = Some(Seal { key: key.public(), signature: key.sign(&self.revision().sealed_digest()) });
+        Ok(())
+    }
+
+    /// Whether the operator of this network has saved `revision`, in any copy of its folder.
+    pub fn has_sealed(&self, revision: Revision) -> bool {
+        self.sealing_key().is_some_and(|key| revision.is_sealed_by(key))
+    }
+
+    /// A leader could never commit a file that fails this, and would not serve until it had.
+    pub(crate) fn check_seal(&self) -> Result<(), &'static str> {
+        let problem = "`seal` does not fit: on a host, only the addresses and ports may be edited. Copy the \
+            file from the operator's `hosts` folder again";
+        self.has_sealed(self.revision()).then_some(()).ok_or(problem)
+    }
+
+    /// Accepts what [`Self::configuration_for`] gives for `group` from a file of this network's operator.
+    pub(crate) fn seal_check_for(&self, group: Name) -> SealCheck {
+        let key = self.sealing_key().expect("a node's file has a seal");
+        SealCheck(Arc::new(move |logged| {
+            let Ok(file) = serde_json::from_slice::<Self>(&logged.file) else { return false };
+            file.revision().is_sealed_by(key) && file.configuration_for(group) == *logged
+        }))
+    }
+
+    fn sealing_key(&self) -> Option<PublicKey> {
+        self.seal.map(|seal| seal.key)
+    }
+
+    /// The replicas of every ledger and builder group, then the gateways.
+    pub fn members(&self) -> Vec<NodeId> {
+        let replicas = self.network.groups().flat_map(|group| {
+            self.network.members(group).into_iter().flatten().map(move |&number| NodeId { group, number })
+        });
+        replicas.chain(self.network.gateways.iter().map(|&number| NodeId::gateway(number))).collect()
+    }
+
+    /// The nodes of one group, or the gateways.
+    pub fn group(&self, name: Name) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|id| id.group == name).collect()
+    }
+
+    /// The public API of each gateway.
+    pub fn gateway_urls(&self) -> Vec<String> {
+        self.nodes.values().filter_map(Endpoint::rpc_url).collect()
+    }
+
+    /// What the nodes of `group`, or the gateways, are to run on.
+    pub fn configuration_for(&self, group: Name) -> Configuration {
+        let mut network = self.network.clone();
+        let is_builder = network.builder(group).is_some();
+        for id in &self.starting {
+            network.members_mut(id.group).into_iter().for_each(|it| it.retain(|&number| number != id.number));
+        }
+        if !is_builder {
+            network.builders.truncate(self.confirmed_builders().len());
+        }
+        if network.ledgers.last().is_some_and(|last| last.name != group) {
+            network.ledgers.truncate(self.founded_ledgers().len());
+        }
+        let has_announcement = is_builder && self.announcement.is_some();
+        let file = serde_json::to_vec(self).expect("its keys are strings").into();
+        Configuration { network: Arc::new(network), has_announcement, file }
+    }
+
+    /// The file that a group's log has kept.
+    pub(crate) fn of(configuration: &Configuration) -> Self {
+        serde_json::from_slice(&configuration.file).expect("this node encoded it, or has checked its seal")
+    }
+
+    /// Adds the addresses of the newcomers. The peer's file may hold anything, so nothing else is taken from it.
+    pub(crate) fn let_in(&mut self, member_hint: &MemberHint) {
+        let Ok(mut told) = serde_json::from_slice::<Self>(&member_hint.file) else { return };
+        for (id, endpoint) in member_hint.newcomers.iter().filter_map(|id| told.nodes.remove_entry(id)) {
+            self.nodes.entry(id).or_insert(endpoint);
+        }
+    }
+
+    /// Names this very file.
+    pub fn revision(&self) -> Revision {
+        let let_in: Vec<&NodeId> = self.nodes.keys().collect();
+        let mut meaning =
+            wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement, let_in));
+        for endpoint in self.starting.iter().filter_map(|id| self.nodes.get(id)) {
+            meaning.extend(wire::encode(&endpoint.address));
+        }
+        Revision {
+            number: self.network.revision,
+            digest: Hasher::new("network-file").bytes(&meaning).finish(),
+            seal: self.seal,
+        }
+    }
+
+    /// The builder group that is only announced.
+    pub fn new_builder(&self) -> Option<Name> {
+        self.announcement.and(self.network.builders.last()).map(|last| last.name)
+    }
+
+    /// The ledger that is being added. It is the last, since ids name a ledger by its place.
+    pub fn new_ledger(&self) -> Option<Name> {
+        self.network.ledgers.last().map(|last| last.name).filter(|name| self.founding.contains(name))
+    }
+
+    fn founded_ledgers(&self) -> &[LedgerInfo] {
+        let ledgers = &self.network.ledgers;
+        &ledgers[..ledgers.len() - usize::from(self.new_ledger().is_some())]
+    }
+
+    fn confirmed_builders(&self) -> &[BuilderInfo] {
+        let builders = &self.network.builders;
+        &builders[..builders.len().saturating_sub(self.announcement.is_some().into())]
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let network = &self.network;
+        if !(1..=MAX_TIME_MS).contains(&network.slot_ms) {
+            return Err(format!("`network.slotMs` must be from 1 to {MAX_TIME_MS}"));
+        }
+        if network.delay_ms > MAX_TIME_MS {
+            return Err(format!("`network.delayMs` must be at most {MAX_TIME_MS}"));
+        }
+        if !(1..=Network::LONGEST_LIFETIME_S).contains(&network.max_lifetime_s) {
+            return Err(format!("`network.maxLifetimeS` must be from 1 to {}", Network::LONGEST_LIFETIME_S));
+        }
+        if network.retention_s == Some(0) {
+            return Err("`network.retentionS` of 0 would erase all history: leave it out to keep all".into());
+        }
+        if self.confirmed_builders().first().is_none_or(|first| first.from_expiry_s != 0) {
+            return Err("`network.builders` must start with a group whose `fromExpiryS` is 0".into());
+        }
+        network.check_ledger_names()?;
+        if let Some(early) = self.founded_ledgers().iter().find(|ledger| self.founding.contains(&ledger.name))
+        {
+            return Err(format!("`founding`: {} is not the last ledger", early.name));
+        }
+        let mut names = BTreeSet::from([NodeId::GATEWAYS]);
+        for group in network.groups() {
+            if !names.insert(group) {
+                return Err(format!("`name`: {group} is taken"));
+            }
+            if network.members(group).is_none_or(<[u16]>::is_empty) {
+                return Err(format!("`members` of {group} is empty"));
+            }
+        }
+        for id in self.members() {
+            Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
+            let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
+            if endpoint.rpc_port.is_some() != id.is_gateway() {
+                return Err(format!("`nodes.\"{id}\".rpc_port` is for every gateway, and for no other node"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an operator may make `edited` of this file by hand. Members and addresses change only by commands,
+    /// since a replica with another address would be a second machine with the same number.
+    pub(crate) fn allows_edit(&self, edited: &Self) -> Result<(), String> {
+        self.allows(edited)?;
+        let Network { revision, retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
+        let network = Network { revision, retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        if *edited == (Self { network, ..self.clone() }) {
+            Ok(())
+        } else {
+            Err("only `retentionS`, `delayMs` and `maxLifetimeS` can be changed by hand".into())
+        }
+    }
+
+    /// This file, or if `edited` differs in what only an edit by hand changes, the next revision with that edit.
+    pub(crate) fn with_edit_of(&self, edited: &Self) -> Self {
+        let Network { retention_s, delay_ms, max_lifetime_s, .. } = edited.network;
+        let mut network = Network { retention_s, delay_ms, max_lifetime_s, ..self.network.clone() };
+        network.revision += u64::from(network != self.network);
+        Self { network, ..self.clone() }
+    }
+
+    /// Whether a node that runs on this file may change to `next`: ids and votes that have been
+    /// given out must keep their meaning.
+    pub fn allows(&self, next: &Self) -> Result<(), String> {
+        next.check()?;
+        let (old, new) = (&self.network, &next.network);
+        let (ledgers, builders) = (self.founded_ledgers().len(), self.confirmed_builders().len());
+        if (self.genesis, old.name, old.slot_ms) != (next.genesis, new.name, new.slot_ms) {
+            Err("`genesis`, `network.name` and `network.slotMs` never change".into())
+        } else if self.sealing_key() != next.sealing_key() {
+            Err("`seal.key` never changes".into())
+        } else if new.revision <= old.revision && next != self {
+            Err(format!("`network.revision` must be above {}", old.revision))
+        } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
+            Err("`network.ledgers` only ever grows at its end".into())
+        } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
+            Err("`network.builders` only ever grows at its end".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn genesis_hash(encoded: &[u8]) -> Hash {
+    Hasher::new("genesis").bytes(encoded).finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OperatorFolder;
+    use crate::deploy::Shape;
+
+    #[test]
+    fn a_peers_word_that_is_no_network_file_changes_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let operator = OperatorFolder::create(directory.path(), Shape::default().name).unwrap();
+        let own = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let mut routed_by = own.clone();
+
+        routed_by
+            .let_in(&MemberHint { newcomers: ["payments-0/9".parse().unwrap()].into(), file: "{".into() });
+
+        assert_eq!(routed_by, own);
+    }
+
+    #[test]
+    fn only_what_the_operator_has_sealed_passes_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let [operator, thief] = ["operator", "thief"]
+            .map(|name| OperatorFolder::create(&directory.path().join(name), Shape::default().name).unwrap());
+        let mut own = NetworkFile::new(Shape::default().describe(&operator).unwrap(), &Genesis::default());
+        let (group, address) = (own.network.ledgers[0].name, "10.0.0.1".to_owned());
+        let endpoint = Endpoint { address, peer_port: 1, admin_port: 2, monitor_port: 3, rpc_port: None };
+        own.nodes.insert(NodeId { group, number: 0 }, endpoint.clone());
+        operator.seal(&mut own).unwrap();
+        let SealCheck(passes) = own.seal_check_for(group);
+        let changed = |change: &dyn Fn(&mut NetworkFile)| {
+            let mut file = own.clone();
+            change(&mut file);
+            file.configuration_for(group)
+        };
+        let (genuine, raised) = (own.configuration_for(group), changed(&|file| file.network.revision += 1));
+
+        assert!(passes(&genuine));
+        assert!(passes(&changed(&|file| file.nodes.values_mut().for_each(|it| it.peer_port = 9))));
+        for forged in [
+            raised.clone(),
+            changed(&|file| file.network.retention_s = Some(1)),
+            changed(&|file| drop(file.nodes.insert(NodeId { group, number: 7 }, endpoint.clone()))),
+            changed(&|file| file.seal = None),
+            changed(&|file| {
+                file.seal = None;
+                thief.seal(file).unwrap();
+            }),
+            Configuration { network: raised.network, ..genuine.clone() },
+            Configuration { has_announcement: true, ..genuine.clone() },
+            Configuration { file: "{".into(), ..genuine.clone() },
+        ] {
+            assert!(!passes(&forged), "{forged:?}");
+        }
+        assert!(thief.seal(&mut own).is_err(), "the folder of another network has sealed it");
+    }
+}

@@ -1,0 +1,172 @@
+//! Putting a node together from its config.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sb_group::Configuration;
+use sb_host::{Disk, Fatal, Host};
+use sb_protocol::Name;
+use sb_replica::ReplicaConfig;
+
+use crate::admin::AdminServer;
+use crate::core_thread::Core;
+use crate::files::InFile;
+use crate::host::RealHost;
+use crate::listener::bind;
+use crate::policy::{PolicySource, standard_policy};
+use crate::transport::Transport;
+use crate::{
+    Credentials, Endpoint, FileDisk, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, monitor,
+};
+
+/// Why a node has stopped, or could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Stop {
+    /// One of its files is missing or wrong.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    /// It could not have a port, a thread or the like.
+    #[error(transparent)]
+    Machine(#[from] io::Error),
+    /// Its process cannot go on.
+    #[error(transparent)]
+    Fatal(#[from] Fatal),
+}
+
+/// A node whose files have been read and checked, and that is ready to run a process.
+pub struct Node {
+    pub(crate) config_file: PathBuf,
+    pub(crate) config: NodeConfig,
+    pub(crate) file: Arc<NetworkFile>,
+    pub(crate) policy: PolicySource,
+    /// The kinds of ledger that its program has rules for.
+    pub(crate) kinds: Vec<Name>,
+    credentials: Credentials,
+    disk: Option<Arc<FileDisk>>,
+}
+
+impl Node {
+    /// Reads the config and what it points to, and locks the data directory.
+    pub fn open(config_file: &Path) -> Result<Self, SetupError> {
+        let config = NodeConfig::load(config_file)?;
+        let file = NetworkFile::load(&config.network)?;
+        file.check_seal().in_file(&config.network)?;
+        if !file.nodes.contains_key(&config.id) {
+            return Err(SetupError::new(
+                config_file,
+                format!("`id`: {} is not in the network file", config.id),
+            ));
+        }
+        let credentials = Credentials::load(file.network.name, &config.authority, &config.identity)?;
+        if credentials.identity() != Identity::Node(config.id) {
+            let problem =
+                format!("`identity` is the certificate of {}, not of {}", credentials.identity(), config.id);
+            return Err(SetupError::new(config_file, problem));
+        }
+        let disk = config.data.as_deref().map(FileDisk::open).transpose()?.map(Arc::new);
+        let policy = PolicySource {
+            group: config.id.group,
+            maker: standard_policy,
+            table: config.policy.clone(),
+            veto_percent: None,
+        };
+        Ok(Self {
+            policy,
+            config_file: config_file.to_owned(),
+            config,
+            file: Arc::new(file),
+            kinds: Vec::new(),
+            credentials,
+            disk,
+        })
+    }
+
+    /// Its data directory.
+    pub fn disk(&self) -> Result<Arc<FileDisk>, SetupError> {
+        self.disk.clone().ok_or_else(|| self.missing("data"))
+    }
+
+    /// Whether its data directory is empty.
+    pub fn is_blank(&self) -> Result<bool, Stop> {
+        Ok(self.disk()?.list()?.is_empty())
+    }
+
+    /// Marks its empty data directory as that of a founder of its group. Every first member needs this
+    /// once, and no other replica ever: one that has lost its disk is filled by its peers.
+    pub fn found(&self) -> Result<(), Stop> {
+        Ok(sb_replica::found(&*self.disk()?, &self.replica_config()?)?)
+    }
+
+    /// Opens the ports, and runs the process that `start` makes on this thread, for as long as it can go on.
+    pub fn run<P: Hosted>(
+        &self,
+        start: impl FnOnce(&mut dyn Host, &Remote<P>) -> Result<P, Stop>,
+    ) -> Result<Infallible, Stop> {
+        let NodeConfig { id, listen, .. } = self.config;
+        let peer_port = bind(listen.peer, self.endpoint().peer_port)?;
+        let admin_port = bind(listen.admin, self.endpoint().admin_port)?;
+        let monitor_port = bind(listen.monitor, self.endpoint().monitor_port)?;
+        raise_open_files_limit()?;
+        if self.file.founding.contains(&id.group) && self.is_blank()? {
+            self.found()?;
+        }
+
+        let side = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("side")
+            .enable_all()
+            .build()?;
+        let transport =
+            Transport::new(self.credentials.clone(), self.file.clone(), peer_port, side.handle())?;
+        let remote = Remote(transport.mailbox());
+        let mut host = RealHost::new(transport, self.disk.clone(), &self.config);
+        if let Some(switches) = self.config.lab.clone() {
+            host.switch(switches).expect("a lab node has switches");
+        }
+        let process = start(&mut host, &remote)?;
+        side.spawn(AdminServer::serve(
+            admin_port,
+            self.credentials.clone(),
+            self.config_file.clone(),
+            remote.clone(),
+        ));
+        side.spawn(monitor::serve(monitor_port, remote.clone()));
+
+        let (lab, vector_signatures) = (self.config.lab.is_some(), host.signature_code().is_vector());
+        tracing::info!(node = %id, revision = self.file.network.revision, lab, vector_signatures, "started");
+        let stopped =
+            Core::new(id, process, host, self.file.clone(), self.policy.clone(), self.kinds.clone())
+                .run(&remote);
+        side.shutdown_background();
+        Ok(stopped?)
+    }
+
+    pub(crate) fn configuration(&self) -> Configuration {
+        self.file.configuration_for(self.config.id.group)
+    }
+
+    pub(crate) fn replica_config(&self) -> Result<ReplicaConfig, SetupError> {
+        let (id, network) = (self.config.id, self.configuration().network);
+        let unknown = || SetupError::new(&self.config_file, format!("`id`: there is no group {}", id.group));
+        let members = network.members(id.group).ok_or_else(unknown)?.to_vec();
+        let (key, is_added) = (network.key(id.group), self.file.founding.contains(&id.group));
+        Ok(ReplicaConfig { key, is_added, ..ReplicaConfig::new(id, members, network.name) })
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.file.nodes[&self.config.id]
+    }
+
+    pub(crate) fn missing(&self, key: &str) -> SetupError {
+        SetupError::new(&self.config_file, format!("`{key}` is missing, and {} needs it", self.config.id))
+    }
+}
+
+/// The usual soft limit of 1,024 is too few for a gateway's clients, or a builder's ledgers.
+fn raise_open_files_limit() -> io::Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
+}

@@ -1,0 +1,195 @@
+//! Which process a node runs, and how ledgers and builder groups answer their operator.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use sb_builder::{BuilderConfig, BuilderLeader};
+use sb_execution::Rulebook;
+use sb_group::{Configuration, Gauge, Leader, MemberHint, Server, ServerStatus};
+use sb_host::Host;
+use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
+use sb_protocol::{GroupKey, PublicKey};
+
+use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
+use crate::operator::read_group_key;
+use crate::rpc::live_page;
+use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
+
+/// A clock that is further than this from its group's time needs looking at.
+const MAX_CLOCK_ERROR_MS: u64 = 500;
+
+/// What a ledger's team may bring of its own.
+#[derive(Clone)]
+pub struct Extensions {
+    /// The rules of each kind of ledger. Every node of a network needs the same ones.
+    pub rulebook: Rulebook,
+    /// The policy of each ledger.
+    pub policy: PolicyMaker,
+}
+
+impl Default for Extensions {
+    /// The four built-in kinds, and [`standard_policy`].
+    fn default() -> Self {
+        Self { rulebook: Rulebook::standard(), policy: standard_policy }
+    }
+}
+
+impl Node {
+    /// Runs the role that the network file gives it, on this thread, for as long as it can go on.
+    pub fn run_role(mut self, Extensions { rulebook, policy }: Extensions) -> Result<Infallible, Stop> {
+        (self.policy.maker, self.kinds) = (policy, rulebook.kinds().collect());
+        let (group, network) = (self.config.id.group, &self.file.network);
+        match (network.ledger(group), network.builder(group)) {
+            (Some(ledger), _) => self.run_ledger(ledger.key, rulebook),
+            (_, Some(builder)) => self.run_builder(builder.key, rulebook),
+            _ => self.run_gateway(rulebook, live_page(&self.config)),
+        }
+    }
+
+    fn run_ledger(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
+        let (file, genesis) =
+            (self.file.clone(), self.config.genesis.clone().ok_or_else(|| self.missing("genesis"))?);
+        let config = LedgerConfig {
+            replica: self.replica_config()?,
+            file: self.configuration(),
+            seal_check: self.file.seal_check_for(self.config.id.group),
+            key: self.group_key(key)?,
+            rulebook,
+            policy: self
+                .policy
+                .make(&self.file.network)
+                .map_err(|problem| SetupError::new(&self.config_file, problem))?,
+            genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
+        };
+        self.run(|host, _| Ok(sb_ledger::start(config, self.disk()?, host)?))
+    }
+
+    fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
+        let (replica, key) = (self.replica_config()?, self.group_key(key)?);
+        let seal_check = self.file.seal_check_for(self.config.id.group);
+        let config = BuilderConfig { replica, file: self.configuration(), seal_check, key, rulebook };
+        self.run(|host, _| Ok(sb_builder::start(config, self.disk()?, host)?))
+    }
+
+    fn group_key(&self, public: PublicKey) -> Result<GroupKey, SetupError> {
+        let path = self.config.group_key.as_ref().ok_or_else(|| self.missing("group_key"))?;
+        let key = read_group_key(path)?;
+        if key.public() != public {
+            return Err(SetupError::new(path, format!("this is not the key of {}", self.config.id.group)));
+        }
+        Ok(key)
+    }
+}
+
+/// The leader of a ledger or of a builder group.
+trait Governed: Leader + 'static {
+    fn set_policy(_: &mut Self::Settings, _: Box<dyn Policy>) {}
+}
+
+impl Governed for BuilderLeader {}
+
+impl Governed for LedgerLeader {
+    fn set_policy(settings: &mut LedgerSettings, policy: Box<dyn Policy>) {
+        settings.policy = policy;
+    }
+}
+
+impl<L: Governed> Hosted for Server<L> {
+    fn status(&self, _: &dyn Host) -> RoleStatus {
+        let committed = self.committed().map(|it| NetworkFile::of(it).revision());
+        RoleStatus { committed, ..self.status().into() }
+    }
+
+    fn configure(&mut self, file: Configuration) {
+        self.configure(file);
+    }
+
+    fn newest(&self) -> Option<&Arc<Configuration>> {
+        Some(self.newest())
+    }
+
+    fn member_hint(&self) -> Option<&Arc<MemberHint>> {
+        self.member_hint()
+    }
+
+    fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {
+        self.operate(host, operation).map_err(|error| error.to_string())
+    }
+
+    fn set_policy(&mut self, policy: Box<dyn Policy>) {
+        L::set_policy(self.settings_mut(), policy);
+    }
+}
+
+impl From<ServerStatus> for RoleStatus {
+    fn from(ServerStatus { replica, gauges, mut troubles, .. }: ServerStatus) -> Self {
+        troubles.extend(troubles_of(&replica));
+        let health = match (&replica.stoppage, &replica.waiting_for) {
+            (Some(stoppage), _) => Health::Down(stoppage.to_string()),
+            (None, Some(awaited)) => Health::Down(format!("it waits for {awaited}")),
+            (None, None) if troubles.is_empty() => Health::Good,
+            (None, None) => Health::Degraded(troubles.join("; ")),
+        };
+        let series = |Gauge { name, ledger, value }| match ledger {
+            Some(ledger) => (format!("{name}{{ledger=\"{ledger}\"}}"), value as f64),
+            None => (name, value as f64),
+        };
+        Self {
+            health,
+            ready: replica.waiting_for.is_none() && !replica.lacks_history,
+            leading: replica.leading,
+            term: replica.term,
+            gauges: gauges.into_iter().map(series).chain(gauges_of(&replica)).collect(),
+            replica: Some(replica),
+            committed: None,
+        }
+    }
+}
+
+fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
+    // Followers need not hear from each other, so only the leader speaks for the group.
+    let unwell =
+        replica.members.iter().filter(|member| replica.leading && member.standing != Some(Standing::Good));
+    let mut troubles: Vec<String> = unwell
+        .map(|member| match member.standing {
+            Some(Standing::Diverged) => format!("the state of replica {} has diverged", member.number),
+            Some(_) => format!("replica {} is not in good standing", member.number),
+            None => format!("replica {} does not answer", member.number),
+        })
+        .collect();
+    if replica.lacks_history {
+        troubles.push("it is still fetching history, so it is not yet a full copy".into());
+    } else if replica.bytes_to_fetch > 0 {
+        troubles.push(format!(
+            "it waits for peers to mend {} bytes of its store. If none has them, they are lost but for backups",
+            replica.bytes_to_fetch
+        ));
+    }
+    if replica.group_ahead_of_wall_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS {
+        troubles
+            .push(format!("its group's time is {} ms ahead of its clock", replica.group_ahead_of_wall_ms));
+    }
+    troubles
+}
+
+fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
+    let voters = replica.members.iter().filter(|member| member.voter);
+    let good_voters = voters.clone().filter(|member| member.standing == Some(Standing::Good));
+    let gauges = [
+        ("voters", voters.count() as f64),
+        ("good_voters", good_voters.count() as f64),
+        ("diverged", u8::from(replica.standing == Standing::Diverged).into()),
+        ("disputed_by", replica.disputed_by.len() as f64),
+        ("stopped_for_loss", f64::from(replica.stoppage.is_some())),
+        ("lacks_history", u8::from(replica.lacks_history).into()),
+        ("commit_index", replica.commit_index as f64),
+        ("applied_index", replica.applied_index as f64),
+        ("checkpoint_index", replica.checkpoint_index as f64),
+        ("log_bytes", replica.log_bytes as f64),
+        ("lag_ms", replica.lag_ms as f64),
+        ("group_ahead_of_wall_ms", replica.group_ahead_of_wall_ms as f64),
+    ];
+    gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+}

@@ -1,0 +1,91 @@
+//! Runs a gateway as a node.
+
+use std::{collections::BTreeMap, convert::Infallible, thread::available_parallelism};
+
+use sb_execution::Rulebook;
+use sb_gateway::{Gateway, GatewayConfig, GatewayStatus};
+use sb_group::Configuration;
+use sb_host::Host;
+use sb_protocol::Name;
+
+use super::{Pages, bridge::Bridge, http::Server};
+use crate::{
+    Hosted, Node, Stop,
+    admin::{Health, RoleStatus},
+    listener::bind,
+};
+
+/// More workers than this would outrun the gateway's one thread.
+const MAX_WORKERS: usize = 4;
+
+impl Node {
+    /// Runs a gateway on this thread. Its public port also serves the monitor's pages, and `pages`.
+    pub fn run_gateway(&self, rulebook: Rulebook, pages: Pages) -> Result<Infallible, Stop> {
+        let port = self.endpoint().rpc_port.expect("the network file gives each gateway a public port");
+        let listener = bind(self.config.listen.rpc, port)?;
+        let workers = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(available_parallelism()?.get().min(MAX_WORKERS))
+            .thread_name("rpc")
+            .enable_all()
+            .build()?;
+        self.run(|host, remote| {
+            workers.spawn(Server::new(&self.config.rpc, remote.clone(), pages)?.serve(listener));
+            let config = GatewayConfig {
+                number: self.config.id.number,
+                network: self.configuration().network,
+                rulebook,
+            };
+            Ok(Bridge::new(Gateway::new(config, host)))
+        })
+    }
+}
+
+impl Hosted for Bridge {
+    fn status(&self, host: &dyn Host) -> RoleStatus {
+        let status = self.gateway.status(host);
+        let names: Vec<_> = status.leaderless.iter().map(Name::as_str).collect();
+        let leaderless = (!names.is_empty()).then(|| format!("it hears no leader of {}", names.join(", ")));
+        let behind = status.behind.map(|(group, revision)| {
+            format!("it has missed revision {revision}, which {group} has committed: run `superbuilder admin finish`")
+        });
+        let troubles: Vec<_> = leaderless.into_iter().chain(behind).collect();
+        let health = match names.len() {
+            count if count == status.groups => Health::Down("it hears no leader at all".into()),
+            _ if troubles.is_empty() => Health::Good,
+            _ => Health::Degraded(troubles.join("; ")),
+        };
+        let ready = !matches!(health, Health::Down(_));
+        RoleStatus {
+            health,
+            ready,
+            leading: false,
+            term: 0,
+            gauges: gauges(&status),
+            replica: None,
+            committed: None,
+        }
+    }
+
+    fn configure(&mut self, file: Configuration) {
+        self.gateway.set_network(file.network);
+    }
+}
+
+fn gauges(status: &GatewayStatus) -> BTreeMap<String, f64> {
+    let GatewayStatus { counts, .. } = status;
+    let gauges = [
+        ("leaderless_groups", status.leaderless.len() as u64),
+        ("saving", status.saving as u64),
+        ("watched", status.watched as u64),
+        ("feeds", status.feeds as u64),
+        ("suspect_connections", status.suspect_connections as u64),
+        ("calls_total", counts.calls),
+        ("calls_given_up_total", counts.given_up),
+        ("bundles_saved_total", counts.saved),
+        ("bundles_overloaded_total", counts.overloaded),
+        ("bundles_refused_total", counts.refused),
+        ("bundles_applied_total", counts.applied),
+        ("bundles_failed_total", counts.failed),
+    ];
+    gauges.into_iter().map(|(name, value)| (name.to_owned(), value as f64)).collect()
+}

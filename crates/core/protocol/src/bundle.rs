@@ -1,0 +1,302 @@
+//! What a wallet signs.
+
+use sb_signatures::SignatureCode;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    Address, Hash, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug,
+};
+
+/// The most steps in a bundle.
+pub const MAX_STEPS: usize = 16;
+/// The most ledgers that a bundle may touch.
+pub const MAX_PARTS: usize = 16;
+/// The largest amount, price or balance: every JSON reader holds it exactly.
+pub const MAX_AMOUNT: u64 = (1 << 53) - 1;
+const MAX_ACCEPTS: usize = 8;
+
+byte_string!(
+    /// Random bytes that tell two otherwise equal bundles apart.
+    Salt,
+    8
+);
+
+byte_string!(
+    /// Names a bundle's body, and says where to find it: four bytes of expiry, two of home (a
+    /// single's ledger by its place in the [`Network`], or `0xffff`), and the last 26 of the
+    /// EIP-712 digest.
+    BundleId,
+    32
+);
+
+impl BundleId {
+    const LINKED: u16 = u16::MAX;
+
+    /// When the bundle expires, in seconds since 1970.
+    pub fn expiry_s(&self) -> u32 {
+        u32::from_be_bytes([self.0[0], self.0[1], self.0[2], self.0[3]])
+    }
+
+    /// For a single, its ledger's place in the network's list.
+    pub fn single_on(&self) -> Option<usize> {
+        let home = u16::from_be_bytes([self.0[4], self.0[5]]);
+        (home != Self::LINKED).then_some(home.into())
+    }
+
+    /// Whether the bundle may no longer be saved or sealed at `time_ms`.
+    pub fn is_expired_at(&self, time_ms: u64) -> bool {
+        time_ms > u64::from(self.expiry_s()) * 1000
+    }
+}
+
+/// One action on one ledger. [`action`] says which fields each action uses.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Step {
+    /// Where it runs.
+    pub ledger: Name,
+    /// What it does.
+    pub action: Name,
+    /// Who acts, and must sign.
+    pub from: Address,
+    /// The other party.
+    #[serde(default)]
+    pub to: Address,
+    /// The event or item.
+    #[serde(default)]
+    pub asset: Name,
+    /// How much, or how many.
+    #[serde(default)]
+    pub amount: u64,
+    /// The price of one.
+    #[serde(default)]
+    pub price: u64,
+    /// The first numbered seat, counting from 1.
+    #[serde(default)]
+    pub seat: u32,
+    /// The number, counting from 1, of the transfer in this bundle that pays for this step.
+    #[serde(default)]
+    pub payment: u8,
+    /// The money that a seller takes: ledgers (`payments-0`) or families of them (`payments`).
+    #[serde(default)]
+    pub accepts: Vec<Name>,
+}
+
+/// A transfer, as seen by the step that it pays for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payment {
+    /// Whose money it is in.
+    pub ledger: Name,
+    /// Who is paid.
+    pub payee: Address,
+    /// How much.
+    pub amount: u64,
+}
+
+/// Steps that take effect together or not at all.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct Bundle {
+    /// The only network on which it may land.
+    pub network: Name,
+    /// The steps. Those on one ledger run in this order.
+    pub steps: Vec<Step>,
+    /// The last moment at which it may land, in seconds since 1970.
+    pub expires_at: u32,
+    /// Makes it unique.
+    pub salt: Salt,
+}
+
+impl Bundle {
+    /// The ledgers that it touches, in order of first appearance.
+    pub fn ledgers(&self) -> SmallVec<[Name; 4]> {
+        distinct(self.steps.iter().map(|step| step.ledger))
+    }
+
+    /// Who must sign, in the order of the signatures: that of first appearance.
+    pub fn signers(&self) -> SmallVec<[Address; 4]> {
+        distinct(self.steps.iter().map(|step| step.from))
+    }
+
+    /// For a single, its one ledger.
+    pub fn only_ledger(&self) -> Option<Name> {
+        let ledger = self.steps.first()?.ledger;
+        self.steps.iter().all(|step| step.ledger == ledger).then_some(ledger)
+    }
+
+    /// The steps on `ledger`, each with its number, counting from 1.
+    pub fn part(&self, ledger: Name) -> impl Iterator<Item = (u8, &Step)> {
+        (1..=u8::MAX).zip(&self.steps).filter(move |(_, step)| step.ledger == ledger)
+    }
+
+    /// The transfer that `step` names as its payment.
+    pub fn payment_of(&self, step: &Step) -> Option<Payment> {
+        let paying = self.steps.get(usize::from(step.payment).checked_sub(1)?)?;
+        (paying.action == action::TRANSFER).then_some(Payment {
+            ledger: paying.ledger,
+            payee: paying.to,
+            amount: paying.amount,
+        })
+    }
+
+    /// Its id on `network`, if the network has the ledger of a single.
+    pub fn id(&self, network: &Network) -> Option<BundleId> {
+        self.id_from(&eip712::bundle_digest(self), network)
+    }
+
+    /// As [`Bundle::id`], for a caller that already has the digest.
+    pub fn id_from(&self, digest: &Hash, network: &Network) -> Option<BundleId> {
+        let home = match self.only_ledger() {
+            Some(ledger) => network.ledger_place(ledger)? as u16,
+            None => BundleId::LINKED,
+        };
+        let mut id = digest.0;
+        id[..4].copy_from_slice(&self.expires_at.to_be_bytes());
+        id[4..6].copy_from_slice(&home.to_be_bytes());
+        Some(BundleId(id))
+    }
+
+    /// Checks all that needs neither state, signatures, the time nor a ledger's own rules.
+    pub fn check_form(&self, network: &Network) -> Result<(), Refusal> {
+        if self.network != network.name {
+            return Err(Refusal::WrongNetwork);
+        }
+        if self.steps.is_empty() {
+            return Err(Refusal::Malformed { detail: "a bundle needs a step".into() });
+        }
+        if self.steps.len() > MAX_STEPS || self.steps.iter().any(|step| step.accepts.len() > MAX_ACCEPTS) {
+            return Err(Refusal::TooLarge);
+        }
+        for (number, step) in (1..).zip(&self.steps) {
+            if network.ledger(step.ledger).is_none() {
+                return Err(Refusal::UnknownLedger { step: number, ledger: step.ledger });
+            }
+            if u128::from(step.amount) * u128::from(step.price.max(1)) > u128::from(MAX_AMOUNT)
+                || step.price > MAX_AMOUNT
+            {
+                return Err(Refusal::AmountOverflow { step: number });
+            }
+            self.check_payment(number, step)?;
+        }
+        if self.weight() > MAX_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
+    }
+
+    /// A payment pays for at most one purchase, and earns points at most once.
+    fn check_payment(&self, number: u8, step: &Step) -> Result<(), Refusal> {
+        if step.payment == 0 {
+            return Ok(());
+        }
+        if self.payment_of(step).is_none() || step.action == action::TRANSFER {
+            return Err(Refusal::NoPayment { step: number });
+        }
+        let earns = |step: &Step| step.action == action::EARN;
+        let mut earlier = self.steps[..usize::from(number) - 1].iter();
+        let reused = earlier.any(|other| other.payment == step.payment && earns(other) == earns(step));
+        if reused && !Bug::PaymentBuysTwice.is_planted() {
+            return Err(Refusal::PaymentReused { step: number });
+        }
+        Ok(())
+    }
+}
+
+fn distinct<T: PartialEq>(items: impl Iterator<Item = T>) -> SmallVec<[T; 4]> {
+    let mut seen = SmallVec::new();
+    for item in items {
+        if !seen.contains(&item) {
+            seen.push(item);
+        }
+    }
+    seen
+}
+
+/// A bundle as a client sends it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedBundle {
+    /// What is signed.
+    pub bundle: Bundle,
+    /// One for each of [`Bundle::signers`].
+    pub signatures: SmallVec<[Signature; 1]>,
+}
+
+impl SignedBundle {
+    /// Checks its form and its signatures. This is the costly step: about 40 µs a signature.
+    pub fn check(self, network: &Network) -> Result<CheckedBundle, Refusal> {
+        self.check_form(network)?;
+        let digest = eip712::bundle_digest(&self.bundle);
+        self.signed_by(&[], &digest, network)
+    }
+
+    /// [`SignedBundle::check`] for each. With the vector code, many cost about a quarter.
+    pub fn check_all(
+        all: Vec<Self>,
+        network: &Network,
+        code: SignatureCode,
+    ) -> Vec<Result<CheckedBundle, Refusal>> {
+        let all: Vec<_> = all.into_iter().map(|signed| signed.check_form(network).map(|()| signed)).collect();
+        let digests =
+            eip712::bundle_digests(&all.iter().flatten().map(|it| &it.bundle).collect::<Vec<_>>(), code);
+        let signed = all.iter().flatten().zip(&digests);
+        let signed = signed.flat_map(|(it, digest)| it.signatures.iter().map(move |one| (one, digest)));
+        let guesses = Signature::guess_signers(&signed.collect::<Vec<_>>(), code);
+        let (mut guesses, mut digests) = (guesses.as_slice(), digests.iter());
+        let judge = |signed: Result<Self, Refusal>| {
+            let signed = signed?;
+            let guesses = guesses.split_off(..signed.signatures.len()).expect("one for each signature");
+            signed.signed_by(guesses, digests.next().expect("one for each of good form"), network)
+        };
+        all.into_iter().map(judge).collect()
+    }
+
+    /// Also bounds the number of signatures, before any work is spent on them.
+    fn check_form(&self, network: &Network) -> Result<(), Refusal> {
+        self.bundle.check_form(network)?;
+        (self.signatures.len() == self.bundle.signers().len()).then_some(()).ok_or(Refusal::BadSignature)
+    }
+
+    fn signed_by(
+        self,
+        guesses: &[Option<Address>],
+        digest: &Hash,
+        network: &Network,
+    ) -> Result<CheckedBundle, Refusal> {
+        let is_right = |(at, signer): (usize, Address)| {
+            self.signatures[at].is_by(signer, digest, guesses.get(at).copied().flatten())
+        };
+        if !self.bundle.signers().into_iter().enumerate().all(is_right) {
+            return Err(Refusal::BadSignature);
+        }
+        let id = self.bundle.id_from(digest, network).expect("the form was checked");
+        Ok(CheckedBundle { id, bundle: self.bundle, signatures: self.signatures })
+    }
+}
+
+/// A bundle that passed [`SignedBundle::check`], as logs and blocks hold it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct CheckedBundle {
+    /// Its id.
+    pub id: BundleId,
+    /// Its body.
+    pub bundle: Bundle,
+    /// Its signatures.
+    pub signatures: SmallVec<[Signature; 1]>,
+}
+
+impl CheckedBundle {
+    /// The bundle as its client sent it, for someone who will check it again.
+    pub fn to_signed(&self) -> SignedBundle {
+        SignedBundle { bundle: self.bundle.clone(), signatures: self.signatures.clone() }
+    }
+}
+
+/// A signer's wish that a pending bundle should not land.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cancellation {
+    /// The bundle.
+    pub id: BundleId,
+    /// Any one of its signers' signature over [`eip712::cancel_digest`].
+    pub signature: Signature,
+}

@@ -1,0 +1,49 @@
+//! The words of the protocol, as types: what is signed, what is hashed, and how. No I/O.
+//!
+//! A wallet signs a [`Bundle`] of [`Step`]s. The steps on one ledger are that ledger's *part*. A
+//! builder group ties one slot's bundles into a link ([`LinkAt`]); each ledger seals its parts in a
+//! [`Block`] and sends a [`Vote`]; the group's [`Certificate`] commits the bundles that all their
+//! ledgers voted for. A client follows its bundle's [`Status`], and may keep a [`Receipt`].
+//!
+//! `docs/protocol.md` gives every hash and signature byte by byte.
+
+pub mod action;
+mod block;
+mod bundle;
+pub mod eip712;
+mod genesis;
+mod group_key;
+mod hash;
+mod link;
+mod name;
+mod network;
+mod pulse;
+mod receipt;
+mod refusal;
+pub mod sabotage;
+mod schema;
+mod status;
+mod summary;
+mod wallet;
+mod weight;
+pub mod wire;
+
+pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader};
+pub use bundle::{
+    Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,
+    SignedBundle, Step,
+};
+pub use genesis::{Genesis, ScarceEvent};
+pub use group_key::{GroupKey, GroupSignature, PublicKey};
+pub use hash::{Hash, Hasher, Proof, Tree, root};
+pub use link::{Certificate, Decision, LinkAt, PeerVote, Share, Veto, Vote};
+pub use name::{BadName, Name, NodeId};
+pub use network::{BuilderInfo, LedgerInfo, Network, Timing};
+pub use pulse::Pulse;
+pub use receipt::{CommitProof, Forgery, PartProof, Receipt};
+pub use refusal::Refusal;
+pub use sb_signatures::{SignatureCode, vector_calls};
+pub use status::{AsOf, Failure, PartStatus, Reason, Status, WaitingFor};
+pub use summary::{BlockSummary, LinkSummary};
+pub use wallet::{Address, Signature, Wallet};
+pub use weight::{BYTES_PER_WEIGHT, KEYS_PER_WEIGHT, Load, MAX_WEIGHT};

@@ -1,0 +1,108 @@
+//! Users' keys: secp256k1, with Ethereum's addresses and signatures.
+
+use sb_signatures::{Claim, Key, SignatureCode, keccak};
+use secp256k1::{Message, SECP256K1, SecretKey};
+
+use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_string, eip712};
+
+byte_string!(
+    /// An account: the last 20 bytes of the Keccak-256 of a public key.
+    Address,
+    20
+);
+
+byte_string!(
+    /// A user's signature: `r`, `s`, and `v` as 27 or 28 (or 0 or 1).
+    Signature,
+    65
+);
+
+impl Address {
+    fn from_hash_of_key(hash: &[u8; 32]) -> Self {
+        Self(*hash.last_chunk().expect("a hash is longer than an address"))
+    }
+}
+
+impl Signature {
+    /// Who made it, if it is a signature of `digest` at all.
+    pub fn signer(&self, digest: &Hash) -> Option<Address> {
+        Some(Address::from_hash_of_key(&keccak(self.claim(digest)?.recover()?)))
+    }
+
+    /// Whether `signer` made it. A guess can only spare the work of saying yes: every no is `libsecp256k1`'s.
+    pub(crate) fn is_by(&self, signer: Address, digest: &Hash, guess: Option<Address>) -> bool {
+        guess == Some(signer) || self.signer(digest) == Some(signer)
+    }
+
+    /// [`Signature::signer`] for those that the vector code can do, at about a quarter of the cost.
+    pub(crate) fn guess_signers(signed: &[(&Self, &Hash)], code: SignatureCode) -> Vec<Option<Address>> {
+        let claims: Vec<_> = signed.iter().map(|(signature, digest)| signature.claim(digest)).collect();
+        let keys = code.recover_ordinary(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let hashes = code.keccak_all(&keys.iter().flatten().collect::<Vec<&Key>>());
+        let (mut keys, mut addresses) = (keys.iter(), hashes.iter().map(Address::from_hash_of_key));
+        claims.iter().map(|claim| claim.and_then(|_| *keys.next()?).and_then(|_| addresses.next())).collect()
+    }
+
+    fn claim(&self, digest: &Hash) -> Option<Claim> {
+        let [signature @ .., parity] = self.0;
+        let is_odd = match parity {
+            0 | 27 => false,
+            1 | 28 => true,
+            _ => return None,
+        };
+        Some(Claim { digest: digest.0, signature, is_odd })
+    }
+}
+
+/// A user's secret key.
+#[derive(Clone)]
+pub struct Wallet(SecretKey);
+
+impl Wallet {
+    /// The wallet with this secret, unless the secret is outside the curve's range.
+    pub fn from_secret(secret: [u8; 32]) -> Option<Self> {
+        SecretKey::from_byte_array(secret).ok().map(Self)
+    }
+
+    /// Wallet `number` of the family that `seed` and `purpose` name. For test networks: whoever
+    /// knows the seed has the keys.
+    pub fn derive(seed: u64, purpose: &str, number: u64) -> Self {
+        let secret =
+            crate::Hasher::new("wallet").number(seed).text(purpose.as_bytes()).number(number).finish();
+        Self::from_secret(secret.0).expect("a hash is a valid secret, but for a chance of 2^-128")
+    }
+
+    /// Its secret.
+    pub fn secret(&self) -> [u8; 32] {
+        self.0.secret_bytes()
+    }
+
+    /// Its address. This takes about 20 µs, so keep the answer.
+    pub fn address(&self) -> Address {
+        Address::from_hash_of_key(&keccak(&self.0.public_key(SECP256K1).serialize_uncompressed()[1..]))
+    }
+
+    /// Its signature of `digest`.
+    pub fn sign_digest(&self, digest: &Hash) -> Signature {
+        let signature = SECP256K1.sign_ecdsa_recoverable(Message::from_digest(digest.0), &self.0);
+        let (recovery, compact) = signature.serialize_compact();
+        let mut bytes = [27 + i32::from(recovery) as u8; 65];
+        bytes[..64].copy_from_slice(&compact);
+        Signature(bytes)
+    }
+
+    /// Signs a bundle whose only signer it is.
+    pub fn sign(&self, bundle: Bundle) -> SignedBundle {
+        let signatures = [self.sign_digest(&eip712::bundle_digest(&bundle))].into();
+        SignedBundle { bundle, signatures }
+    }
+
+    /// Signs a wish to cancel the bundle `id`.
+    pub fn cancel(&self, network: Name, id: BundleId) -> Cancellation {
+        Cancellation { id, signature: self.sign_digest(&eip712::cancel_digest(network, &id)) }
+    }
+}
+
+#[cfg(test)]
+#[path = "wallet_tests.rs"]
+mod tests;

@@ -1,0 +1,373 @@
+//! What a role's leader does, and what it may use to do it.
+
+use std::sync::Arc;
+
+use sb_host::{Host, Point};
+use sb_protocol::{
+    Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
+    WaitingFor, wire,
+};
+use sb_replica::{Machine, ProposalId, Replica, probe::Position};
+use sb_store::{Store, StoreError};
+
+use crate::{
+    Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState, Route, SignedMark,
+    Statuses, Verdicts, Witness,
+    checker::Checkers,
+    leadership::Checking,
+    overload::reads::DiskReads,
+    rpc::responder::Responder,
+    time::{leader::LeaderClock, outside::Readings},
+};
+
+/// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
+#[allow(unused_variables, reason = "a role overrides what it needs")]
+pub trait Leader: Sized {
+    /// The group's replicated state.
+    type RoleState: RoleState;
+    /// What an operator has set on this node. It outlasts a lead.
+    type Settings;
+
+    /// Takes the lead. The core holds all that earlier leaders committed.
+    fn new(cx: &mut Context<Self>) -> Self;
+
+    /// What to commit before taking the lead in this `epoch`, if the group may have come back on old disks, whose log
+    /// has this `end`.
+    fn resume(
+        core: &Self::RoleState,
+        network: &Network,
+        (epoch, end): (u64, Position),
+    ) -> Option<<Self::RoleState as RoleState>::Command> {
+        None
+    }
+
+    /// Whether it has yet to see the marks that `witness` holds, since it resumed.
+    fn awaits_marks(core: &Self::RoleState, witness: Name) -> bool {
+        false
+    }
+
+    /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
+    fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
+
+    /// How much of the next slot is spoken for, with the weight that it is still `saving`. Near 100
+    /// the heaviest senders are refused, and there all are.
+    fn fullness_percent(&self, cx: &Context<Self>, saving: usize) -> u64 {
+        0
+    }
+
+    /// The last word on whether to save a bundle whose form and signatures are good.
+    fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
+
+    /// The moment to write to the log whatever has gathered: these `bundles` are being saved.
+    fn flush(&mut self, cx: &mut Context<Self>, bundles: &[Arc<CheckedBundle>]);
+
+    /// Whether the role itself has gathered something for [`Leader::flush`].
+    fn has_gathered(&self) -> bool;
+
+    /// Takes a call. If the request reads, the core holds all that was committed before it was made.
+    fn request(&mut self, cx: &mut Context<Self>, call: Call, request: Request);
+
+    /// Takes the result of [`Context::check`].
+    fn checked(&mut self, cx: &mut Context<Self>, call: Call, verdicts: Verdicts) {}
+
+    /// Takes a message that is not a call.
+    fn receive(&mut self, cx: &mut Context<Self>, from: Route, message: Message) {}
+
+    /// Learns that `from` is alive: it has called, or pinged.
+    fn heard(&mut self, cx: &mut Context<Self>, from: NodeId) {}
+
+    /// Learns that one of its own commands was applied.
+    fn applied(
+        &mut self,
+        cx: &mut Context<Self>,
+        event: <Self::RoleState as RoleState>::Event,
+        proposal_id: Option<ProposalId>,
+    );
+
+    /// Learns that these bundles have become final.
+    fn finished(&mut self, outcomes: &[(BundleId, Status)]) {}
+
+    /// Does what is due, and returns the uptime at which to be called again.
+    fn advance(&mut self, cx: &mut Context<Self>) -> u64;
+
+    /// What the pending bundle `id` waits for.
+    fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
+
+    /// Whether the pending bundle `id` may be failed now. If not, this sets about what that waits for.
+    fn may_fail(&mut self, cx: &Context<Self>, id: &BundleId) -> bool {
+        true
+    }
+
+    /// Whether `id` may have landed though the group has no trace of it, since its log was overridden.
+    fn may_have_lost(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
+    /// Whether those who could tell of such an `id` have pruned it.
+    fn is_pruned_elsewhere(cx: &Context<Self>, id: &BundleId) -> bool {
+        false
+    }
+
+    /// Whether the group has been overridden, and waits for other groups to bring what it has lost.
+    fn is_recovering(cx: &Context<Self>) -> bool {
+        false
+    }
+
+    /// Fills in what the core says of itself.
+    fn pulse(core: &Self::RoleState) -> Pulse;
+
+    /// The key with which the group signs.
+    fn key(core: &Self::RoleState) -> &GroupKey;
+
+    /// Adds to a node's gauges.
+    fn gauges(&self, core: &Self::RoleState, gauges: &mut Vec<Gauge>) {}
+
+    /// What needs the operator's attention, in words.
+    fn trouble(&self, core: &Self::RoleState) -> Option<String> {
+        None
+    }
+}
+
+/// The result of [`Context::answer_from_disk`].
+pub(crate) struct ReadDone {
+    pub(crate) call: Call,
+    pub(crate) result: Result<Response, StoreError>,
+}
+
+/// The parts of a lead that the role may reach.
+pub(crate) struct Resources {
+    pub(crate) responder: Responder,
+    pub(crate) checkers: Checkers<Checking>,
+    pub(crate) reads: DiskReads,
+    pub(crate) clock: LeaderClock,
+    /// The marks that are to go into the log with the role's next command.
+    pub(crate) unlogged: Option<Witness>,
+}
+
+/// A leader's world.
+pub struct Context<'a, L: Leader> {
+    /// The machine.
+    pub host: &'a mut dyn Host,
+    /// The network, as the group's log has it.
+    pub network: &'a Arc<Network>,
+    /// This group's name.
+    pub group: Name,
+    /// The node's settings.
+    pub settings: &'a mut L::Settings,
+    pub(crate) replica: &'a mut Replica<GroupMachine<L::RoleState>>,
+    pub(crate) resources: &'a mut Resources,
+    pub(crate) readings: &'a Readings,
+}
+
+impl<L: Leader> Context<'_, L> {
+    pub(crate) fn machine(&self) -> (&GroupMachine<L::RoleState>, &Store) {
+        self.replica.machine().expect("a leader's state is loaded")
+    }
+
+    /// The group's replicated state.
+    pub fn core(&self) -> &L::RoleState {
+        &self.machine().0.core
+    }
+
+    /// The group's replicated state, and the node's settings.
+    pub fn core_and_settings(&mut self) -> (&L::RoleState, &mut L::Settings) {
+        (&self.replica.machine().expect("a leader's state is loaded").0.core, self.settings)
+    }
+
+    /// The final statuses.
+    pub fn statuses(&self) -> &Statuses {
+        &self.machine().0.statuses
+    }
+
+    /// Whether saving the bundle `id` would add to what is pending.
+    pub fn is_new(&self, id: &BundleId) -> bool {
+        !id.is_expired_at(self.time_ms())
+            && self.core().pending(id).is_none()
+            && self.statuses().in_memory(id) == Some(Status::Unknown)
+    }
+
+    /// Whether saving the bundle `id` could add to what is pending, whatever the time is by then.
+    pub(crate) fn could_be_saved(&self, id: &BundleId) -> bool {
+        self.core().pending(id).is_none()
+            && self.statuses().in_memory(id).is_none_or(|it| it == Status::Unknown)
+            && !self.statuses().is_closed(id)
+    }
+
+    /// Whether `id` is pending, or a send may yet make it so, unless the disk has a status for it.
+    pub fn may_yet_land(&self, id: &BundleId) -> bool {
+        // Its own time may be ahead, and go back. So that counts only as far as the gateways or the other groups agree.
+        let outside = self.outside_time();
+        let seconded_ms =
+            self.time_ms().min(outside.gateways_from_ms.max(outside.groups_from_ms).unwrap_or(0));
+        self.core().pending(id).is_some()
+            || self.could_be_saved(id) && !id.is_expired_at(seconded_ms.max(self.earliest_ms()))
+    }
+
+    /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
+    /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
+    pub fn is_home(&self, id: &BundleId) -> bool {
+        let has_announcement = self.machine().0.configuration.as_ref().is_some_and(|it| it.has_announcement);
+        let without_it = || self.network.home_among(id, self.network.builders.len() - 1);
+        self.network.home(id) == Some(self.group) && (!has_announcement || without_it() == Some(self.group))
+    }
+
+    /// This node.
+    pub fn id(&self) -> NodeId {
+        self.replica.id()
+    }
+
+    /// Rises each time that an operator accepts that the group may have lost part of its log.
+    pub fn epoch(&self) -> u64 {
+        self.replica.epoch()
+    }
+
+    /// The epoch in which a builder group has made `call`, which is not yet answered.
+    pub fn caller_epoch(&self, call: Call) -> u64 {
+        self.resources.responder.epoch_of(call)
+    }
+
+    /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
+    pub fn doubts(&self, id: &BundleId) -> bool {
+        self.machine().0.doubts(self.epoch(), id)
+    }
+
+    /// The same, even if the disk turns out to have a final status for it.
+    pub fn doubts_if_final(&self, id: &BundleId) -> bool {
+        self.core().doubts(self.epoch(), id, || true, self.overridden())
+    }
+
+    /// Those of the groups that it witnesses whose logged marks show an override.
+    pub fn overridden(&self) -> impl Iterator<Item = Name> {
+        self.machine().0.witness.overridden()
+    }
+
+    /// Whether this group has made `mark`, and this leader's log may lack what it marks, having resumed from `end`.
+    pub fn has_forgotten(&self, mark: &SignedMark, end: Position) -> bool {
+        mark.is_forgotten_by(self.network, self.replica, end)
+    }
+
+    /// The numbers of the replicas that are no longer this group's.
+    pub fn retired_replicas(&self) -> Vec<u16> {
+        self.replica.retired().collect()
+    }
+
+    /// The replica's store.
+    pub fn store(&self) -> &Store {
+        self.machine().1
+    }
+
+    /// Writes one of the role's commands to the log. If that fails, the lead is about to end.
+    pub fn propose(&mut self, command: <L::RoleState as RoleState>::Command) -> Option<ProposalId> {
+        match self.resources.unlogged.take() {
+            Some(marks) => self.propose_any(&Command::OwnWithMarks(command, marks)),
+            None => self.propose_any(&Command::Own(command)),
+        }
+    }
+
+    pub(crate) fn propose_any(
+        &mut self,
+        command: &Command<<L::RoleState as RoleState>::Command>,
+    ) -> Option<ProposalId> {
+        self.replica.propose(wire::encode(&(self.time_ms(), command)))
+    }
+
+    /// The index of the last entry that the core has applied.
+    pub fn applied_index(&self) -> u64 {
+        self.replica.applied_index()
+    }
+
+    /// The index up to which a majority has had the same state. Of a later one, nobody may be told.
+    pub fn confirmed_index(&self) -> u64 {
+        self.replica.confirmed_index()
+    }
+
+    /// Answers a call, as soon as a majority has had the present state.
+    pub fn answer(&mut self, call: Call, response: Response) {
+        self.renew_mark();
+        if response.awaits_confirmation(self.network) {
+            self.resources.responder.answer(self.replica.applied_index(), call, response);
+        } else {
+            self.resources.responder.answer_unconfirmed(self.host, call, response);
+        }
+    }
+
+    /// Reaches `point` when the answers that have been given so far are sent.
+    pub fn reach_once_answered(&mut self, point: Point) {
+        self.resources.responder.reach(self.replica.applied_index(), point);
+    }
+
+    /// Has the responder's stamps cover all that is applied. Call it before the responder tells anyone anything.
+    pub(crate) fn renew_mark(&mut self) {
+        let (last, key) = (self.resources.responder.mark, L::key(self.core()));
+        self.resources.responder.mark = SignedMark::renew(last, key, self.network, self.replica);
+    }
+
+    /// The mark of all that is applied.
+    pub fn mark(&mut self) -> Option<SignedMark> {
+        self.renew_mark();
+        self.resources.responder.mark
+    }
+
+    /// Answers a call with what `read` finds, on another thread.
+    pub fn answer_from_disk(
+        &mut self,
+        call: Call,
+        read: impl FnOnce() -> Result<Response, StoreError> + Send + 'static,
+    ) {
+        let job = Box::new(move || Box::new(ReadDone { call, result: read() }) as _);
+        self.resources.reads.add(self.host, call.from, self.resources.responder.cost_of(call), job);
+    }
+
+    /// Has the replica mend what a read found damaged.
+    pub fn report(&mut self, error: StoreError) {
+        self.replica.report(error);
+    }
+
+    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
+    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
+        self.replica.is_beyond_mending(error)
+    }
+
+    /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].
+    pub fn check(&mut self, call: Call, bundles: Vec<SignedBundle>) {
+        self.check_for(Checking::ForRole(call), bundles);
+    }
+
+    /// The weight that [`Context::check`] is still checking for the calls of `group`.
+    pub fn checking_for(&self, group: Name) -> usize {
+        self.resources
+            .checkers
+            .bundles
+            .backlog_of(|purpose| matches!(purpose, Checking::ForRole(call) if call.from.group == group))
+    }
+
+    pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>) {
+        let are_singles = self.saves_singles() && matches!(purpose, Checking::ToSave { .. });
+        let followers = || followers(self.group, self.replica);
+        self.resources.checkers.of(are_singles).submit(
+            self.host,
+            self.network,
+            followers,
+            (purpose, bundles),
+        );
+    }
+
+    /// Whether this group is a ledger.
+    pub(crate) fn saves_singles(&self) -> bool {
+        self.network.ledger(self.group).is_some()
+    }
+
+    /// Returns when to be called again.
+    pub(crate) fn advance_checks(&mut self) -> u64 {
+        let followers = || followers(self.group, self.replica);
+        let [singles_ms, bundles_ms] = [true, false].map(|are_singles| {
+            self.resources.checkers.of(are_singles).advance(self.host, self.network, followers)
+        });
+        singles_ms.min(bundles_ms)
+    }
+}
+
+/// Those that can be given signatures to check.
+fn followers<M: Machine>(group: Name, replica: &Replica<M>) -> Vec<NodeId> {
+    replica.healthy_peers().into_iter().map(|number| NodeId { group, number }).collect()
+}

@@ -1,0 +1,541 @@
+//! One spell as a group's leader: saving bundles, telling statuses, cancelling and housekeeping.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+};
+
+use sb_host::Point;
+use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, eip712};
+use sb_replica::{Barrier, ProposalId};
+
+use crate::{
+    BUNDLE_LOG, Call, CancelOutcome, Command, Context, LatestMarks, Leader, NoStatus, Pulse, Request,
+    Response, RoleState, Route, Tidy, Trouble, Verdicts, Witness,
+    machine::Applied,
+    overload::{
+        admission::{Gathered, Saving, Senders, gather_ms, like_delay_ms},
+        reads::CALL_COST,
+    },
+    rpc::early_calls::callers,
+};
+
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
+/// The most weight that may be waiting for its signatures to be checked.
+const MAX_UNCHECKED_WEIGHT: usize = 1 << 18;
+/// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
+const ANNOUNCEMENTS: u32 = 3;
+const ANNOUNCE_MS: u64 = 60;
+/// A new leader takes this long to gather what callers send again, before it goes on with the slot.
+/// Otherwise a bundle that the failover has held up could just miss that slot, and wait for another.
+const SETTLE_MS: u64 = 10;
+/// Housekeeping comes this far into each second, when the slot's own work is done.
+const TIDY_OFFSET_MS: u64 = 650;
+/// The most seconds of expiry that one housekeeping closes.
+const MAX_CLOSED_AT_ONCE: usize = 256;
+
+/// Why a batch of signatures is being checked.
+pub(crate) enum Checking {
+    /// For a call to save; `last_cuts_ms` has a place for each of its bundles. It holds the refusal, or the
+    /// uptime by which a single's cut must come. Those that are not refused weigh `taken`.
+    ToSave {
+        call: Call,
+        watch: bool,
+        last_cuts_ms: Vec<Result<u64, Refusal>>,
+        taken: usize,
+    },
+    ForRole(Call),
+}
+
+/// A command whose callers wait for it to be applied.
+enum Awaited {
+    Save(Vec<Saving>),
+    Cancel(Call, BundleId),
+    Marks(Call),
+}
+
+pub(crate) struct Leadership<L> {
+    pub(crate) role: L,
+    pub(crate) witness: Witness,
+    pub(crate) latest_marks: LatestMarks,
+    senders: Senders,
+    gathered: Gathered,
+    /// The weight that has been taken in, and is not yet in the core.
+    saving: usize,
+    flushed_ms: u64,
+    awaited: VecDeque<(ProposalId, Awaited)>,
+    unconfirmed: VecDeque<(Barrier, Call, Request)>,
+    /// The cancellations that wait until their bundles may fail, each with the uptime at which its patience ends.
+    cancelling: Vec<(u64, Call, BundleId)>,
+    announced: (u32, u64),
+    settling_until_ms: Option<u64>,
+    tidied_second: u64,
+    /// The uptime up to which the log has been told of the running time.
+    tidied_ms: u64,
+    /// The seconds of expiry that the next housekeeping is to close.
+    to_close: BTreeSet<u32>,
+    /// The core's pulse in a state that a majority has had, and the next that waits for that, with its index.
+    confirmed_pulse: Pulse,
+    next_pulse: Option<(u64, Pulse)>,
+}
+
+impl<L: Leader> Leadership<L> {
+    pub(crate) fn new(cx: &mut Context<L>) -> Self {
+        let mut witness = cx.machine().0.witness.clone();
+        witness.enter(cx.network, cx.group, cx.epoch());
+        let role = L::new(cx);
+        // An override is logged at once. A later leader would take the groups that are added meanwhile for lost ones.
+        if witness != cx.machine().0.witness {
+            cx.propose_any(&Command::Witness(witness.clone()));
+        }
+        Self {
+            role,
+            witness,
+            latest_marks: LatestMarks::default(),
+            senders: Senders::new(cx.host.random()),
+            gathered: Gathered::default(),
+            saving: 0,
+            flushed_ms: 0,
+            awaited: VecDeque::new(),
+            unconfirmed: VecDeque::new(),
+            cancelling: Vec::new(),
+            announced: (0, 0),
+            settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
+            tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
+            tidied_ms: cx.host.uptime_ms(),
+            to_close: BTreeSet::new(),
+            confirmed_pulse: Pulse::default(),
+            next_pulse: None,
+        }
+    }
+
+    pub(crate) fn call(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
+        if !request.is_allowed_from(call.from, cx.network) {
+            return cx.answer(call, Response::Trouble(Trouble::Rejected));
+        }
+        self.role.heard(cx, call.from);
+        if matches!(request, Request::Offer { .. } | Request::Settle(_)) {
+            self.log_mark(cx, call.from.group);
+        }
+        match request {
+            Request::Save { bundles, watch, within_ms } => {
+                self.take_in(cx, call, (bundles, within_ms), watch)
+            }
+            // The caller's own mark is logged first, since it shuts out the certificates of earlier leaders.
+            Request::Marks => {
+                // Older marks that still wait for the role's next command would take its place in the log.
+                self.log_mark(cx, call.from.group);
+                let marks = cx.resources.unlogged.take().unwrap_or_default();
+                let proposal_id = cx.propose_any(&Command::Witness(marks));
+                self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Marks(call))));
+            }
+            request if !request.reads() => self.role.request(cx, call, request),
+            request => self.confirm(cx, call, request),
+        }
+    }
+
+    /// Has the marks of `group` logged with the role's next command, so that no act on its word outlasts the evidence.
+    pub(crate) fn log_mark(&self, cx: &mut Context<L>, group: Name) {
+        cx.resources.unlogged.get_or_insert_default().extend(self.witness.of(group));
+    }
+
+    /// Has a read wait until the group has confirmed its leader.
+    fn confirm(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
+        let cost = if call.from.is_gateway() { request.read_cost(cx.time_ms()) } else { CALL_COST };
+        if !cx.resources.responder.charge(call, cost) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        self.unconfirmed.extend(cx.replica.barrier().map(|barrier| (barrier, call, request)));
+    }
+
+    /// Serves the reads that waited for `passed`.
+    pub(crate) fn confirmed(&mut self, cx: &mut Context<L>, passed: Barrier) {
+        while let Some((_, call, request)) = self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
+        {
+            match request {
+                Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
+                Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
+                request => self.role.request(cx, call, request),
+            }
+        }
+    }
+
+    /// Refuses what there is no room for, before any work is spent on it, and has the rest checked.
+    fn take_in(
+        &mut self,
+        cx: &mut Context<L>,
+        call: Call,
+        (bundles, within_ms): (Vec<SignedBundle>, Vec<u32>),
+        watch: bool,
+    ) {
+        let now_ms = cx.host.uptime_ms();
+        let (fullness_percent, are_singles) =
+            (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
+        let checker = cx.resources.checkers.of(are_singles);
+        let delay_ms = checker.behind_ms(cx.host).max(like_delay_ms(fullness_percent));
+        let full = cx.replica.is_congested() || checker.backlog() >= MAX_UNCHECKED_WEIGHT;
+        self.senders.advance(now_ms, delay_ms);
+        let (mut last_cuts_ms, next_cut_ms) = (Vec::with_capacity(bundles.len()), next_cut_ms(cx));
+        let mut taken = bundles;
+        taken.retain(|SignedBundle { bundle, .. }| {
+            let last_cut_ms =
+                within_ms.get(last_cuts_ms.len()).map_or(u64::MAX, |&ms| now_ms + u64::from(ms));
+            let refusal = if self.role.has_room(cx, bundle) {
+                (full || next_cut_ms > last_cut_ms || !self.senders.admits(bundle)).then_some(OVERLOADED)
+            } else {
+                Some(Refusal::Overloaded { retry_after_ms: cx.network.slot_ms })
+            };
+            let fits = refusal.is_none();
+            last_cuts_ms.push(refusal.map_or(Ok(last_cut_ms), Err));
+            fits
+        });
+        if taken.len() < last_cuts_ms.len() {
+            cx.host.reach(Point::Overloaded);
+        }
+        if taken.is_empty() {
+            let refusals = last_cuts_ms.into_iter().filter_map(Result::err);
+            return cx.answer(call, Response::Saved(refusals.map(Err).collect()));
+        }
+        let weight = taken.iter().map(|signed| signed.bundle.weight()).sum();
+        self.saving += weight;
+        cx.check_for(Checking::ToSave { call, watch, last_cuts_ms, taken: weight }, taken);
+    }
+
+    pub(crate) fn checked(&mut self, cx: &mut Context<L>, purpose: Checking, verdicts: Verdicts) {
+        let (call, watch, last_cuts_ms, taken) = match purpose {
+            Checking::ToSave { call, watch, last_cuts_ms, taken } => (call, watch, last_cuts_ms, taken),
+            Checking::ForRole(call) => return self.role.checked(cx, call, verdicts),
+        };
+        // What a step forward overtakes can neither land nor fail, so it is refused just before that step.
+        let (earliest_ms, latest_expiry_s) = (cx.earliest_ms().max(cx.foreseen_ms()), cx.latest_expiry_s());
+        let next_cut_ms = next_cut_ms(cx);
+        let overtaken_ms = cx.overtaken_ms(next_cut_ms);
+        let expired_ms = earliest_ms.max(overtaken_ms.min(cx.witnessed_ms()));
+        let mut checked = verdicts.into_iter();
+        let mut judge = |last_cut_ms: Result<u64, Refusal>| {
+            let (last_cut_ms, bundle) = (last_cut_ms?, checked.next().expect("a verdict for each taken")?);
+            if !cx.is_home(&bundle.id) {
+                // The gateway has yet to hear of a new builder group, or that is only announced.
+                return Err(OVERLOADED);
+            }
+            let has_ended = || cx.core().pending(&bundle.id).is_none() && !cx.is_new(&bundle.id);
+            if cx.doubts(&bundle.id) && (bundle.id.is_expired_at(cx.time_ms()) || has_ended()) {
+                // It may have landed, and then its sender must hear that, and not that it has failed or is too late.
+                return Err(OVERLOADED);
+            }
+            // It may have been saved before a step back of the time, and then its sender must hear that.
+            if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
+                return Err(Refusal::LivesTooLong);
+            }
+            // It is left out, and refused in `acknowledge`, unless an earlier copy has been saved by then.
+            if bundle.id.is_expired_at(expired_ms) && cx.is_new(&bundle.id) {
+                return Ok(bundle.id);
+            }
+            // Rule 10: its check has taken so long that it would not be final in time. Nor would one that is overtaken.
+            if (next_cut_ms > last_cut_ms || bundle.id.is_expired_at(overtaken_ms)) && cx.is_new(&bundle.id) {
+                return Err(OVERLOADED);
+            }
+            self.role.admit(cx, &bundle)?;
+            let id = bundle.id;
+            if self.senders.is_counting() && cx.is_new(&id) {
+                self.senders.count(&bundle);
+            }
+            self.gathered.weight += bundle.bundle.weight();
+            self.gathered.bundles.push(bundle);
+            Ok(id)
+        };
+        let verdicts = last_cuts_ms.into_iter().map(&mut judge).collect();
+        self.gathered.by_ms.get_or_insert(next_cut_ms);
+        self.gathered.calls.push(Saving { call, watch, taken, verdicts });
+        if self.gathered.is_full() {
+            self.flush(cx);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<L>) {
+        self.flushed_ms = cx.host.uptime_ms();
+        let Gathered { mut bundles, calls, .. } = mem::take(&mut self.gathered);
+        if !calls.is_empty() {
+            // The time may have stepped back since the check. What is left out is refused in `acknowledge`.
+            let latest_expiry_s = cx.latest_expiry_s_at(cx.time_at(self.flushed_ms));
+            bundles.retain(|it| u64::from(it.id.expiry_s()) <= latest_expiry_s);
+            let proposal_id = cx.propose_any(&Command::Save(bundles.clone()));
+            self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
+        }
+        // After the entry, so that whatever has expired by its time has by the role's too.
+        self.role.flush(cx, &bundles);
+    }
+
+    fn cancel(&mut self, cx: &mut Context<L>, call: Call, Cancellation { id, signature }: &Cancellation) {
+        let Some(pending) = cx.core().pending(id) else { return self.tell_cancelled(cx, call, *id) };
+        let signer = signature.signer(&eip712::cancel_digest(cx.network.name, id));
+        if signer.is_some_and(|signer| pending.bundle.signers().contains(&signer)) {
+            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms;
+            self.cancel_or_wait(cx, (until_ms, call, *id));
+        } else {
+            cx.answer(call, Response::Cancelled(CancelOutcome::NotSigner));
+        }
+    }
+
+    fn cancel_or_wait(&mut self, cx: &mut Context<L>, (until_ms, call, id): (u64, Call, BundleId)) {
+        if cx.core().pending(&id).is_none() || cx.host.uptime_ms() >= until_ms {
+            self.tell_cancelled(cx, call, id);
+        } else if self.role.may_fail(cx, &id) {
+            let proposal_id = cx.propose_any(&Command::Cancel(id));
+            self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Cancel(call, id))));
+        } else {
+            self.cancelling.push((until_ms, call, id));
+        }
+    }
+
+    fn advance_cancellations(&mut self, cx: &mut Context<L>) -> u64 {
+        mem::take(&mut self.cancelling).into_iter().for_each(|waiting| self.cancel_or_wait(cx, waiting));
+        self.cancelling.first().map_or(u64::MAX, |&(until_ms, ..)| until_ms)
+    }
+
+    pub(crate) fn applied(
+        &mut self,
+        cx: &mut Context<L>,
+        applied: Applied<<L::RoleState as RoleState>::Event>,
+        proposal_id: Option<ProposalId>,
+    ) {
+        if let Some(event) = applied.event {
+            self.role.applied(cx, event, proposal_id);
+        }
+        if !applied.outcomes.is_empty() {
+            cx.renew_mark();
+        }
+        cx.resources.responder.notify(cx.replica.applied_index(), &applied.outcomes);
+        for (id, status) in &applied.outcomes {
+            tracing::debug!(target: BUNDLE_LOG, %id, ?status, "final");
+        }
+        self.role.finished(&applied.outcomes);
+        match self.awaited.pop_front_if(|(awaited, _)| Some(*awaited) == proposal_id) {
+            Some((_, Awaited::Save(calls))) => {
+                calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
+                cx.reach_once_answered(Point::AfterSave);
+            }
+            Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
+            Some((_, Awaited::Marks(call))) => {
+                let marks = self.witness.all(call.from.group).collect();
+                cx.answer(call, Response::Marks { marks, is_recovering: L::is_recovering(cx) })
+            }
+            None => {}
+        }
+    }
+
+    /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
+    /// left out for its expiry, and one that is pruned may never have been saved, unless it has ended so here.
+    fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
+        self.saving -= taken;
+        let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
+        let has_ended_as_pruned = |id: &BundleId| cx.statuses().in_memory(id) == Some(Status::Pruned);
+        let ended: BTreeSet<_> = verdicts.iter().flatten().copied().filter(has_ended_as_pruned).collect();
+        self.tell(cx, call, ids, watch, move |statuses| {
+            let mut statuses = statuses.into_iter();
+            let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
+                (id, _) if ended.contains(&id) => Ok((id, Status::Pruned)),
+                (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
+                    let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
+                    Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
+                }
+                (id, Some(status)) => {
+                    tracing::debug!(target: BUNDLE_LOG, %id, ?status, "saved");
+                    Ok((id, status))
+                }
+            });
+            Response::Saved(results.collect())
+        });
+    }
+
+    fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
+        let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
+        let about = |id| (cx.is_home(id), is_own(id), cx.doubts(id), L::is_pruned_elsewhere(cx, id));
+        let asked: Vec<_> = ids.iter().map(about).collect();
+        ids.retain(is_own);
+        self.close_soon(cx, &ids);
+        self.tell(cx, call, ids, watch, move |statuses| {
+            let mut statuses = statuses.into_iter();
+            // Only the disk may show that an id has a final status, which ends the doubt.
+            let told = asked.iter().map(|&(is_home, is_own, is_doubted, may_have_landed)| {
+                let status =
+                    is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
+                let status = status.filter(|&it| !may_have_landed || it != Status::Unknown);
+                status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
+            });
+            Response::Statuses(told.collect())
+        });
+    }
+
+    fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
+        if cx.doubts(&id) {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        self.close_soon(cx, &[id]);
+        let may_have_landed = L::is_pruned_elsewhere(cx, &id);
+        self.tell(cx, call, vec![id], false, move |statuses| match statuses[0] {
+            Status::Unknown if may_have_landed => Response::Trouble(Trouble::Unavailable),
+            status => Response::Cancelled(CancelOutcome::Status(status)),
+        });
+    }
+
+    /// An id is told as *never* only once its second of expiry is closed. A busy group's are closed by the
+    /// ids that they had. An idle group closes those that it is asked about, and says so when asked again.
+    fn close_soon(&mut self, cx: &Context<L>, ids: &[BundleId]) {
+        let machine = cx.machine().0;
+        let open =
+            ids.iter().filter(|id| machine.statuses.may_reopen(id) && !cx.doubts(id)).map(BundleId::expiry_s);
+        let room = MAX_CLOSED_AT_ONCE - self.to_close.len();
+        self.to_close.extend(open.filter(|&second| machine.running.has_run_since(second)).take(room));
+    }
+
+    /// Answers `call` with what `respond` makes of the statuses of `ids`.
+    fn tell(
+        &self,
+        cx: &mut Context<L>,
+        call: Call,
+        ids: Vec<BundleId>,
+        watch: bool,
+        respond: impl FnOnce(Vec<Status>) -> Response + Send + 'static,
+    ) {
+        let mut known = Vec::with_capacity(ids.len());
+        for id in &ids {
+            if cx.core().pending(id).is_some() {
+                known.push(Some(Status::Pending(self.role.waiting_for(cx, id))));
+                if watch {
+                    cx.resources.responder.watch(call.from, *id);
+                }
+            } else if cx.is_home(id) {
+                known.push(
+                    cx.statuses()
+                        .in_memory(id)
+                        .map(|it| if it == Status::Unknown { untraced(cx, id) } else { it }),
+                );
+            } else {
+                return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            }
+        }
+        if known.iter().all(Option::is_some) {
+            return cx.answer(call, respond(known.into_iter().flatten().collect()));
+        }
+        // A save has not been charged as a read yet.
+        if cx.resources.responder.cost_of(call) == 0
+            && !cx.resources.responder.charge(call, CALL_COST + ids.len())
+        {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+        }
+        if watch {
+            cx.resources.responder.stamp_now(call);
+        }
+        let reader = cx.statuses().reader(cx.store());
+        let is_ruled_out =
+            |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id) && !L::is_pruned_elsewhere(cx, id);
+        let if_absent: Vec<_> =
+            ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
+        cx.answer_from_disk(call, move || {
+            let read = |((id, known), if_absent)| match reader.get(id, known) {
+                Ok(Status::Unknown) => Ok(if_absent),
+                status => status,
+            };
+            ids.iter().zip(known).zip(if_absent).map(read).collect::<Result<_, _>>().map(respond)
+        });
+    }
+
+    pub(crate) fn pong(&self, cx: &mut Context<L>, to: &Route, awaited: Vec<u64>, can_serve: bool) {
+        let healthy = cx.replica.healthy_members();
+        let mut pulse =
+            Pulse { time_ms: cx.time_ms(), revision: cx.network.revision, healthy, ..L::pulse(cx.core()) };
+        // A builder lets go of a link once a pulse shows its block with nothing of it open. A majority must bear that out.
+        if !to.peer.is_gateway() {
+            let Pulse { height, ref open, .. } = self.confirmed_pulse;
+            let just_settled = Vec::from_iter(open.iter().filter(|link| !pulse.open.contains(link)));
+            pulse.open.extend(just_settled);
+            pulse.height = height;
+        }
+        cx.renew_mark();
+        cx.resources.responder.pong(cx.host, to, awaited, (cx.replica.term(), can_serve), pulse);
+    }
+
+    fn confirm_pulse(&mut self, cx: &Context<L>) {
+        let (applied, confirmed) = (cx.applied_index(), cx.confirmed_index());
+        if confirmed >= applied {
+            (self.confirmed_pulse, self.next_pulse) = (L::pulse(cx.core()), None);
+            return;
+        }
+        if let Some((_, pulse)) = self.next_pulse.take_if(|(index, _)| *index <= confirmed) {
+            self.confirmed_pulse = pulse;
+        }
+        self.next_pulse.get_or_insert_with(|| (applied, L::pulse(cx.core())));
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
+        self.confirm_pulse(cx);
+        let checks_ms = cx.advance_checks().min(self.advance_cancellations(cx));
+        let wakes =
+            [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
+        wakes.into_iter().min().expect("not empty")
+    }
+
+    fn advance_role(&mut self, cx: &mut Context<L>) -> u64 {
+        if self.settling_until_ms.take_if(|until_ms| cx.host.uptime_ms() >= *until_ms).is_some() {
+            self.flush(cx);
+        }
+        self.settling_until_ms.unwrap_or_else(|| self.role.advance(cx))
+    }
+
+    fn flush_when_due(&mut self, cx: &mut Context<L>) -> u64 {
+        if self.gathered.calls.is_empty() && !self.role.has_gathered() {
+            return u64::MAX;
+        }
+        let slot_ms = cx.network.slot_ms;
+        // What must still cross the network before the slot ends has to start that much earlier.
+        let until_slot_ms = (slot_ms - cx.slot_time_ms() % slot_ms).saturating_sub(3 * cx.network.delay_ms);
+        let due_ms = self.flushed_ms + gather_ms(cx.network, until_slot_ms);
+        let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
+        if cx.host.uptime_ms() < due_ms {
+            return due_ms;
+        }
+        self.flush(cx);
+        u64::MAX
+    }
+
+    fn announce(&mut self, cx: &mut Context<L>) -> u64 {
+        let (count, due_ms) = self.announced;
+        if count < ANNOUNCEMENTS && cx.host.uptime_ms() >= due_ms {
+            self.announced = (count + 1, cx.host.uptime_ms() + ANNOUNCE_MS);
+            callers(cx.network, cx.group).for_each(|caller| self.pong(cx, &caller, Vec::new(), false));
+        }
+        if self.announced.0 < ANNOUNCEMENTS { self.announced.1 } else { u64::MAX }
+    }
+
+    fn tidy(&mut self, cx: &mut Context<L>) -> u64 {
+        let time_ms = cx.time_ms();
+        let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
+        if mem::replace(&mut self.tidied_second, second) != second {
+            if cx.resources.unlogged.take().is_some() || self.witness != cx.machine().0.witness {
+                cx.propose_any(&Command::Witness(self.witness.clone()));
+            }
+            if !self.to_close.is_empty() {
+                cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));
+            }
+            let now_ms = cx.host.uptime_ms();
+            cx.propose_any(&Command::Tidy(Tidy {
+                ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
+                outside_time: cx.outside_time(),
+                changes: cx.core().changes(),
+            }));
+        }
+        cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
+    }
+}
+
+/// The status of an id of which the group has no trace. *Pruned* says that it cannot land from now on. So one that is
+/// pruned elsewhere is unknown here until then, and must be told as in doubt.
+fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
+    if L::is_pruned_elsewhere(cx, id) && !cx.may_yet_land(id) { Status::Pruned } else { Status::Unknown }
+}
+
+/// The uptime at which the next slot begins.
+fn next_cut_ms<L: Leader>(cx: &Context<L>) -> u64 {
+    cx.uptime_at(cx.slot() + 1, 0)
+}

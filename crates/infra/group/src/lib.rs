@@ -1,0 +1,77 @@
+//! How the roles talk to each other, and what ledgers and builder groups have in common. No I/O.
+//!
+//! # Calls
+//!
+//! Gateways call ledgers and builder groups, and builder groups call ledgers. Every [`Request`] is
+//! safe to repeat. A [`Caller`] finds each group's leader, and repeats a call until it is answered,
+//! across lost messages and changes of leader. An outcome never changes, so any replica may tell one. A leader that it cannot reach directly, it reaches
+//! through followers: see [`Route`].
+//!
+//! # Groups
+//!
+//! A ledger and a builder group both save bundles, remember what became of them, and tell those who
+//! watch. A [`Server`] does that much. Each role adds two things:
+//!
+//! - a [`RoleState`]: its replicated state, changed only by commands from the group's log, the same on
+//!   every replica;
+//! - a [`Leader`]: what its leader does and remembers. It is dropped when the lead is lost, and the
+//!   next one starts from the core alone.
+//!
+//! # Reads
+//!
+//! Each read has a [cost](Request::read_cost). Each caller has an allowance of its own for unanswered
+//! reads, and callers take turns at the disk, so none can crowd out another.
+//!
+//! # What is persisted
+//!
+//! Final statuses, in stream 0 of the store, the group's time and running time, other groups' marks
+//! (see [`Witness`]), and the [`Configuration`] by which it decides.
+//! A core's streams start at [`FIRST_FREE_STREAM`].
+
+mod cache;
+mod checker;
+mod configuration;
+mod context;
+mod health;
+mod leadership;
+mod machine;
+mod member_hint;
+mod overload;
+mod rpc;
+mod server;
+mod statuses;
+mod time;
+mod witness;
+
+pub use cache::Cache;
+pub use checker::Verdicts;
+pub use configuration::{Configuration, SealCheck};
+pub use context::{Context, Leader};
+pub use health::{Gauge, ServerStatus};
+pub use machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
+pub use member_hint::MemberHint;
+pub use overload::{
+    admission::FULL_ENTRY_WEIGHT,
+    fair_queue::{FairQueue, Turn},
+    log_limit::LogLimit,
+};
+pub use rpc::{
+    caller::{CallEvent, CallId, Caller},
+    message::{
+        CancelOutcome, Message, NoStatus, OpenLinks, OpenPart, Request, Response, SealedSection, Stamp,
+        Trouble,
+    },
+    responder::Call,
+    route::Route,
+};
+pub use sb_protocol::Pulse;
+pub use server::{LATEST_EXPIRY_GAUGE, Server};
+pub use statuses::{StatusReader, Statuses};
+pub use time::{
+    outside::{OutsideTime, TimeReading, TimeTeller},
+    running::{Deadline, Tidy},
+};
+pub use witness::{Acquaintance, LatestMarks, Marks, SignedMark, Witness, WitnessMessage};
+
+/// The target under which leaders log each bundle's steps, at the level `debug`.
+pub const BUNDLE_LOG: &str = "bundle";

@@ -1,0 +1,439 @@
+//! The replicated state of a group: what all groups share, around a role's [`RoleState`].
+
+use std::sync::Arc;
+
+use sb_protocol::{BundleId, CheckedBundle, Name, Network, Status, wire};
+use sb_replica::{EncodeHead, Machine, Mark};
+use sb_store::{Store, StoreError};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Configuration, Deadline, OutsideTime, SealCheck, Statuses, Tidy, Witness,
+    statuses::Late,
+    time::running::{Horizon, RunningTime, TimeBounds},
+};
+
+/// The first stream of the store that a [`RoleState`] may use.
+pub const FIRST_FREE_STREAM: u8 = 4;
+
+/// Statuses stay in memory for this long after their ids expire, for those who ask just after.
+const RETIRE_AFTER_MS: u64 = 5000;
+
+/// A role's replicated state. Every method must depend on its arguments and on `self` alone.
+pub trait RoleState: Sized + Send + 'static {
+    /// What is needed to make or restore it.
+    type Setup: Send + Sync + 'static;
+    /// The role's own commands.
+    type Command: Serialize + DeserializeOwned;
+    /// What applying one tells the leader.
+    type Event;
+
+    /// Restores it from its encoded [`RoleState::head`] and the store, or without a head makes its first state.
+    fn open(setup: &Self::Setup, store: &mut Store, head: Option<&[u8]>) -> Result<Self, StoreError>;
+
+    /// A copy of all its state that is not in the store. Bundles are shared with it, and not copied.
+    fn head(&self) -> impl Serialize + Send + 'static;
+
+    /// The bundle `id`, if it was saved and is not final.
+    fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
+
+    /// Takes a bundle that is new and has not expired.
+    fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
+
+    /// Ends a pending bundle as cancelled, unless its fate is no longer this group's alone to say.
+    fn withdraw(&mut self, id: &BundleId, change: &mut Change);
+
+    /// Whether it cannot yet tell what became of `id`, which `is_final` here or not, since its group was overridden
+    /// into this `epoch`, or may have gone back. Of the groups that it witnesses, some may have been `overridden` too.
+    fn doubts(
+        &self,
+        _epoch: u64,
+        _id: &BundleId,
+        _is_final: impl Fn() -> bool,
+        _overridden: impl Iterator<Item = Name>,
+    ) -> bool {
+        false
+    }
+
+    /// Learns that a revision has added `ledger` to the network.
+    fn add_ledger(&mut self, _ledger: Name) {}
+
+    /// Learns that one of its group's leads has ended at this mark.
+    fn end_lead(&mut self, _last: Mark) {}
+
+    /// Whether it has kept the end of a lead that shows `mark` to be of its own past.
+    fn remembers(&self, _mark: &Mark) -> bool {
+        false
+    }
+
+    /// Counts the changes that it would have to take back, should their entries turn out not to have been committed.
+    fn changes(&self) -> u64 {
+        0
+    }
+
+    /// Learns that the first so many [`RoleState::changes`] were committed.
+    fn confirm(&mut self, _changes: u64) {}
+
+    /// The number of the last thing that it has added to its history: a block's height, or a link's number.
+    fn last_record(&self) -> u64;
+
+    /// The earliest expiry of the ids that may get a status long after they have expired.
+    fn earliest_open_expiry_s(&self) -> Option<u32> {
+        None
+    }
+
+    /// Does its housekeeping, about once a second, and drops history from before the given record.
+    fn tidy(&mut self, change: &mut Change, prune_before: u64);
+
+    /// Applies one of its own commands.
+    fn apply(&mut self, change: &mut Change, command: Self::Command) -> Self::Event;
+}
+
+/// An entry of a group's log, which also carries the leader's time.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command<C> {
+    /// Saves those of these bundles that are new and have not expired.
+    Save(Vec<Arc<CheckedBundle>>),
+    /// Fails a bundle as cancelled, if it can be withdrawn.
+    Cancel(BundleId),
+    /// Housekeeping.
+    Tidy(Tidy),
+    /// Keeps these marks of other groups, in place of their earlier ones.
+    Witness(Witness),
+    /// One of the role's own.
+    Own(C),
+    /// Decides by this revision of the network from here on, unless it is forged or contradicts the last.
+    /// Its time is not used.
+    Configure(Arc<Configuration>),
+    /// Closes those of these seconds of expiry that are retired, so that no id of theirs is ever saved.
+    Close(Vec<u32>),
+    /// One of the role's own, with the marks of the groups on whose word it may rest.
+    OwnWithMarks(C, Witness),
+}
+
+/// What a core may use while it applies a command.
+pub struct Change<'a> {
+    /// The group's time. It may go back.
+    pub time_ms: u64,
+    /// The replica's store.
+    pub store: &'a mut Store,
+    network: Option<&'a Network>,
+    statuses: &'a mut Statuses,
+    running: &'a mut RunningTime,
+    digest: &'a mut u32,
+    witness: &'a Witness,
+    bounds: TimeBounds,
+    outcomes: Vec<(BundleId, Status)>,
+}
+
+impl<'a> Change<'a> {
+    /// The network, as the group's log has it.
+    pub fn network(&self) -> &'a Network {
+        self.network.expect("a group's first leader commits one before anything else")
+    }
+
+    /// Those of the groups that it witnesses whose logged marks show an override.
+    pub fn overridden(&self) -> impl Iterator<Item = Name> {
+        self.witness.overridden()
+    }
+
+    /// Whether `id` has no final status, and has not left memory.
+    pub fn is_unknown(&self, id: &BundleId) -> bool {
+        self.statuses.in_memory(id) == Some(Status::Unknown)
+    }
+
+    /// Gives a bundle that this group saved its final status.
+    pub fn finish(&mut self, id: BundleId, status: Status) {
+        self.statuses.insert(self.store, id, status);
+        self.outcomes.push((id, status));
+        if self.statuses.is_retired(&id) {
+            self.keep_status(id);
+        }
+    }
+
+    /// Counts the retention of the final status of `id` from now, since it could not be told before.
+    pub fn keep_status(&mut self, id: BundleId) {
+        self.statuses.keep_as_late(id, self.running.now_ms());
+    }
+
+    /// Has the replicas compare something that a leader will tell others, and that is not written to the store now.
+    pub fn compare(&mut self, decided: &impl Serialize) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(*self.digest);
+        hasher.update(&wire::encode(decided));
+        *self.digest = hasher.finalize();
+    }
+
+    /// Records that this ledger's part of a bundle, which a builder group saved, is in the block at `height`.
+    pub fn remember_part(&mut self, id: BundleId, height: u64) {
+        self.statuses.insert(self.store, id, Status::Applied { at: height });
+    }
+
+    /// Records that this ledger has dropped a bundle, which its builder group had staged in this `epoch`.
+    pub fn remember_dropped(&mut self, id: BundleId, epoch: u64) {
+        self.statuses.insert_dropped(self.store, id, epoch);
+    }
+
+    /// The group's time, less the steps forward that are still in doubt.
+    pub fn believed_ms(&self) -> u64 {
+        self.time_ms.saturating_sub(self.running.doubted_ms)
+    }
+
+    /// No id that has a status here, and has expired by now, expires later.
+    pub fn latest_passed_expiry_s(&self) -> u32 {
+        self.statuses.latest_expiry_s().min(u32::try_from(self.time_ms / 1000).unwrap_or(u32::MAX))
+    }
+
+    /// No id of a record that may be pruned by now expires later. This rests on no clock.
+    pub fn latest_prunable_expiry_s(&self) -> u32 {
+        self.running.oldest_note().map_or(0, |it| it.expiry_s)
+    }
+
+    /// To keep with a bundle that is being saved.
+    pub fn deadline(&self, id: &BundleId) -> Deadline {
+        self.running.deadline(id, self.time_ms)
+    }
+
+    /// Takes in what the leader heard of the time when it gave this command.
+    pub fn hear(&mut self, outside_time: &OutsideTime) {
+        self.bounds = self.running.bounds(self.time_ms, outside_time);
+    }
+
+    /// Whether `id` may no longer land at `time_ms`, by that or by what was heard.
+    pub fn is_too_late(&self, id: &BundleId, time_ms: u64) -> bool {
+        id.is_expired_at(time_ms.max(self.bounds.earliest_ms))
+    }
+
+    /// Whether to fail a pending bundle as expired at `time_ms`.
+    pub fn has_expired(&self, id: &BundleId, deadline: Deadline, time_ms: u64) -> bool {
+        self.running.has_expired(id, deadline, time_ms, &self.bounds)
+    }
+
+    /// Whether the group's history is being pruned.
+    pub fn has_retention(&self) -> bool {
+        self.running.has_retention()
+    }
+
+    /// Whether `id` surely has no final status here.
+    pub fn is_new(&self, id: &BundleId) -> bool {
+        self.statuses.in_memory(id) == Some(Status::Unknown)
+    }
+}
+
+/// What applying a command tells the leader.
+pub struct Applied<E> {
+    /// The bundles that became final.
+    pub outcomes: Vec<(BundleId, Status)>,
+    /// For one of the role's own commands, the role's event.
+    pub event: Option<E>,
+    /// Whether this is the quiet moment of the slot, at which to checkpoint.
+    pub tidied: bool,
+}
+
+/// A group's whole replicated state.
+pub struct GroupMachine<C> {
+    /// The role's.
+    pub core: C,
+    /// The final statuses.
+    pub statuses: Statuses,
+    /// The time of the last entry.
+    pub time_ms: u64,
+    pub(crate) running: RunningTime,
+    /// What the group decides by. Its first leader commits one before anything else.
+    pub(crate) configuration: Option<Arc<Configuration>>,
+    /// What it has witnessed of other groups.
+    pub(crate) witness: Witness,
+    /// The latest expiry of any bundle that it has ever saved.
+    latest_saved_s: u32,
+    seal_check: SealCheck,
+    /// Of all that was ever given to [`Change::compare`].
+    digest: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head<'a> {
+    time_ms: u64,
+    running: RunningTime,
+    configuration: Option<Arc<Configuration>>,
+    witness: Witness,
+    latest_saved_s: u32,
+    digest: u32,
+    ledgers: Vec<Name>,
+    late: Late,
+    core: Option<&'a [u8]>,
+}
+
+impl<C: RoleState> GroupMachine<C> {
+    fn open(
+        (setup, seal_check): &(C::Setup, SealCheck),
+        store: &mut Store,
+        head: Head,
+    ) -> Result<Self, StoreError> {
+        let statuses = Statuses::open(store, head.ledgers, head.late)?;
+        let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
+        Ok(Self {
+            core: C::open(setup, store, core)?,
+            statuses,
+            time_ms,
+            running,
+            configuration,
+            witness,
+            latest_saved_s,
+            seal_check: seal_check.clone(),
+            digest,
+        })
+    }
+
+    /// No id that expires later has been saved here, has a status, or has been told that it never will.
+    pub(crate) fn latest_expiry_s(&self) -> u32 {
+        self.latest_saved_s.max(self.statuses.latest_expiry_s())
+    }
+
+    /// Whether the status of `id` must not be told yet, in this `epoch`.
+    pub(crate) fn doubts(&self, epoch: u64, id: &BundleId) -> bool {
+        let is_final = || self.statuses.in_memory(id).is_some_and(|status| status != Status::Unknown);
+        self.core.doubts(epoch, id, is_final, self.witness.overridden())
+    }
+
+    /// Applies a command that a leader gave at `time_ms`.
+    pub fn run(
+        &mut self,
+        store: &mut Store,
+        time_ms: u64,
+        mut command: Command<C::Command>,
+    ) -> Applied<C::Event> {
+        if !matches!(command, Command::Configure(_)) {
+            self.time_ms = time_ms;
+            self.running.begin_at(time_ms);
+        }
+        if let Command::Witness(marks) | Command::OwnWithMarks(_, marks) = &mut command {
+            self.witness.extend(std::mem::take(marks));
+        }
+        let Self { core, statuses, running, digest, witness, .. } = self;
+        let (bounds, outcomes) = Default::default();
+        let configuration = self.configuration.clone();
+        let network = configuration.as_ref().map(|it| &*it.network);
+        let mut change =
+            Change { time_ms, store, network, statuses, running, digest, witness, bounds, outcomes };
+        let (mut event, mut tidied) = (None, false);
+        match command {
+            Command::Save(bundles) => {
+                let mut saved = Vec::with_capacity(bundles.len());
+                for bundle in bundles {
+                    let id = &bundle.id;
+                    if !id.is_expired_at(time_ms) && change.is_new(id) && core.pending(id).is_none() {
+                        self.latest_saved_s = self.latest_saved_s.max(id.expiry_s());
+                        saved.push(*id);
+                        core.save(bundle, &change);
+                    }
+                }
+                change.compare(&saved);
+            }
+            Command::Cancel(id) => core.withdraw(&id, &mut change),
+            Command::Tidy(tidy) => {
+                keep_house(core, &mut change, &tidy);
+                tidied = true;
+            }
+            Command::Close(seconds) => {
+                seconds.into_iter().for_each(|second| change.statuses.close(change.store, second));
+            }
+            Command::Witness(_) => {}
+            Command::Configure(next) => {
+                if (self.seal_check.0)(&next)
+                    && self.configuration.as_ref().is_none_or(|last| next.may_follow(last))
+                {
+                    // A replica that alone takes a revision diverges, and so hands it to nobody in a checkpoint.
+                    change.compare(&next.network.revision);
+                    change.running.configure(next.network.max_lifetime_s, next.network.retention_s);
+                    let ledgers = next.network.ledgers.iter().map(|ledger| ledger.name);
+                    ledgers
+                        .filter(|&ledger| network.is_some_and(|last| last.ledger(ledger).is_none()))
+                        .for_each(|ledger| core.add_ledger(ledger));
+                    self.configuration = Some(next);
+                }
+            }
+            Command::Own(command) | Command::OwnWithMarks(command, _) => {
+                event = Some(core.apply(&mut change, command))
+            }
+        }
+        Applied { outcomes: change.outcomes, event, tidied }
+    }
+}
+
+/// Retires and prunes by the running time.
+fn keep_house(core: &mut impl RoleState, change: &mut Change, tidy: &Tidy) {
+    let ids_in_memory = change.statuses.count_in_memory();
+    let believed_ms = change.running.advance(change.time_ms, tidy, ids_in_memory);
+    change.hear(&tidy.outside_time);
+    let retire_before_ms = believed_ms.saturating_sub(RETIRE_AFTER_MS);
+    let may_retire = RunningTime::may_retire(retire_before_ms, &change.bounds, ids_in_memory);
+    // Witnesses may hold retiring up, but must not keep it from going back with the time.
+    if may_retire || retire_before_ms < change.statuses.retired_before_ms() {
+        change.statuses.retire(change.store, retire_before_ms);
+    }
+    // The status of an open part is kept for the whole retention, however late it comes.
+    let open = core.earliest_open_expiry_s().map(|second| change.statuses.position_of_ids(second));
+    // Nor has history come to a time that witnesses deny, whose ids may be yet to come.
+    let reached_ms = if may_retire { believed_ms } else { change.statuses.retired_before_ms() };
+    let statuses = change.statuses.position(reached_ms).min(open.unwrap_or(u64::MAX));
+    let present =
+        Horizon { record: core.last_record() + 1, statuses, expiry_s: change.statuses.latest_expiry_s() };
+    let horizon = change.running.horizon(present).unwrap_or_default();
+    if may_retire {
+        change.statuses.prune(change.store, horizon.statuses.min(change.statuses.position(retire_before_ms)));
+    }
+    core.confirm(tidy.changes);
+    core.tidy(change, horizon.record);
+    // With no retention, only those stay that the core has just kept again. One may be set before they can be told.
+    let kept_from_ms =
+        if change.has_retention() { change.running.retained_from_ms() } else { change.running.now_ms() };
+    change.statuses.prune_late(kept_from_ms);
+}
+
+impl<C: RoleState> Machine for GroupMachine<C> {
+    type Setup = (C::Setup, SealCheck);
+    type Applied = Applied<C::Event>;
+
+    fn genesis(setup: &Self::Setup, store: &mut Store) -> Result<Self, StoreError> {
+        Self::open(setup, store, Head::default())
+    }
+
+    fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
+        Self::open(setup, store, wire::decode(head).expect("a head that passed its checksum"))
+    }
+
+    fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
+        let (time_ms, command) = wire::decode(command).expect("a command that a leader wrote");
+        self.run(store, time_ms, command)
+    }
+
+    fn end_lead(&mut self, last: Mark) {
+        self.core.end_lead(last);
+    }
+
+    fn head(&self) -> EncodeHead {
+        let (time_ms, latest_saved_s, digest) = (self.time_ms, self.latest_saved_s, self.digest);
+        let (running, configuration, witness) =
+            (self.running.clone(), self.configuration.clone(), self.witness.clone());
+        let (ledgers, late, core) =
+            (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
+        Box::new(move || {
+            // As `Bytes`, so that it is copied whole and not byte by byte.
+            let core = Some(bytes::Bytes::from(wire::encode(&core)));
+            wire::encode(&(
+                time_ms,
+                running,
+                configuration,
+                witness,
+                latest_saved_s,
+                digest,
+                ledgers,
+                late,
+                core,
+            ))
+        })
+    }
+
+    fn digest(&self) -> u64 {
+        self.digest.into()
+    }
+}

@@ -1,0 +1,7 @@
+//! Admission control: what is taken, queued or refused under load.
+
+pub(crate) mod admission;
+pub(crate) mod bounds;
+pub(crate) mod fair_queue;
+pub(crate) mod log_limit;
+pub(crate) mod reads;

@@ -1,0 +1,88 @@
+//! What a caller checks of another group's answers and pulses, before anyone acts on them.
+
+use std::{collections::BTreeMap, iter};
+
+use sb_protocol::{
+    BundleId, MAX_AMOUNT, MAX_PARTS, Network, Pulse, Refusal, SignatureCode, SignedBundle, Status, eip712,
+    sabotage::Bug,
+};
+
+use crate::{
+    OpenPart, Request, Response, overload::bounds::may_be_restored_at_once, witness::MAX_UNCHECKED_LEADS,
+};
+
+/// No chain gets this high, and every JSON reader holds it exactly.
+const MAX_HEIGHT: u64 = MAX_AMOUNT;
+/// Of a pulse's open links, the oldest so many of each builder group are kept.
+const MAX_OPEN_LINKS: usize = 64;
+/// Far more than any group has.
+const MAX_REPLICAS: usize = 64;
+
+impl Response {
+    /// Whether it can be an answer to `request`. It may still be untrue, but only of what was asked.
+    pub(crate) fn fits(&self, request: &Request, network: &Network, code: SignatureCode) -> bool {
+        match (request, self) {
+            (Request::Save { bundles, .. }, Self::Saved(verdicts)) => {
+                verdicts.len() == bundles.len()
+                    && (has_true_ids(bundles, verdicts, network, code) || Bug::BelieveAnyId.is_planted())
+            }
+            (Request::Block(height), Self::Block(_)) => *height <= MAX_HEIGHT,
+            (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
+            (_, Self::Base { base, .. }) => base.height <= MAX_HEIGHT,
+            (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
+            (Request::SectionBefore { height, .. }, Self::NoSectionFrom(from)) => from < height,
+            (Request::SectionBefore { height, numbers, .. }, Self::Section(section)) => {
+                let is_in_bounds = |it: &OpenPart| {
+                    (it.place as usize) < Request::MAX_LINK_WEIGHT && it.ledgers.len() <= MAX_PARTS
+                };
+                section.link.height < *height
+                    && section.link.height <= MAX_HEIGHT
+                    && section.link.number < numbers.end
+                    && section.open.len() <= Request::MAX_LINK_WEIGHT
+                    && section.open.iter().all(is_in_bounds)
+            }
+            (Request::RestoredFrom { key, .. }, Self::Restored { next, .. }) => next < key,
+            (Request::StagedBefore { from, .. }, Self::StagedBefore { ids, next }) => {
+                ids.len() <= Request::MAX_IDS && next.is_none_or(|next| next > *from)
+            }
+            (Request::Lacks { ids, .. }, Self::Lacking { lacks, .. }) => lacks.len() == ids.len(),
+            (Request::Bodies(ids), Self::Bodies(bodies)) => {
+                (1..=ids.len()).contains(&bodies.len()) && may_be_restored_at_once(bodies.iter().flatten())
+            }
+            (Request::Restore { ids, .. }, Self::Staged(taken)) => taken.len() == ids.len(),
+            (_, Self::Marks { marks, .. }) => marks.len() <= 1 + MAX_UNCHECKED_LEADS,
+            (_, Self::OpenLinks(shown)) => shown.links.len() <= MAX_OPEN_LINKS * network.builders.len(),
+            _ => true,
+        }
+    }
+}
+
+/// Cuts a pulse down to what is worth keeping. Its numbers stay as they are, and may be anything.
+pub(crate) fn trim(pulse: &mut Pulse, network: &Network) {
+    let mut counts: BTreeMap<_, _> = network.builders.iter().map(|builder| (builder.name, 0)).collect();
+    pulse.open.retain(|link| {
+        counts.get_mut(&link.group).is_some_and(|count| {
+            *count += 1;
+            *count <= MAX_OPEN_LINKS
+        })
+    });
+    pulse.open.shrink_to_fit();
+    pulse.healthy.truncate(MAX_REPLICAS);
+    pulse.healthy.shrink_to_fit();
+}
+
+/// A gateway goes on to believe the group about each id that it says it has saved.
+fn has_true_ids(
+    bundles: &[SignedBundle],
+    verdicts: &[Result<(BundleId, Status), Refusal>],
+    network: &Network,
+    code: SignatureCode,
+) -> bool {
+    let saved =
+        iter::zip(bundles, verdicts).filter_map(|(it, verdict)| Some((&it.bundle, verdict.as_ref().ok()?.0)));
+    let (bundles, ids): (Vec<_>, Vec<_>) = saved.unzip();
+    let digests = eip712::bundle_digests(&bundles, code);
+    iter::zip(bundles, &digests)
+        .map(|(bundle, digest)| bundle.id_from(digest, network))
+        .eq(ids.into_iter().map(Some))
+}

@@ -1,0 +1,513 @@
+//! Calls to groups whose leaders come and go, over links that lose messages.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use sb_host::Host;
+use sb_protocol::{BundleId, Name, Network, NodeId, Status};
+
+use crate::{
+    Message, Pulse, Request, Response, Route, SignedMark, Stamp, Trouble, WitnessMessage, rpc::answers,
+};
+
+/// Between pings to a leader.
+const PING_MS: u64 = 100;
+/// Between pings while a call is overdue or the leader is missing.
+const URGENT_PING_MS: u64 = 50;
+/// A leader that has been silent for this long, plus the round trip, counts as missing.
+const SILENCE_MS: u64 = 350;
+/// A way that was taken because another had failed is kept for this long, however short the other is.
+const KEEP_ROUTE_MS: u64 = 3000;
+/// A gateway that has missed one pong searches until it has missed none for this long, since a cut may strike again.
+const SEARCH_ON_MS: u64 = 500;
+/// A way to a leader is useless once it has lost calls for this long, plus two round trips, and brought no answer.
+const LOSING_MS: u64 = 500;
+/// A ping also asks after this serial plus its own time. No call has it, so the pong says which ping it answers.
+const TIME_SERIAL: u64 = 1 << 63;
+/// Calls' numbers are this far apart, and the serials of a call's attempts lie after its number.
+const SERIALS_PER_CALL: u64 = 1 << 16;
+
+/// Names a call until it is answered or cancelled.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId {
+    group: Name,
+    number: u64,
+}
+
+/// What a [`Caller`] has heard.
+#[derive(Debug)]
+pub enum CallEvent<T> {
+    /// A call was answered.
+    Answer {
+        /// The group that was called.
+        group: Name,
+        /// What was passed to [`Caller::call`].
+        tag: T,
+        /// What was asked.
+        request: Arc<Request>,
+        /// The answer, or [`Trouble::Unavailable`] in place of one that does not fit the request.
+        response: Response,
+        /// Whether an earlier attempt was sent, which may have taken effect.
+        repeated: bool,
+        /// The [session](Stamp::session) of the leader that has answered, mixed with the number of its lead. A ledger's
+        /// leader keeps the first on snapshots, and renews the second. So all answers with the same one are of one history.
+        session: u64,
+    },
+    /// Watched bundles have become final. An outcome may be told twice.
+    Outcomes(Vec<(BundleId, Status)>),
+    /// Some outcome from this group may never be told: watch all its pending bundles again.
+    WatchesLost(Name),
+    /// The group's leader answers pings, but all calls to it have been getting lost. They are still sent again.
+    CallsLost(Name),
+    /// The group's leader has answered a ping: see [`Caller::pulse`].
+    Pulse(Name),
+}
+
+struct Call<T> {
+    tag: T,
+    request: Arc<Request>,
+    attempts: u64,
+    /// The serial of its last attempt.
+    serial: Option<u64>,
+    /// It is not sent until the caller's state is confirmed up to this index.
+    rests_on: u64,
+}
+
+struct Leader {
+    route: Route,
+    /// Since when calls have gone that way.
+    routed_ms: u64,
+    /// When a ping was last answered by that way at all, and when promptly.
+    answered_ms: u64,
+    prompt_ms: u64,
+    /// Until when no answer by that way counts, since it has lost a call or a notice.
+    doubted_until_ms: u64,
+    /// The time of the ping by which that way was found, if another had failed.
+    rerouted_ms: Option<u64>,
+    term: u64,
+    stamp: Stamp,
+    heard_ms: u64,
+    /// The shortest time in which it has answered a ping.
+    least_trip_ms: Option<u64>,
+    pulse: Pulse,
+}
+
+struct Group<T> {
+    leader: Option<Leader>,
+    calls: BTreeMap<u64, Call<T>>,
+    /// Each call's last, by serial: the call's number, and when the attempt was sent.
+    attempts: BTreeMap<u64, (u64, u64)>,
+    pinged_ms: u64,
+    /// When a leader last showed that it can serve this caller. Merely hearing one does not show that: it may
+    /// have lost its majority, or be announcing itself to a caller that it cannot hear.
+    reached_ms: u64,
+    /// From when until when a gateway pings every member.
+    search_ms: Range<u64>,
+    /// The uptime from which a new leader is sent all open calls at once.
+    may_resend_all_ms: u64,
+    watches_lost: bool,
+    /// When a call was first found lost, if some have been open ever since and none has been answered.
+    losing_since_ms: Option<u64>,
+    /// Marks of this group, which go with a gateway's calls. There is one, but just after a change of leader.
+    shown: Vec<SignedMark>,
+}
+
+/// Keeps calls, each with a tag of type `T`, until they are answered or cancelled. It never gives
+/// up by itself, and puts no bound on their number: both are for its owner.
+pub struct Caller<T> {
+    network: Arc<Network>,
+    id: NodeId,
+    groups: BTreeMap<Name, Group<T>>,
+    /// The last call's number. It starts at random, so that no answer to an earlier
+    /// run of this node fits.
+    counter: u64,
+    /// The index up to which a majority of a builder's group has had its state.
+    confirmed: u64,
+    /// Goes with every call.
+    mark: Option<SignedMark>,
+    events: VecDeque<CallEvent<T>>,
+}
+
+impl<T> Caller<T> {
+    /// The caller of the node `id`. A builder calls all ledgers, and a gateway all groups.
+    pub fn new(host: &mut dyn Host, network: Arc<Network>, id: NodeId) -> Self {
+        let mut caller = Self {
+            network: network.clone(),
+            id,
+            groups: BTreeMap::new(),
+            counter: (host.random() >> 2) / SERIALS_PER_CALL * SERIALS_PER_CALL,
+            confirmed: 0,
+            mark: None,
+            events: VecDeque::new(),
+        };
+        caller.set_network(network);
+        caller
+    }
+
+    /// Takes a newer description of the network.
+    pub fn set_network(&mut self, network: Arc<Network>) {
+        for name in network.groups().filter(|&name| self.id.is_gateway() || network.ledger(name).is_some()) {
+            self.groups.entry(name).or_insert_with(|| Group {
+                leader: None,
+                calls: BTreeMap::new(),
+                attempts: BTreeMap::new(),
+                pinged_ms: 0,
+                reached_ms: 0,
+                search_ms: 0..0,
+                may_resend_all_ms: 0,
+                watches_lost: false,
+                losing_since_ms: None,
+                shown: Vec::new(),
+            });
+        }
+        self.network = network;
+    }
+
+    /// Sends `request` to the leader of `group`, now or as soon as there is one.
+    pub fn call(&mut self, host: &mut dyn Host, group: Name, request: Request, tag: T) -> CallId {
+        self.call_once_confirmed(host, 0, (group, request), tag)
+    }
+
+    /// The same, for a `request` that is made from a leader's state at `index`. It waits for [`Caller::confirm`].
+    pub fn call_once_confirmed(
+        &mut self,
+        host: &mut dyn Host,
+        index: u64,
+        (group, request): (Name, Request),
+        tag: T,
+    ) -> CallId {
+        self.counter += SERIALS_PER_CALL;
+        let id = CallId { group, number: self.counter };
+        let call = Call { tag, request: Arc::new(request), attempts: 0, serial: None, rests_on: index };
+        self.groups.get_mut(&group).expect("a group of the network").calls.insert(id.number, call);
+        if self.leader(host, group).is_some() {
+            self.attempt(host, id);
+        }
+        id
+    }
+
+    /// Learns that a majority has had the leader's state up to `index`, and sends the calls that waited for that.
+    pub fn confirm(&mut self, host: &mut dyn Host, index: u64) {
+        if std::mem::replace(&mut self.confirmed, index) < index {
+            let waiting = self.groups.iter().filter(|(_, group)| group.calls.len() > group.attempts.len());
+            for name in Vec::from_iter(waiting.map(|(&name, _)| name)) {
+                self.resume(host, name, Vec::new());
+            }
+        }
+    }
+
+    /// Has a group's calls carry `mark` from now on. It must cover the state that they are made from.
+    pub fn set_mark(&mut self, mark: Option<SignedMark>) {
+        self.mark = mark;
+    }
+
+    /// Has a gateway's calls to `group` show it its own `marks`, so that it answers none from an earlier state.
+    pub fn show_marks(&mut self, group: Name, marks: impl Iterator<Item = SignedMark>) {
+        let Some(group) = self.groups.get_mut(&group) else { return };
+        group.shown.clear();
+        group.shown.extend(marks);
+    }
+
+    /// The marks that `group` is being shown.
+    pub fn shown_marks(&self, group: Name) -> &[SignedMark] {
+        self.groups.get(&group).map_or(&[], |it| &it.shown)
+    }
+
+    /// Gives up a call that is still open. Returns its tag, and whether it was ever sent.
+    pub fn cancel(&mut self, id: CallId) -> Option<(T, bool)> {
+        let group = self.groups.get_mut(&id.group)?;
+        let call = group.calls.remove(&id.number)?;
+        call.serial.map(|serial| group.attempts.remove(&serial));
+        group.losing_since_ms.take_if(|_| group.calls.is_empty());
+        Some((call.tag, call.attempts > 0))
+    }
+
+    /// The group's leader, if it has been heard from lately.
+    pub fn leader(&self, host: &dyn Host, group: Name) -> Option<NodeId> {
+        let leader = self.groups.get(&group)?.leader.as_ref()?;
+        (host.uptime_ms() <= leader.heard_ms + SILENCE_MS + 2 * self.network.delay_ms)
+            .then_some(leader.route.peer)
+    }
+
+    /// When a leader of the group last showed that it can serve this caller, or 0 if none has.
+    pub fn reached_ms(&self, group: Name) -> u64 {
+        self.groups.get(&group).map_or(0, |group| group.reached_ms)
+    }
+
+    /// Since when a gateway has been pinging every member of the group, if it is.
+    pub fn searching_since_ms(&self, group: Name, now_ms: u64) -> Option<u64> {
+        self.groups.get(&group)?.searching_since_ms(now_ms)
+    }
+
+    /// The last that a leader of the group said of it, however long ago.
+    pub fn pulse(&self, group: Name) -> Option<&Pulse> {
+        Some(&self.groups.get(&group)?.leader.as_ref()?.pulse)
+    }
+
+    /// How long the leader's pulse has taken at least, if the way there is as long. 0 until it answers a ping.
+    pub fn least_delay_ms(&self, group: Name) -> u64 {
+        let trip_ms = self.groups.get(&group).and_then(|it| it.leader.as_ref()?.least_trip_ms);
+        (trip_ms.unwrap_or(0) / 2).min(self.network.delay_ms)
+    }
+
+    /// The next thing heard.
+    pub fn next_event(&mut self) -> Option<CallEvent<T>> {
+        self.events.pop_front().or_else(|| {
+            let (&name, group) = self.groups.iter_mut().find(|(_, group)| group.watches_lost)?;
+            group.watches_lost = false;
+            Some(CallEvent::WatchesLost(name))
+        })
+    }
+
+    /// Takes a message. One that is not for a caller is dropped.
+    pub fn receive(&mut self, host: &mut dyn Host, route: Route, message: Message) {
+        let (from, overdue_ms, search_after_ms) = (route.peer, self.overdue_ms(), self.search_after_ms());
+        let was_missing = self.leader(host, from.group).is_none();
+        let Some(group) = self.groups.get_mut(&from.group) else { return };
+        let now_ms = host.uptime_ms();
+        let mut again = Vec::new();
+        match message {
+            Message::Answer { serial, stamp, mut response } => {
+                // Any attempt's answer will do. If only the last counted, pongs that overtook the
+                // answers could keep a call open for ever.
+                let Some(call) = group.calls.remove(&(serial - serial % SERIALS_PER_CALL)) else { return };
+                let Call { tag, request, attempts, serial: last, .. } = call;
+                last.map(|last| group.attempts.remove(&last));
+                group.losing_since_ms = None;
+                // A notice that overtook this answer may have been about a bundle that it names.
+                group.watches_lost |= group.hear(stamp, now_ms) != Some(stamp.notices);
+                let repeated = attempts > 1;
+                if !response.fits(&request, &self.network, host.signature_code()) {
+                    tracing::warn!(%from, "an answer does not fit its question");
+                    response = Response::Trouble(Trouble::Unavailable);
+                }
+                self.events.push_back(CallEvent::Answer {
+                    group: from.group,
+                    tag,
+                    request,
+                    response,
+                    repeated,
+                    session: stamp.session ^ stamp.mark.map_or(0, |it| it.lead()),
+                });
+            }
+            Message::Notice { stamp, outcomes } => {
+                group.watches_lost |=
+                    group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen.saturating_add(1));
+                self.hear_outcomes(from.group, outcomes);
+            }
+            Message::Polled { outcomes, .. } => return self.hear_outcomes(from.group, outcomes),
+            Message::Pong { term, stamp, forgotten, can_serve, mut pulse } => {
+                answers::trim(&mut pulse, &self.network);
+                let pinged_ms = forgotten.last().and_then(|it| it.checked_sub(TIME_SERIAL));
+                let least_trip_ms = pinged_ms.and_then(|at_ms| now_ms.checked_sub(at_ms));
+                if let Some(seen) = group.hear(stamp, now_ms) {
+                    group.watches_lost |= stamp.notices > seen;
+                    let leader = group.leader.as_mut().expect("just heard");
+                    leader.least_trip_ms = leader.least_trip_ms.into_iter().chain(least_trip_ms).min();
+                    leader.pulse = pulse;
+                    // However late this way is, it is better than one that is silent.
+                    let is_silent = now_ms > leader.answered_ms + search_after_ms;
+                    // A session is one node's, unless its group has lied about which.
+                    if is_silent || route == leader.route || route.peer != leader.route.peer {
+                        leader.take(&route, now_ms);
+                    }
+                    let pinged_ms = pinged_ms.unwrap_or(now_ms);
+                    let trip_ms = 2 * self.network.delay_ms * (1 + route.relays() as u64);
+                    if now_ms <= pinged_ms + PING_MS + trip_ms {
+                        leader.weigh(&route, pinged_ms, (now_ms, PING_MS + overdue_ms));
+                    }
+                    // A pong that came another way than a call or a notice may merely have overtaken it.
+                    let is_same_way = route == leader.route;
+                    let is_settled = |sent_ms: u64| sent_ms > leader.routed_ms + overdue_ms;
+                    let mut has_lost = is_same_way && stamp.notices > seen && is_settled(pinged_ms);
+                    // No ping has asked after an attempt that is not yet overdue.
+                    let forgotten = forgotten.iter().filter_map(|serial| group.attempts.get(serial));
+                    for &(number, sent_ms) in forgotten.filter(|it| now_ms >= it.1 + overdue_ms) {
+                        again.extend((is_same_way || sent_ms < leader.routed_ms).then_some(number));
+                        has_lost |= is_same_way && is_settled(sent_ms);
+                    }
+                    if has_lost && self.id.is_gateway() {
+                        (leader.prompt_ms, leader.doubted_until_ms) = (0, now_ms + search_after_ms);
+                    }
+                    if can_serve && !again.is_empty() {
+                        let since_ms = *group.losing_since_ms.get_or_insert(now_ms);
+                        if now_ms >= since_ms + LOSING_MS + 4 * self.network.delay_ms {
+                            group.losing_since_ms = None;
+                            self.events.push_back(CallEvent::CallsLost(from.group));
+                        }
+                    }
+                } else if was_missing || group.leader.as_ref().is_some_and(|old| term > old.term) {
+                    group.leader = Some(Leader {
+                        route,
+                        routed_ms: now_ms,
+                        answered_ms: now_ms,
+                        prompt_ms: now_ms,
+                        doubted_until_ms: 0,
+                        rerouted_ms: None,
+                        term,
+                        stamp,
+                        heard_ms: now_ms,
+                        least_trip_ms,
+                        pulse,
+                    });
+                    (group.watches_lost, group.losing_since_ms) = (true, None);
+                    // A pong is cheap and the calls are not. After two leaders in a row, a ping finds what is lost.
+                    if now_ms >= group.may_resend_all_ms {
+                        group.may_resend_all_ms = now_ms + URGENT_PING_MS / 2;
+                        again.extend(group.attempts.values().map(|&(number, _)| number));
+                    }
+                } else {
+                    return;
+                }
+                if can_serve {
+                    group.reached_ms = now_ms;
+                }
+                self.events.push_back(CallEvent::Pulse(from.group));
+            }
+            _ => return,
+        }
+        self.resume(host, from.group, again);
+    }
+
+    /// Nobody has to trust a group about a bundle that it is not the home of.
+    fn hear_outcomes(&mut self, group: Name, mut outcomes: Vec<(BundleId, Status)>) {
+        outcomes.retain(|(id, status)| status.is_ending() && self.network.home(id) == Some(group));
+        self.events.push_back(CallEvent::Outcomes(outcomes));
+    }
+
+    /// Sends the calls `again`, and those that have been waiting for a leader.
+    fn resume(&mut self, host: &mut dyn Host, name: Name, mut again: Vec<u64>) {
+        let group = &self.groups[&name];
+        if self.leader(host, name).is_none() {
+            return;
+        }
+        if group.calls.len() > group.attempts.len() {
+            again.extend(
+                group.calls.iter().filter(|(_, call)| call.serial.is_none()).map(|(&number, _)| number),
+            );
+        }
+        again.sort_unstable();
+        again.dedup();
+        again.into_iter().for_each(|number| self.attempt(host, CallId { group: name, number }));
+    }
+
+    fn attempt(&mut self, host: &mut dyn Host, id: CallId) {
+        let group = self.groups.get_mut(&id.group).expect("a group of the network");
+        let call = group.calls.get_mut(&id.number).expect("an open call");
+        if call.rests_on > self.confirmed {
+            return;
+        }
+        let serial = id.number + call.attempts % SERIALS_PER_CALL;
+        call.attempts += 1;
+        call.serial.replace(serial).map(|superseded| group.attempts.remove(&superseded));
+        group.attempts.insert(serial, (id.number, host.uptime_ms()));
+        let leader = group.leader.as_ref().expect("a known leader");
+        let mut shown = group.shown.iter().copied();
+        let mark = self.mark.or(shown.next());
+        shown.for_each(|it| leader.route.send(host, &Message::WitnessMessage(WitnessMessage::Show(it))));
+        leader.route.send(host, &Message::Call { serial, request: call.request.clone(), mark });
+    }
+
+    fn overdue_ms(&self) -> u64 {
+        URGENT_PING_MS / 2 + 2 * self.network.delay_ms
+    }
+
+    /// One late pong is enough to start looking: the leader may have changed already.
+    fn search_after_ms(&self) -> u64 {
+        2 * PING_MS + self.overdue_ms()
+    }
+
+    /// Whose turn it is, of a builder's followers, to search for it as well.
+    fn helper(&self, now_ms: u64) -> Option<NodeId> {
+        let members = self.network.members(self.id.group)?;
+        let mut followers = members.iter().filter(|&&number| number != self.id.number);
+        let turn = ((now_ms / URGENT_PING_MS) as usize).checked_rem(followers.clone().count())?;
+        followers.nth(turn).map(|&number| NodeId { number, ..self.id })
+    }
+
+    /// Sends the pings that are due, and returns when to be called again.
+    pub fn advance(&mut self, host: &mut dyn Host) -> u64 {
+        let now_ms = host.uptime_ms();
+        let (overdue_ms, search_after_ms, helper) =
+            (self.overdue_ms(), self.search_after_ms(), self.helper(now_ms));
+        let mut wake_ms = u64::MAX;
+        for (&name, group) in &mut self.groups {
+            let served_ms = group.leader.as_ref().map_or(0, |it| it.prompt_ms.min(group.reached_ms));
+            if self.id.is_gateway() && now_ms > served_ms + PING_MS + overdue_ms {
+                group.search_ms = group.searching_since_ms(now_ms).unwrap_or(now_ms)..now_ms + SEARCH_ON_MS;
+            }
+            let is_served = now_ms <= served_ms + search_after_ms && now_ms >= group.search_ms.end;
+            let leader = group.leader.as_ref().filter(|_| is_served);
+            let period_ms =
+                if leader.is_none() || !group.attempts.is_empty() { URGENT_PING_MS } else { PING_MS };
+            // Pings fall on multiples of their period, so that all groups share one wakeup.
+            wake_ms = wake_ms.min((now_ms / period_ms + 1) * period_ms);
+            if now_ms / period_ms == group.pinged_ms / period_ms {
+                continue;
+            }
+            group.pinged_ms = now_ms;
+            let overdue = group.attempts.iter().filter(|(_, (_, sent_ms))| now_ms >= sent_ms + overdue_ms);
+            let awaited = overdue.map(|(&serial, _)| serial).chain([TIME_SERIAL + now_ms]).collect();
+            let ping = Message::Ping { awaited };
+            if let Some(Leader { route, .. }) = leader {
+                route.send(host, &ping);
+                if route.relays() > 0 {
+                    ping.send(host, route.peer);
+                }
+                continue;
+            }
+            for &number in self.network.members(name).unwrap_or_default() {
+                let member = NodeId { group: name, number };
+                ping.send(host, member);
+                helper.into_iter().for_each(|helper| Route::through(helper, member).send(host, &ping));
+            }
+        }
+        wake_ms
+    }
+}
+
+impl Leader {
+    /// Takes a prompt answer, by `route`, to the ping of `pinged_ms`. A way that has given none for `late_ms` has failed.
+    fn weigh(&mut self, route: &Route, pinged_ms: u64, (now_ms, late_ms): (u64, u64)) {
+        let is_kept =
+            self.rerouted_ms.is_some_and(|at_ms| pinged_ms > at_ms && now_ms < at_ms + KEEP_ROUTE_MS);
+        if *route != self.route && now_ms > self.prompt_ms + late_ms {
+            (self.rerouted_ms, self.doubted_until_ms) = (Some(pinged_ms), 0);
+        } else if now_ms < self.doubted_until_ms
+            || *route != self.route && (is_kept || route.relays() >= self.route.relays())
+        {
+            return;
+        }
+        self.take(route, now_ms);
+        self.prompt_ms = now_ms;
+    }
+
+    /// Goes by `route`, by which a pong has just come.
+    fn take(&mut self, route: &Route, now_ms: u64) {
+        self.answered_ms = now_ms;
+        if *route != self.route {
+            (self.route, self.routed_ms) = (route.clone(), now_ms);
+        }
+    }
+}
+
+impl<T> Group<T> {
+    /// A pause of the gateway's own, in which it asked nobody, ends a search.
+    fn searching_since_ms(&self, now_ms: u64) -> Option<u64> {
+        let goes_on = now_ms < self.search_ms.end && now_ms <= self.pinged_ms + 2 * URGENT_PING_MS;
+        goes_on.then_some(self.search_ms.start)
+    }
+
+    /// If `stamp` is of the present leader's session, takes it in, and says how many notices had
+    /// been accounted for before.
+    fn hear(&mut self, stamp: Stamp, now_ms: u64) -> Option<u64> {
+        let leader = self.leader.as_mut().filter(|leader| leader.stamp.session == stamp.session)?;
+        let seen = leader.stamp.notices;
+        leader.stamp.notices = seen.max(stamp.notices);
+        leader.heard_ms = now_ms;
+        Some(seen)
+    }
+}

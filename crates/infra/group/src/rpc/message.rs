@@ -1,0 +1,387 @@
+//! Everything that is sent on [`Channel::Service`].
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use sb_execution::{Key, View};
+use sb_host::{Channel, Host};
+use sb_protocol::{
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Decision, Failure,
+    Hash, Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle,
+    SignedHeader, Status, Vote, wire,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Configuration, SignedMark, TimeReading, WitnessMessage};
+
+/// A message between roles.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Message {
+    /// One attempt at a request. Each attempt has a `serial` of its own. Only a leader answers.
+    /// A builder group's has a `mark` that covers the request, as a [`Stamp`]'s does. A gateway's call to a ledger has one of that ledger.
+    Call { serial: u64, request: Arc<Request>, mark: Option<SignedMark> },
+    /// The answer to that attempt.
+    Answer { serial: u64, stamp: Stamp, response: Response },
+    /// Looks for the leader, and asks after the attempts that are still `awaited`.
+    Ping { awaited: Vec<u64> },
+    /// A leader's answer to a ping, or its announcement. It is not working on the attempts `forgotten`.
+    /// It `can_serve` the caller if this answers a ping, and it still hears a majority of its group.
+    Pong { term: u64, stamp: Stamp, forgotten: Vec<u64>, can_serve: bool, pulse: Pulse },
+    /// The final statuses of watched bundles.
+    Notice { stamp: Stamp, outcomes: Vec<(BundleId, Status)> },
+    /// A gateway whose leader is slow to answer asks every replica which of these bundles are final.
+    /// It shows a ledger the same `marks` as with a call. A replica that does not account for them all stays silent.
+    Poll { ids: Vec<BundleId>, marks: Vec<SignedMark> },
+    /// Those that a replica knows to be. An outcome never changes, so it need not lead to tell one.
+    /// The `mark` covers them, as a [`Stamp`]'s does.
+    Polled { outcomes: Vec<(BundleId, Status)>, mark: Option<SignedMark> },
+    /// A leader asks one of its followers to check signatures for it, by this `revision` of the network.
+    Check { job: u64, revision: u64, bundles: Arc<[SignedBundle]> },
+    /// The follower's verdicts.
+    Checked { job: u64, verdicts: Vec<Result<BundleId, Refusal>> },
+    /// An encoded `message` on its [`Route`](crate::Route). It was at the nodes `behind`, its origin
+    /// first, before it was at the sender, and has those `ahead` to go to after the receiver.
+    Relayed { behind: Vec<NodeId>, ahead: Vec<NodeId>, message: Bytes },
+    /// Any other replica's answer to a gateway's ping. By these a gateway tells an election from being cut off.
+    NotLeading,
+    /// Between a group and the witnesses of how far it has come.
+    WitnessMessage(WitnessMessage),
+    /// A replica with no leader tells its peers which `revision` it knows. Its leader may be one that it has not heard of.
+    Knows { revision: u64 },
+    /// The answer of a peer whose log has a newer one.
+    Newer(Arc<Configuration>),
+    /// A witness tells a replica its time.
+    Time(TimeReading),
+}
+
+impl Message {
+    /// The most ids in one [`Message::Poll`].
+    pub const MAX_POLLED_IDS: usize = 4096;
+
+    /// Sends it.
+    pub fn send(&self, host: &mut dyn Host, to: NodeId) {
+        host.send(to, Channel::Service, wire::encode(self).into());
+    }
+}
+
+/// Lets a caller see that a notice was lost, or that its watches went with an old leader.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Drawn afresh for each spell as leader.
+    pub session: u64,
+    /// How many notices this caller has been sent in the session.
+    pub notices: u64,
+    /// Covers all that the message tells, so that its receiver would notice if the group lost that.
+    pub mark: Option<SignedMark>,
+}
+
+/// What can be asked of a group's leader. Every read is linearizable. Any request may be answered
+/// with [`Response::Trouble`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Request {
+    /// Gateway to the bundles' home: save these; with `watch`, send a notice as each becomes final.
+    /// For singles, `within_ms` says of each how soon after this call's arrival its cut must come.
+    Save { bundles: Vec<SignedBundle>, watch: bool, within_ms: Vec<u32> },
+    /// Gateway to the bundles' home: their statuses; with `watch`, send a notice for each pending one.
+    Status { ids: Vec<BundleId>, watch: bool },
+    /// Gateway to the bundle's home.
+    Cancel(Cancellation),
+
+    /// Anyone to a ledger: these keys, now. If `patient`, first wait briefly for every one of them to
+    /// be certain; the answer may still hold some that are not.
+    Look { keys: Vec<Key>, patient: bool },
+    /// Gateway to a ledger: whether its chain holds this bundle's part.
+    Part(BundleId),
+    /// Gateway to a ledger: the header of the block at this height, or of the last one sealed.
+    Header(Option<u64>),
+    /// Gateway to a ledger: the whole block at this height. Waits briefly for one that is cut but not sealed or settled.
+    Block(u64),
+    /// Gateway to a ledger: the summaries that it has of its last blocks, from this height on.
+    Summaries { from_height: u64 },
+    /// Gateway to a ledger: its share of a receipt.
+    PartProof(BundleId),
+    /// Gateway to a ledger: the last certificate that it settled on the link of `group` in the block at
+    /// `height`, or the one that the last has `disowned`, without the votes.
+    SettledCertificate { height: u64, group: Name, disowned: bool },
+
+    /// Gateway to a builder group: its certificate for `ledger` on the link with this `number`.
+    Certificate { number: u64, ledger: Name },
+    /// Gateway to a builder group: its share of a receipt.
+    CommitProof(BundleId),
+
+    /// Builder to a ledger: check and keep these `bundles`, which will be offered by id, and `forget`
+    /// those that have failed.
+    Stage { bundles: Vec<SignedBundle>, forget: Vec<BundleId> },
+    /// Builder to a ledger: these `keys` at the base of `slot`. The link is large enough to need
+    /// `extra_ms` more grace, which the ledger grants within its own bound.
+    Read { slot: u64, keys: Vec<Key>, extra_ms: u64 },
+    /// Builder to a ledger: its candidate in the link with this `number`, which was simulated on `base`.
+    /// The last so many `parts` are `chained`: they may spend what those before them credit.
+    Offer { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
+    /// Builder to a ledger: it has no parts in this `slot`.
+    Pass { slot: u64 },
+    /// Builder to a ledger. [`Response::Done`] says that nothing which it decides is open there any more, if it ever was.
+    Settle(Certificate),
+    /// Builder to a ledger: which of these bundles it has staged lately, and need not be sent again.
+    Recall(Vec<BundleId>),
+    /// An overridden builder to a ledger: its last section below `height`, of a link numbered below the end of `numbers`.
+    /// Of pruned blocks it shows none below their start, since it may have forgotten later ones.
+    /// From then on the ledger takes no certificate from its `retired` replicas or its earlier epochs, so what it shows stays true.
+    SectionBefore { height: u64, numbers: Range<u64>, retired: Vec<u16> },
+    /// An overridden builder to a ledger: a vote for `peer` alone, on these `ids` of `link`, none of them void.
+    /// With a height of 0 it asks for a vote that the ledger has lost, which only one that was overridden since gives.
+    /// At [`LinkAt::LANDED`], any builder asks for the ledger's word that the bundles have landed there, by whatever link.
+    Vouch { link: LinkAt, peer: Name, ids: Vec<BundleId> },
+    /// Builder to a ledger: every ledger has settled its links, but for those whose numbers are `needed`, in order.
+    Release { needed: Vec<Range<u64>> },
+    /// Builder to a ledger that was overridden into this `epoch`: which of these committed `ids` of `link` it lacks.
+    Lacks { link: LinkAt, ids: Vec<BundleId>, epoch: u64 },
+    /// A builder that has restarted to a ledger: the marks of this group that it holds. They cover all that it has sealed or settled.
+    Marks,
+    /// Builder to a ledger: these bundles, if their parts have landed there. Another ledger has lost its own.
+    Bodies(Vec<BundleId>),
+    /// Builder to a ledger that was overridden into this `epoch`: run its lost parts of these `bundles`, which have
+    /// these `ids`. The `certificate` commits them. Links come oldest first.
+    Restore { epoch: u64, certificate: Certificate, ids: Vec<BundleId>, bundles: Vec<SignedBundle> },
+    /// Builder to a ledger that was overridden into this `epoch`: it has no more lost parts for it.
+    Delivered { epoch: u64 },
+    /// An overridden builder to a ledger: a certificate by which it has had parts restored, of a link with one of these
+    /// `numbers`. They come newest first, from this `key` on, or from the last for `u64::MAX`. The rest is as in `SectionBefore`.
+    RestoredFrom { key: u64, numbers: Range<u64>, retired: Vec<u16> },
+    /// Gateway to a ledger: the certificate by which its part of this bundle was restored.
+    RestoredBy(BundleId),
+    /// Builder to a ledger of a team's own kind: how its part of each bundle fails on those views of the part's keys.
+    Rerun(Vec<(Bundle, Vec<View>)>),
+    /// A builder that was overridden into this `epoch` to a ledger: the unexpired bundles that it had staged before, and
+    /// that have not landed there. They come in pages, the first `from` (0, 0).
+    StagedBefore { epoch: u64, from: (u32, u32) },
+}
+
+impl Request {
+    /// Whether its answer is about the present, so that the leader must first make sure that it
+    /// still leads. The other answers are about what the log has committed, which stays true.
+    pub(crate) fn reads(&self) -> bool {
+        !matches!(
+            self,
+            Self::Save { .. }
+                | Self::Stage { .. }
+                | Self::Recall(_)
+                | Self::Offer { .. }
+                | Self::Pass { .. }
+                | Self::Settle(_)
+                | Self::Release { .. }
+                | Self::Restore { .. }
+                | Self::Delivered { .. }
+                | Self::Rerun(_)
+        )
+    }
+}
+
+/// A leader's answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Response {
+    /// To `Save`, one for each bundle. The status is pending, or final for one saved before.
+    Saved(Vec<Result<(BundleId, Status), Refusal>>),
+    /// To `Status`, one for each id.
+    Statuses(Vec<Result<Status, NoStatus>>),
+    /// To `Cancel`.
+    Cancelled(CancelOutcome),
+    /// To `Look`.
+    Seen { as_of: AsOf, views: Vec<View> },
+    /// To `Part`.
+    Part(PartStatus),
+    /// To `Header`.
+    Header(Box<SignedHeader>),
+    /// To `Block`: the [`wire`] encoding of a [`sb_protocol::Block`], straight from the disk.
+    Block(Bytes),
+    /// To `Summaries`.
+    Summaries(Vec<BlockSummary>),
+    /// To `PartProof`, with the bundle's body.
+    PartProof(Box<(Bundle, PartProof)>),
+    /// To `Certificate`, `SettledCertificate` or `RestoredBy`.
+    Certificate(Box<Certificate>),
+    /// To `CommitProof`, with the bundle's ledgers in order.
+    CommitProof(Box<(Vec<Name>, CommitProof)>),
+    /// To `Stage`, `Recall` or `Restore`: whether each bundle is now kept.
+    Staged(Vec<bool>),
+    /// To `Read`.
+    Base { base: Base, views: Vec<View> },
+    /// To `Offer` or `Vouch`.
+    Vote(Vote),
+    /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
+    Missed,
+    /// To `Pass`, `Settle` or `Delivered`. To `Lacks` or `Restore`: the ledger does not wait for that.
+    Done,
+    /// There is no answer.
+    Trouble(Trouble),
+    /// To `SectionBefore`.
+    Section(Box<SealedSection>),
+    /// To `SectionBefore`: there is none from this height on. Earlier blocks have not been searched.
+    NoSectionFrom(u64),
+    /// To `SectionBefore`: the earlier blocks are pruned. They have no link with a higher number than this.
+    /// The bundles that have landed or were restored there, and whose certificates are gone, expire by `expiry_s`,
+    /// or if the ledger's clocks are behind, at least by `at_most_s`.
+    Forgotten { number: u64, expiry_s: u32, at_most_s: u32 },
+    /// To `CommitProof`: it was committed in a link that an override has lost. Its ledgers have the certificates.
+    CommittedInLostLink,
+    /// To `Certificate`: an override has left that link unconfirmed. If the ledger sealed it, it did so at this height.
+    AskLedgerAt(u64),
+    /// To `Lacks`: for each id, whether it `lacks` the part, and whether each of them `is_older` than the override.
+    Lacking { lacks: Vec<bool>, is_older: bool },
+    /// To `Stage`, in place of `Staged`, if some of the bundles were also staged `before` the caller's last override.
+    StagedAgain { kept: Vec<bool>, before: Vec<bool> },
+    /// To `Marks`. A ledger that `is_recovering` from an override of its own may have lost some.
+    Marks { marks: Vec<SignedMark>, is_recovering: bool },
+    /// To `Bodies`, for as many of the first ids as may be restored at once.
+    Bodies(Vec<Option<SignedBundle>>),
+    /// To `Read` or `Pass`: the ledger was overridden into this `epoch`, and waits for the caller's lost parts.
+    Overridden { epoch: u64 },
+    /// To `RestoredFrom`: the `certificate`, if one was found before the `next` key. That is 0 if none is left.
+    Restored { certificate: Option<Box<Certificate>>, next: u64 },
+    /// To `Release`.
+    OpenLinks(OpenLinks),
+    /// To `Rerun`, one for each bundle.
+    Reran(Vec<Option<Failure>>),
+    /// To `StagedBefore`: some of the `ids`, and where the `next` page begins.
+    StagedBefore { ids: Vec<BundleId>, next: Option<(u32, u32)> },
+}
+
+impl Response {
+    /// Whether it must wait until a majority has had the state that it was made from.
+    pub(crate) fn awaits_confirmation(&self, network: &Network) -> bool {
+        match self {
+            // If one of these is wrong, a bundle waits a slot or a call is repeated.
+            Self::Staged(_) | Self::Missed | Self::Trouble(Trouble::Unavailable) => false,
+            // No state went into it.
+            Self::Reran(_) => false,
+            Self::Base { .. } => network.has_time_to_confirm_bases(),
+            _ => true,
+        }
+    }
+}
+
+/// The links that a ledger has open, as all its replicas work them out. A builder group prunes by this alone.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OpenLinks {
+    /// The height of its last sealed block.
+    pub height: u64,
+    /// Those with open parts, of all builder groups.
+    pub links: Vec<LinkAt>,
+    /// Of those and the ledger's name, so that a builder's replicas notice if either group's leader has garbled them.
+    checksum: Hash,
+}
+
+impl OpenLinks {
+    /// Those of `ledger`.
+    pub fn new(ledger: Name, height: u64, links: Vec<LinkAt>) -> Self {
+        Self { checksum: Self::checksum(ledger, height, &links), height, links }
+    }
+
+    /// Whether they are as `ledger` made them.
+    pub fn is_of(&self, ledger: Name) -> bool {
+        self.checksum == Self::checksum(ledger, self.height, &self.links)
+    }
+
+    fn checksum(ledger: Name, height: u64, links: &[LinkAt]) -> Hash {
+        Hasher::new("open links").name(ledger).number(height).bytes(&wire::encode(&links)).finish()
+    }
+}
+
+/// What a ledger has accepted of one link, and what has come of that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealedSection {
+    /// The link.
+    pub link: LinkAt,
+    /// The last certificate that it settled, without the votes.
+    pub settled: Option<Certificate>,
+    /// What that commits, and the ledger has not applied: it had vetoed the part, or had settled it as void.
+    pub unapplied: BTreeSet<BundleId>,
+    /// The parts that it left open.
+    pub open: Vec<OpenPart>,
+    /// Of the rest. Nobody signs what is open, and one wrong byte there would void it.
+    checksum: u32,
+}
+
+impl SealedSection {
+    /// With its checksum.
+    pub fn new(
+        link: LinkAt,
+        settled: Option<Certificate>,
+        unapplied: BTreeSet<BundleId>,
+        open: Vec<OpenPart>,
+    ) -> Self {
+        let mut section = Self { link, settled, unapplied, open, checksum: 0 };
+        section.renew_checksum();
+        section
+    }
+
+    /// Whether it is as it was made.
+    pub fn is_intact(&self) -> bool {
+        self.checksum == self.true_checksum()
+    }
+
+    /// After a change that is meant.
+    pub fn renew_checksum(&mut self) {
+        self.checksum = self.true_checksum();
+    }
+
+    fn true_checksum(&self) -> u32 {
+        crc32fast::hash(&wire::encode(&(&self.link, &self.settled, &self.unapplied, &self.open)))
+    }
+
+    /// The bundles whose parts have landed by it.
+    pub fn applied(&self) -> impl Iterator<Item = &BundleId> {
+        let committed = self.settled.iter().flat_map(|it| it.ids(Decision::Committed));
+        committed.filter(|id| !self.unapplied.contains(id))
+    }
+}
+
+/// A part that is sealed and not settled.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OpenPart {
+    /// Its bundle.
+    pub id: BundleId,
+    /// Its place in the candidate.
+    pub place: u32,
+    /// All the ledgers of its bundle.
+    pub ledgers: Vec<Name>,
+    /// The bundles that it comes after here.
+    pub lenders: Vec<BundleId>,
+}
+
+/// Why a leader cannot tell an id's status.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoStatus {
+    /// Another group is its home, which the gateway has yet to hear.
+    NotItsHome,
+    /// An override or a restart has left it in doubt.
+    InDoubt,
+}
+
+/// Why a request has no answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// It hangs on a part that is still open, or on a block that is not yet sealed.
+    InDoubt,
+    /// There is no such thing, or not yet.
+    NotFound,
+    /// It is older than the history that is kept.
+    Pruned,
+    /// The leader is too busy, or is mending its files. Ask again.
+    Unavailable,
+    /// This caller may not ask that of this group, or the request is forged or too large.
+    Rejected,
+}
+
+/// What a cancellation came to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelOutcome {
+    /// The bundle's status afterwards: failed as `cancelled`; or final in another way, if it came too
+    /// late; or pending on votes, if its link is open, and then it can be tried again; or unknown.
+    Status(Status),
+    /// The signature is not that of one of the bundle's signers.
+    NotSigner,
+}

@@ -1,0 +1,8 @@
+//! Calls between roles: the messages, the calling side and the answering side.
+
+pub(crate) mod answers;
+pub(crate) mod caller;
+pub(crate) mod early_calls;
+pub(crate) mod message;
+pub(crate) mod responder;
+pub(crate) mod route;

@@ -1,0 +1,225 @@
+//! A leader's callers: the calls that it owes an answer, and the outcomes that it owes a notice.
+//!
+//! A leader's state may have diverged from its group's. So an answer or a notice is held until a majority
+//! has had the state that it was made from, and is lost with the lead if that never comes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::{HashMap, HashSet};
+use sb_host::{Host, Point};
+use sb_protocol::{BundleId, NodeId, Status};
+use smallvec::SmallVec;
+
+use crate::{Message, Pulse, Response, Route, SignedMark, Stamp, overload::reads::CALLER_ALLOWANCE};
+
+/// How many calls are remembered, to know a message that the network has repeated.
+const MAX_REMEMBERED_CALLS: usize = 8192;
+/// The most outcomes in one notice. Small enough for a gateway to pass on the first while the
+/// leader encodes the rest.
+const MAX_NOTICE_OUTCOMES: usize = 4096;
+/// With so much held for one caller, further answers to it are dropped, as the network might drop them.
+const MAX_HELD: usize = 1 << 15;
+
+/// A call that awaits its answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Call {
+    /// Who made it.
+    pub from: NodeId,
+    pub(crate) serial: u64,
+}
+
+/// The calls that came lately. A repeat must not run: it could save what its twin was told is refused.
+#[derive(Default)]
+pub(crate) struct RecentCalls {
+    seen: HashSet<Call>,
+    order: VecDeque<Call>,
+}
+
+impl RecentCalls {
+    pub(crate) fn is_first(&mut self, call: Call) -> bool {
+        if !self.seen.insert(call) {
+            return false;
+        }
+        self.order.push_back(call);
+        if self.order.len() > MAX_REMEMBERED_CALLS {
+            self.order.pop_front().map(|oldest| self.seen.remove(&oldest));
+        }
+        true
+    }
+}
+
+#[derive(Default)]
+struct Open {
+    /// The stamp that its answer is to carry, if not that of the moment when it is sent.
+    stamp: Option<Stamp>,
+    /// What it has been charged, if it is a read.
+    cost: usize,
+    /// That of the mark which came with it.
+    epoch: u64,
+}
+
+enum Held {
+    Answer(Call, Response),
+    Notice(Vec<(BundleId, Status)>),
+}
+
+pub(crate) struct Responder {
+    session: u64,
+    /// Goes into every stamp. [`Context::renew_mark`](crate::Context::renew_mark) keeps it up to date.
+    pub(crate) mark: Option<SignedMark>,
+    /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.
+    held: BTreeMap<NodeId, VecDeque<(u64, Held)>>,
+    /// The points that are reached when what is held up to that index has been sent.
+    points: VecDeque<(u64, Point)>,
+    open: HashMap<Call, Open>,
+    /// What each caller's open reads cost.
+    charged: BTreeMap<NodeId, usize>,
+    /// The numbers of the gateways that watch each pending bundle.
+    watchers: HashMap<BundleId, SmallVec<[u16; 4]>>,
+    notices: BTreeMap<NodeId, u64>,
+    /// The way by which each caller's last call came, which is the one that it has found to work.
+    routes: BTreeMap<NodeId, Route>,
+}
+
+impl Responder {
+    pub(crate) fn new(host: &mut dyn Host) -> Self {
+        Self {
+            session: host.random(),
+            mark: None,
+            held: BTreeMap::new(),
+            points: VecDeque::new(),
+            open: HashMap::new(),
+            charged: BTreeMap::new(),
+            watchers: HashMap::new(),
+            notices: BTreeMap::new(),
+            routes: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn accept(&mut self, call: Call, route: Route, epoch: u64) {
+        self.open.entry(call).or_default().epoch = epoch;
+        self.routes.insert(call.from, route);
+    }
+
+    /// Charges a read to its caller until it is answered, unless that caller's allowance is spent.
+    pub(crate) fn charge(&mut self, call: Call, cost: usize) -> bool {
+        let charged = self.charged.entry(call.from).or_default();
+        let is_allowed = *charged < CALLER_ALLOWANCE;
+        if is_allowed && let Some(open) = self.open.get_mut(&call) {
+            *charged += cost;
+            open.cost += cost;
+        }
+        is_allowed
+    }
+
+    pub(crate) fn cost_of(&self, call: Call) -> usize {
+        self.open.get(&call).map_or(0, |open| open.cost)
+    }
+
+    pub(crate) fn epoch_of(&self, call: Call) -> u64 {
+        self.open.get(&call).map_or(0, |open| open.epoch)
+    }
+
+    /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
+    /// that a notice sent in between has overtaken it.
+    pub(crate) fn stamp_now(&mut self, call: Call) {
+        let (mut stamp, held) = (self.stamp(call.from), self.held.get(&call.from).into_iter().flatten());
+        stamp.notices += held.filter(|(_, held)| matches!(held, Held::Notice(_))).count() as u64;
+        self.open.entry(call).and_modify(|open| open.stamp = Some(stamp));
+    }
+
+    /// Answers `call` once the state at `index` is confirmed.
+    pub(crate) fn answer(&mut self, index: u64, call: Call, response: Response) {
+        let held = self.held.entry(call.from).or_default();
+        if held.len() < MAX_HELD {
+            held.push_back((index, Held::Answer(call, response)));
+        } else {
+            self.close(call);
+        }
+    }
+
+    /// Answers `call` now, unless it was made to an earlier leader.
+    pub(crate) fn answer_unconfirmed(&mut self, host: &mut dyn Host, call: Call, response: Response) {
+        if let Some(stamp) = self.close(call) {
+            self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
+        }
+    }
+
+    fn close(&mut self, call: Call) -> Option<Stamp> {
+        let Open { stamp, cost, .. } = self.open.remove(&call)?;
+        self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
+        Some(Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) })
+    }
+
+    /// Reaches `point` once all that is held up to `index` has been sent.
+    pub(crate) fn reach(&mut self, index: u64, point: Point) {
+        self.points.push_back((index, point));
+    }
+
+    /// Sends all that was made from states up to the index `confirmed`.
+    pub(crate) fn release(&mut self, host: &mut dyn Host, confirmed: u64, for_gateways: u64) {
+        let mut due = Vec::new();
+        for (&caller, held) in &mut self.held {
+            let confirmed = if caller.is_gateway() { for_gateways } else { confirmed };
+            due.extend(std::iter::from_fn(|| Some((caller, held.pop_front_if(|it| it.0 <= confirmed)?.1))));
+        }
+        for (caller, held) in due {
+            match held {
+                Held::Answer(call, response) => self.answer_unconfirmed(host, call, response),
+                Held::Notice(outcomes) => {
+                    *self.notices.entry(caller).or_default() += 1;
+                    self.routes[&caller].send(host, &Message::Notice { stamp: self.stamp(caller), outcomes });
+                }
+            }
+        }
+        while let Some((_, point)) = self.points.pop_front_if(|it| it.0 <= confirmed) {
+            host.reach(point);
+        }
+    }
+
+    pub(crate) fn pong(
+        &self,
+        host: &mut dyn Host,
+        to: &Route,
+        mut awaited: Vec<u64>,
+        (term, can_serve): (u64, bool),
+        pulse: Pulse,
+    ) {
+        awaited.retain(|&serial| !self.open.contains_key(&Call { from: to.peer, serial }));
+        let stamp = self.stamp(to.peer);
+        to.send(host, &Message::Pong { term, stamp, forgotten: awaited, can_serve, pulse });
+    }
+
+    fn stamp(&self, caller: NodeId) -> Stamp {
+        let notices = self.notices.get(&caller).copied().unwrap_or(0);
+        Stamp { session: self.session, notices, mark: self.mark }
+    }
+
+    pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {
+        let watchers = self.watchers.entry(id).or_default();
+        if !watchers.contains(&gateway.number) {
+            watchers.push(gateway.number);
+        }
+    }
+
+    /// Tells those who watch of these `outcomes`, once the state at `index` is confirmed.
+    pub(crate) fn notify(&mut self, index: u64, outcomes: &[(BundleId, Status)]) {
+        let mut gathered = BTreeMap::<u16, Vec<_>>::new();
+        for outcome in outcomes {
+            for gateway in self.watchers.remove(&outcome.0).unwrap_or_default() {
+                let notice = gathered.entry(gateway).or_default();
+                notice.push(*outcome);
+                if notice.len() == MAX_NOTICE_OUTCOMES {
+                    self.hold_notice(index, gateway, std::mem::take(notice));
+                }
+            }
+        }
+        for (gateway, notice) in gathered.into_iter().filter(|(_, notice)| !notice.is_empty()) {
+            self.hold_notice(index, gateway, notice);
+        }
+    }
+
+    fn hold_notice(&mut self, index: u64, gateway: u16, outcomes: Vec<(BundleId, Status)>) {
+        self.held.entry(NodeId::gateway(gateway)).or_default().push_back((index, Held::Notice(outcomes)));
+    }
+}

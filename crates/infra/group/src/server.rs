@@ -1,0 +1,696 @@
+//! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
+use sb_protocol::{BundleId, Name, Network, NodeId, wire};
+use sb_replica::{
+    Event, Operation, OperationError, ProposalId, Replica, ReplicaConfig, Standing, probe::Position,
+};
+
+use crate::{
+    Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
+    Message, Pulse, Request, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, TimeReading,
+    TimeTeller, Trouble, WitnessMessage,
+    checker::{CheckedHere, Checkers, check_here},
+    context::{ReadDone, Resources},
+    health,
+    leadership::Leadership,
+    rpc::{
+        early_calls::EarlyCalls,
+        responder::{RecentCalls, Responder},
+    },
+    time::{leader::LeaderClock, outside::Readings},
+    witness::{self, Marking},
+};
+
+/// The gauge that a new builder group's share must begin after: the latest expiry of any id that a group has answered for.
+pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
+
+/// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
+const MAX_UNCONFIRMED_POLLS: usize = 64;
+
+/// A replica that has had no leader for this long asks its peers whether it has missed a revision.
+const ASK_FOR_NEWER_MS: u64 = 1000;
+
+/// How far a new leader has come with [`Leader::resume`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resuming {
+    Due,
+    Proposed(ProposalId),
+    Done,
+}
+
+/// One replica of a group whose leader is an `L`.
+pub struct Server<L: Leader> {
+    group: Name,
+    /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
+    /// with no leader. Nothing is decided by it.
+    newest: Arc<Configuration>,
+    /// The revisions of that and of the log's, when they were last compared.
+    compared: (u64, Option<u64>),
+    /// The last revision that this replica has proposed in its present lead.
+    proposed_revision: Option<u64>,
+    resuming: Resuming,
+    /// The last entry that shows that its leader had resumed, of those that this process has applied.
+    resumed_at: Position,
+    /// The revision of the node's own file, if that contradicts the log.
+    refused_revision: Option<u64>,
+    settings: L::Settings,
+    replica: Replica<GroupMachine<L::RoleState>>,
+    early_calls: Option<EarlyCalls>,
+    lead: Option<(Leadership<L>, Resources)>,
+    recent_calls: RecentCalls,
+    /// For the messages that cannot be decoded.
+    dropped: LogLimit,
+    /// Answers to gateways' polls, each with the index of the state that it was read from.
+    unconfirmed_polls: VecDeque<(u64, NodeId, Message)>,
+    marking: Marking,
+    readings: Readings,
+    teller: TimeTeller,
+    /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
+    log_ahead_ms: u64,
+    /// The uptime at which it last had a leader, or asked its peers for a newer revision.
+    led_ms: u64,
+    /// The one replica of another group that it has asked, and may hear once. They are asked in turn.
+    asked_outsider: Option<NodeId>,
+    /// The newcomers that each of them has named, since `newest` last changed.
+    named_by_outsiders: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// What a peer has said of a later revision, since `newest` last changed.
+    member_hint: Option<Arc<MemberHint>>,
+}
+
+impl<L: Leader> Server<L> {
+    /// Starts on `disk`. The state is loaded in the background.
+    pub fn new(
+        host: &mut dyn Host,
+        disk: Arc<dyn Disk>,
+        (config, file, seal_check): (ReplicaConfig, Configuration, SealCheck),
+        (setup, settings): (<L::RoleState as RoleState>::Setup, L::Settings),
+    ) -> Result<Self, Fatal> {
+        let group = config.id.group;
+        let config = ReplicaConfig { has_witnesses: true, ..config };
+        let mut replica = Replica::new(config, disk, Arc::new((setup, seal_check)), host)?;
+        replica.promote_only(&[]);
+        Ok(Self {
+            group,
+            newest: Arc::new(file),
+            compared: (0, None),
+            proposed_revision: None,
+            resuming: Resuming::Due,
+            resumed_at: Position::default(),
+            refused_revision: None,
+            settings,
+            replica,
+            early_calls: None,
+            lead: None,
+            recent_calls: RecentCalls::default(),
+            dropped: LogLimit::default(),
+            unconfirmed_polls: VecDeque::new(),
+            marking: Marking::default(),
+            readings: Readings::default(),
+            teller: TimeTeller::default(),
+            log_ahead_ms: 0,
+            led_ms: 0,
+            asked_outsider: None,
+            named_by_outsiders: BTreeMap::new(),
+            member_hint: None,
+        })
+    }
+
+    /// The group's state as far as this replica has applied the log, once it is loaded.
+    pub fn core(&self) -> Option<&L::RoleState> {
+        self.replica.machine().map(|(machine, _)| &machine.core)
+    }
+
+    /// Whether its log has a mark of `group` by which it can vouch.
+    pub fn has_mark_of(&self, group: Name) -> bool {
+        self.replica.machine().is_some_and(|(machine, _)| machine.witness.held(group).is_some())
+    }
+
+    /// Whether this replica leads its group.
+    pub fn is_leading(&self) -> bool {
+        self.lead.is_some()
+    }
+
+    /// What an operator may change while the node runs.
+    pub fn settings_mut(&mut self) -> &mut L::Settings {
+        &mut self.settings
+    }
+
+    /// Takes another revision of the node's own file, if it is newer than any that the node knows.
+    pub fn configure(&mut self, file: Configuration) {
+        if file.network.revision > self.newest.network.revision {
+            self.refused_revision = None;
+            self.adopt(Arc::new(file));
+        }
+    }
+
+    /// The newest revision that the node knows, from its own file or from the log.
+    pub fn newest(&self) -> &Arc<Configuration> {
+        &self.newest
+    }
+
+    /// The replicas that are to be let in beside the nodes of [`Server::newest`].
+    pub fn member_hint(&self) -> Option<&Arc<MemberHint>> {
+        self.member_hint.as_ref()
+    }
+
+    /// The revision that its group decides by, as far as this replica has applied the log.
+    pub fn committed(&self) -> Option<&Arc<Configuration>> {
+        self.replica.machine()?.0.configuration.as_ref()
+    }
+
+    fn adopt(&mut self, newest: Arc<Configuration>) {
+        self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
+        (self.newest, self.member_hint) = (newest, None);
+        self.named_by_outsiders.clear();
+    }
+
+    /// Learns a revision that the node has missed from the log. As leader, commits one that the log
+    /// lacks, and only then begins to serve.
+    fn follow_configuration(&mut self, host: &mut dyn Host) {
+        let committed = self.committed().map(|it| it.network.revision);
+        let pair = (self.newest.network.revision, committed);
+        if std::mem::replace(&mut self.compared, pair) != pair
+            && let Some(logged) = self.committed().cloned()
+        {
+            self.replica.promote_only(logged.network.members(self.group).unwrap_or_default());
+            if !self.newest.may_follow(&logged) {
+                self.refused_revision = Some(pair.0).filter(|&own| own >= logged.network.revision);
+                self.adopt(logged);
+            }
+        }
+        if !self.replica.is_leading() {
+            return;
+        }
+        let revision = self.newest.network.revision;
+        if committed != Some(revision) {
+            if self.proposed_revision.replace(revision) != Some(revision) {
+                let command = Command::<<L::RoleState as RoleState>::Command>::Configure(self.newest.clone());
+                self.replica.propose(wire::encode(&(0u64, command)));
+            }
+        } else if self.lead.is_none() && self.resume(host) {
+            self.take_lead(host);
+        }
+    }
+
+    /// After a restart of half of the group, its disks may be backups, whoever has vouched for them. The role logs
+    /// that before anything else, with the time of the last entry. Says whether that is done.
+    fn resume(&mut self, host: &dyn Host) -> bool {
+        if self.resuming == Resuming::Due {
+            let (machine, _) = self.replica.machine().expect("a leader's state is loaded");
+            let (network, time_ms) = (self.network().expect("it has committed a revision"), machine.time_ms);
+            let may_be_old = time_ms > 0
+                && !self.replica.has_archives()
+                && self.replica.may_have_gone_back_to(self.resumed_at, host.uptime_ms());
+            let log = (self.replica.epoch(), self.replica.inherited_end());
+            let command = L::resume(&machine.core, &network, log).filter(|_| may_be_old);
+            let proposal_id =
+                command.and_then(|it| self.replica.propose(wire::encode(&(time_ms, Command::Own(it)))));
+            self.resuming = proposal_id.map_or(Resuming::Done, Resuming::Proposed);
+        }
+        self.resuming == Resuming::Done
+    }
+
+    /// Only a builder group doubts its log after that: see [`Server::resume`].
+    fn notice_sleep(&mut self, host: &mut dyn Host) {
+        if self.newest.network.ledger(self.group).is_none() {
+            self.replica.notice_sleep(host);
+        } else {
+            self.replica.renew_lead_after_sleep(host);
+        }
+    }
+
+    fn ask_for_newer(&mut self, host: &mut dyn Host) {
+        let (now_ms, network) = (host.uptime_ms(), &self.newest.network);
+        if self.replica.leader().is_some() {
+            (self.led_ms, self.asked_outsider) = (now_ms, None);
+        } else if now_ms >= self.led_ms + ASK_FOR_NEWER_MS {
+            self.led_ms = now_ms;
+            let replicas = network.groups().flat_map(|group| {
+                network.members(group).unwrap_or_default().iter().map(move |&number| NodeId { group, number })
+            });
+            let (peers, outsiders): (Vec<_>, Vec<_>) =
+                replicas.filter(|&id| id != self.replica.id()).partition(|id| id.group == self.group);
+            // On an old disk and an old file, it may know none of the peers that hold what it lacks.
+            let turn = ((now_ms / ASK_FOR_NEWER_MS) as usize).checked_rem(outsiders.len());
+            self.asked_outsider = turn.map(|turn| outsiders[turn]).filter(|_| self.replica.shows_loss());
+            for id in peers.into_iter().chain(self.asked_outsider) {
+                Message::Knows { revision: network.revision }.send(host, id);
+            }
+        }
+    }
+
+    fn hear_newer(&mut self, from: NodeId, told: &Configuration) {
+        let is_asked = from.group == self.group || self.asked_outsider.take_if(|id| *id == from).is_some();
+        if is_asked
+            && self.replica.leader().is_none()
+            && told.network.revision > self.newest.network.revision
+            && let Some(member_hint) =
+                MemberHint::new(self.group, told, |number| self.replica.may_be_new(number))
+            && (from.group == self.group || self.most_outsiders_agree(from, &member_hint))
+        {
+            self.member_hint = Some(Arc::new(member_hint));
+        }
+    }
+
+    /// Notes the word of `outsider`, and says whether most replicas of the other groups have said the same.
+    /// One stolen host must not be enough to have its revoked replica let in.
+    fn most_outsiders_agree(&mut self, outsider: NodeId, member_hint: &MemberHint) -> bool {
+        self.named_by_outsiders.insert(outsider, member_hint.newcomers.clone());
+        let network = &self.newest.network;
+        let others = network.groups().filter(|&group| group != self.group);
+        let outsiders: usize = others.filter_map(|group| network.members(group)).map(<[u16]>::len).sum();
+        2 * self.named_by_outsiders.values().filter(|&named| *named == member_hint.newcomers).count()
+            > outsiders
+    }
+
+    /// What a leader decides by.
+    fn network(&self) -> Option<Arc<Network>> {
+        Some(self.committed()?.network.clone())
+    }
+
+    /// Carries out an operator's command.
+    pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
+        self.replica.operate(host, operation)
+    }
+
+    /// The node's state.
+    pub fn status(&self) -> ServerStatus {
+        let (pulse, slot_ms) = (self.pulse(), self.newest.network.slot_ms);
+        let ages_ms = pulse.open.iter().map(|link| health::age_ms(&pulse, link, slot_ms));
+        let doubted_ms = self.replica.machine().map_or(0, |(machine, _)| machine.running.doubted_ms);
+        let mut gauges = vec![
+            Gauge::new("slot", pulse.slot),
+            Gauge::new("height", pulse.height),
+            Gauge::new("pending", pulse.pending),
+            Gauge::new("open_links", pulse.open.len() as u64),
+            Gauge::new("oldest_open_link_ms", ages_ms.max().unwrap_or(0)),
+            Gauge::new("doubted_time_ms", doubted_ms),
+            Gauge::new(
+                LATEST_EXPIRY_GAUGE,
+                self.replica.machine().map_or(0, |(it, _)| it.latest_expiry_s().into()),
+            ),
+        ];
+        let mut troubles = health::troubles(&pulse, slot_ms);
+        troubles.extend(self.refused_revision.map(|revision| {
+            format!("revision {revision} of its network file contradicts its group's log, and is ignored")
+        }));
+        if let (Some((lead, _)), Some(core)) = (&self.lead, self.core()) {
+            lead.role.gauges(core, &mut gauges);
+            troubles.extend(lead.role.trouble(core));
+        }
+        let mut replica = self.replica.status();
+        replica.group_ahead_of_wall_ms =
+            replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
+        ServerStatus { replica, pulse, gauges, troubles }
+    }
+
+    /// How the group is doing, as far as this replica has applied the log.
+    fn pulse(&self) -> Pulse {
+        self.replica.machine().map_or_else(Pulse::default, |(machine, _)| Pulse {
+            time_ms: machine.time_ms,
+            revision: machine.configuration.as_ref().map_or(0, |it| it.network.revision),
+            ..L::pulse(&machine.core)
+        })
+    }
+
+    /// Keeps early calls for as long as this replica is elected and does not lead yet.
+    fn keep_early_calls(&mut self, host: &mut dyn Host) {
+        let (term, is_wanted) = (self.replica.term(), self.lead.is_none() && self.replica.is_elected());
+        self.early_calls.take_if(|early_calls| !is_wanted || early_calls.term != term);
+        if is_wanted && self.early_calls.is_none() {
+            let healthy = self.replica.healthy_members();
+            let pulse = Pulse { time_ms: self.replica.time_ms(host), healthy, ..self.pulse() };
+            self.early_calls = Some(EarlyCalls::open(host, &self.newest.network, self.group, term, &pulse));
+        }
+    }
+
+    /// Runs `act` if this replica leads.
+    fn as_leader<T>(
+        &mut self,
+        host: &mut dyn Host,
+        act: impl FnOnce(&mut Leadership<L>, &mut Context<L>) -> T,
+    ) -> Option<T> {
+        let network = &self.network()?;
+        let Self { group, settings, replica, lead, readings, .. } = self;
+        let (lead, resources) = lead.as_mut()?;
+        Some(act(lead, &mut Context { host, network, group: *group, settings, replica, resources, readings }))
+    }
+
+    fn take_lead(&mut self, host: &mut dyn Host) {
+        let network = &self.network().expect("a leader has committed a revision");
+        let Self { group, settings, replica, readings, .. } = self;
+        let (logged, _) = replica.machine().expect("a leader's state is loaded");
+        let clock = LeaderClock::new(logged.time_ms, host.uptime_ms());
+        let early_calls = self.early_calls.take().filter(|early_calls| early_calls.term == replica.term());
+        let (responder, calls) =
+            early_calls.map_or_else(|| (Responder::new(host), Vec::new()), |it| (it.responder, it.calls));
+        let mut resources = Resources {
+            responder,
+            checkers: Checkers::new(host),
+            reads: Default::default(),
+            clock,
+            unlogged: None,
+        };
+        let cx = &mut Context {
+            host,
+            network,
+            group: *group,
+            settings,
+            replica,
+            resources: &mut resources,
+            readings,
+        };
+        cx.keep_time();
+        let lead = Leadership::new(cx);
+        self.lead = Some((lead, resources));
+        calls.into_iter().for_each(|(route, call)| self.serve_as_leader(host, route, call));
+    }
+
+    /// Handles all that the replica has to tell, and says whether there was anything.
+    fn drain(&mut self, host: &mut dyn Host) -> Result<bool, Fatal> {
+        let mut any = false;
+        loop {
+            self.follow_configuration(host);
+            self.replica.set_logged_time(self.replica.machine().map_or(0, |(machine, _)| machine.time_ms));
+            let Some(event) = self.replica.poll(host)? else { break };
+            any = true;
+            match event {
+                Event::Leading => (self.proposed_revision, self.resuming) = (None, Resuming::Due),
+                Event::Deposed => self.lead = None,
+                Event::Confirmed(barrier) => {
+                    self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
+                }
+                Event::Applied { applied, proposal_id } => {
+                    let logged_ms = self.replica.machine().map_or(0, |(machine, _)| machine.time_ms);
+                    self.log_ahead_ms = logged_ms.saturating_sub(self.replica.time_ms(host));
+                    let tidied = applied.tidied;
+                    if let Some(mark) =
+                        self.replica.applied_mark().filter(|_| tidied || applied.event.is_some())
+                    {
+                        self.resumed_at = mark.progress.position;
+                    }
+                    if proposal_id.map(Resuming::Proposed) == Some(self.resuming) {
+                        self.resuming = Resuming::Done;
+                    }
+                    self.as_leader(host, |lead, cx| lead.applied(cx, applied, proposal_id));
+                    if tidied {
+                        self.replica.checkpoint_if_due(host);
+                    }
+                }
+            }
+        }
+        self.keep_early_calls(host);
+        self.send_confirmed_polls(host);
+        if self.replica.has_archives() {
+            self.as_leader(host, |_, cx| cx.renew_mark());
+        }
+        if let Some((_, resources)) = &mut self.lead {
+            let (confirmed, is_ledger) =
+                (self.replica.confirmed_index(), self.newest.network.ledger(self.group).is_some());
+            let for_gateways = if is_ledger { self.replica.confirmed_for_singles() } else { confirmed };
+            resources.responder.release(host, confirmed, for_gateways);
+        }
+        Ok(any)
+    }
+
+    fn checked_here(&mut self, host: &mut dyn Host, CheckedHere { job, verdicts, asked_by }: CheckedHere) {
+        if let Some(leader) = asked_by {
+            let verdicts = verdicts.into_iter().map(|verdict| verdict.map(|bundle| bundle.id)).collect();
+            return Message::Checked { job, verdicts }.send(host, leader);
+        }
+        self.as_leader(host, |lead, cx| {
+            if let Some((purpose, verdicts)) = cx.resources.checkers.of_job(job).checked_here(job, verdicts) {
+                lead.checked(cx, purpose, verdicts);
+            }
+        });
+    }
+
+    fn serve(&mut self, host: &mut dyn Host, from: NodeId, message: Message) {
+        let Some((route, message)) = Route::receive(host, &self.newest.network, self.group, from, message)
+        else {
+            return;
+        };
+        let from = route.peer;
+        match message {
+            Message::Ping { .. } if !self.replica.is_leading() => {
+                if from.is_gateway() {
+                    route.send(host, &Message::NotLeading);
+                }
+                let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
+                let other = leader.filter(|&leader| leader != self.replica.id());
+                return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
+            }
+            Message::Check { job, revision, bundles } if from.group == self.group => {
+                // The leader takes back a job that is not done.
+                let network = self.network().filter(|network| network.revision == revision);
+                return network
+                    .into_iter()
+                    .for_each(|it| check_here(host, &it, (job, Some(from)), bundles.clone()));
+            }
+            Message::Knows { revision } if !from.is_gateway() && route.relays() == 0 => {
+                let newer = self.committed().filter(|it| it.network.revision > revision);
+                return newer.into_iter().for_each(|it| Message::Newer(it.clone()).send(host, from));
+            }
+            Message::Newer(told) if route.relays() == 0 => return self.hear_newer(from, &told),
+            Message::Time(reading) => {
+                self.readings.hear(from, reading, host.uptime_ms());
+                let (network, now_ms) = (&self.newest.network, host.uptime_ms());
+                let outside = self.readings.outside_time(network, self.group, now_ms);
+                let groups_ms = self.readings.groups_time_ms(network, self.group, now_ms);
+                self.replica.set_outside_time(host, outside.agreed_ms(), groups_ms);
+                let leader = self.replica.leader().map(|number| NodeId { group: self.group, number });
+                let other = leader.filter(|&leader| leader != self.replica.id());
+                return other.into_iter().for_each(|leader| route.refer(host, leader, &message));
+            }
+            Message::WitnessMessage(witness_message) => {
+                return self.hear_witness(host, &route, &witness_message);
+            }
+            Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
+            Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
+            _ => {}
+        }
+        match &mut self.early_calls {
+            Some(early_calls) => early_calls.keep(route, message),
+            None => self.serve_as_leader(host, route, message),
+        }
+    }
+
+    fn hear_witness(&mut self, host: &mut dyn Host, route: &Route, witness_message: &WitnessMessage) {
+        let (me, from) = (self.replica.id(), route.peer);
+        let followed = self.replica.leader().map(|number| NodeId { number, ..me }).filter(|&it| it != me);
+        if let (WitnessMessage::Keep { .. }, Some(leader)) = (witness_message, followed) {
+            return witness::relay(host, &self.newest.network, leader, route, witness_message);
+        }
+        match (witness_message, &mut self.lead, self.replica.machine()) {
+            (WitnessMessage::Keep { .. }, ..) if from.group == self.group => {}
+            // The witness would let go of it, and the role has yet to judge it.
+            (&WitnessMessage::Show(shown), _, Some((machine, _)))
+                if shown.is_too_old_for(&self.replica) && L::awaits_marks(&machine.core, from.group) => {}
+            (&WitnessMessage::Show(shown), ..) => {
+                let is_true =
+                    self.marking.check(host, &self.newest.network, &mut self.replica, (route, shown));
+                let Some(leader) = followed.filter(|_| is_true == Some(true)) else { return };
+                let show = Message::WitnessMessage(WitnessMessage::Show(shown));
+                let is_new = self.network().is_some_and(|committed| !route.lies_in(&committed));
+                if is_new && from.group != me.group && !shown.is_in_the_past_of(&self.replica) {
+                    // A leader with an older network file would drop this route, and with it the proof of a loss.
+                    show.send(host, leader);
+                } else {
+                    // The leader answers by the same route, so that only this witness is sent a new mark.
+                    route.refer(host, leader, &show);
+                }
+            }
+            (&WitnessMessage::Swear { nonce, held, has_been_led }, ..) => {
+                let oath = (from, nonce, held, has_been_led);
+                self.marking.hear_oath(host, &self.newest.network, &mut self.replica, oath)
+            }
+            (&WitnessMessage::Ask { nonce, acquaintance }, _, Some((machine, _))) => {
+                let logged = machine.witness.held(from.group);
+                let held = self.lead.as_ref().map_or(logged, |(lead, _)| lead.witness.held(from.group));
+                let now_ms = host.uptime_ms();
+                let may_have_lost = machine.witness.may_have_lost(from.group, self.replica.epoch());
+                let would_know =
+                    held.is_some() || acquaintance.is_old_enough(&self.replica, may_have_lost, now_ms);
+                let is_early =
+                    acquaintance == Acquaintance::Founder && self.marking.is_in_first_round(&self.replica);
+                let nonce = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));
+                if nonce.is_some() {
+                    self.reading(host).into_iter().for_each(|it| Message::Time(it).send(host, from));
+                }
+                witness::answer(host, held, from, nonce, self.replica.has_been_led())
+            }
+            (_, Some((lead, _)), _) => {
+                lead.latest_marks.hear(host, route, witness_message);
+                lead.witness.receive(host, &self.newest.network, route, witness_message)
+            }
+            _ => {}
+        }
+    }
+
+    /// What this replica tells the groups that its own is a witness of.
+    fn reading(&self, host: &dyn Host) -> Option<TimeReading> {
+        let (time_ms, (machine, _)) = (self.replica.time_ms(host), self.replica.machine()?);
+        Some(TimeReading { time_ms, believed_ms: machine.running.believed_ms().min(time_ms) })
+    }
+
+    fn tell_time(&mut self, host: &mut dyn Host) {
+        if let Some(reading) = self.lead.as_ref().and_then(|_| self.reading(host)) {
+            let groups = witness::witness_groups(&self.newest.network, self.group).map(|(name, _)| name);
+            self.teller.advance(host, &self.newest.network, groups, reading);
+        }
+    }
+
+    fn answer_poll(&mut self, gateway: NodeId, ids: &[BundleId], marks: &[SignedMark]) {
+        // It may be merely behind, or in another history than the gateway has told of.
+        let has_all = marks.iter().all(|it| it.is_in_the_past_of(&self.replica));
+        let state = self.replica.machine().filter(|_| has_all && self.replica.standing() == Standing::Good);
+        let Some(((machine, _), network)) = state.zip(self.network()) else { return };
+        let own = ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| network.home(id) == Some(self.group));
+        let outcomes: Vec<_> = own
+            .filter(|id| machine.core.pending(id).is_none() && !machine.doubts(self.replica.epoch(), id))
+            .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_ending())?)))
+            .collect();
+        if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
+            let index = self.replica.applied_index();
+            let mark = SignedMark::renew(None, L::key(&machine.core), &network, &self.replica);
+            self.unconfirmed_polls.push_back((index, gateway, Message::Polled { outcomes, mark }));
+        }
+    }
+
+    /// Any one replica's answer to a poll is believed, so it waits until a majority has had the same state.
+    fn send_confirmed_polls(&mut self, host: &mut dyn Host) {
+        if self.replica.machine().is_none() {
+            self.unconfirmed_polls.clear();
+        }
+        let confirmed = self.replica.confirmed_index();
+        while let Some((_, gateway, answer)) = self.unconfirmed_polls.pop_front_if(|it| it.0 <= confirmed) {
+            answer.send(host, gateway);
+        }
+    }
+
+    fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, mut message: Message) {
+        let from = route.peer;
+        // If the group has lost what that mark covers, it stops before it has confirmed this call.
+        if let Message::Call { mark, .. } = &mut message
+            && let Some(shown) = mark.take_if(|_| from.is_gateway())
+            && !shown.is_in_the_past_of(&self.replica)
+        {
+            self.marking.check(host, &self.newest.network, &mut self.replica, (&route, shown));
+        }
+        self.as_leader(host, |lead, cx| match message {
+            Message::Call { serial, request, mark } => {
+                lead.witness.note(cx.network, from.group, mark, true);
+                if matches!(*request, Request::Marks) && request.is_allowed_from(from, cx.network) {
+                    lead.witness.note_asker(from.group, mark);
+                }
+                if route.relays() > 0 {
+                    cx.host.reach(Point::RelayedCall);
+                }
+                // The epoch of an inquiry shuts out all earlier ones, so only the group's signature counts for it.
+                let is_inquiry =
+                    matches!(*request, Request::SectionBefore { .. } | Request::RestoredFrom { .. });
+                let mark = mark.filter(|it| !is_inquiry || it.is_signed_by(cx.network, from.group));
+                cx.resources.responder.accept(Call { from, serial }, route, mark.map_or(0, |it| it.epoch()));
+                if matches!(*request, Request::Settle(_))
+                    && lead.witness.outdates(cx.network, from.group, mark)
+                    || is_inquiry && lead.witness.has_unchecked(cx.network, from.group, mark)
+                {
+                    return cx.answer(Call { from, serial }, Response::Trouble(Trouble::Unavailable));
+                }
+                lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
+            }
+            Message::Ping { awaited } => {
+                lead.role.heard(cx, from);
+                lead.pong(cx, &route, awaited, cx.replica.hears_majority());
+            }
+            Message::Checked { job, verdicts } if from.group == cx.group => {
+                if let Some((purpose, verdicts)) =
+                    cx.resources.checkers.of_job(job).checked_there(job, verdicts)
+                {
+                    lead.checked(cx, purpose, verdicts);
+                }
+            }
+            message => {
+                lead.witness.overhear(cx.network, from.group, &message);
+                // What a ledger shows of its sections is worth less if its mark shows an override.
+                if let Message::Answer {
+                    response:
+                        Response::Vote(_)
+                        | Response::Section(_)
+                        | Response::NoSectionFrom(_)
+                        | Response::Forgotten { .. },
+                    ..
+                } = message
+                {
+                    lead.log_mark(cx, from.group);
+                }
+                lead.role.receive(cx, route, message)
+            }
+        });
+    }
+}
+
+impl<L: Leader> Process for Server<L> {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        self.notice_sleep(host);
+        match channel {
+            Channel::Replication => self.replica.receive(host, from, message),
+            Channel::Service => match Message::decode(&message, from) {
+                Ok(message) => self.serve(host, from, message),
+                Err(error) if self.dropped.allows(host.uptime_ms()) => {
+                    tracing::warn!(%from, %error, "dropped a message");
+                }
+                Err(_) => {}
+            },
+        }
+    }
+
+    fn hung_up(&mut self, host: &mut dyn Host, peer: NodeId) {
+        self.replica.hung_up(host, peer);
+    }
+
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        self.notice_sleep(host);
+        let Some(done) = self.replica.complete(host, done)? else { return Ok(()) };
+        match done.downcast::<CheckedHere>() {
+            Ok(checked) => self.checked_here(host, *checked),
+            Err(done) => {
+                let ReadDone { call, result } = *done.downcast().expect("a job is a check or a read");
+                let response = result.unwrap_or_else(|error| {
+                    self.replica.report(error);
+                    Response::Trouble(Trouble::Unavailable)
+                });
+                self.as_leader(host, |_, cx| {
+                    cx.resources.reads.end(cx.host);
+                    cx.answer(call, response);
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        self.notice_sleep(host);
+        self.drain(host)?;
+        self.ask_for_newer(host);
+        loop {
+            let wake_ms = self.as_leader(host, |lead, cx| {
+                cx.keep_time();
+                lead.advance(cx)
+            });
+            if !self.drain(host)? {
+                let state = self.replica.machine().map(|(it, _)| (L::key(&it.core), &it.witness.marks));
+                self.marking.advance(host, &self.newest.network, &self.replica, state.unzip());
+                self.tell_time(host);
+                self.replica.end_turn();
+                return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Rule 8 for a leader: its group's time, and the slots.
+//!
+//! A slot is only the time divided by its length: the moment at which groups meet. Nothing is kept under
+//! a slot's number, so when the time goes back the slots simply come again.
+
+use std::cell::Cell;
+
+use crate::{Context, Leader, OutsideTime, time::running::TimeBounds};
+
+/// The time runs a twentieth slow to let clocks catch up that are this far behind it at most, which takes
+/// 8 s. To any that are further behind it steps back.
+const MAX_SLOWED_MS: u64 = 400;
+
+/// What a leader keeps of the time.
+pub(crate) struct LeaderClock {
+    /// The last time that was taken from the replicas, and the uptime then.
+    taken: Cell<(u64, u64)>,
+    /// How far ahead of the group's time the slots begin.
+    shift_ms: i64,
+}
+
+impl LeaderClock {
+    /// Goes on from the time in the log.
+    pub(crate) fn new(time_ms: u64, uptime_ms: u64) -> Self {
+        Self { taken: Cell::new((time_ms, uptime_ms)), shift_ms: 0 }
+    }
+}
+
+impl<L: Leader> Context<'_, L> {
+    /// The group's time. It goes back only between two turns of [`Leader::advance`], in a step that is logged.
+    pub fn time_ms(&self) -> u64 {
+        self.time_at(self.host.uptime_ms())
+    }
+
+    /// The same at the uptime `now_ms`, which must be the last that was read.
+    pub(crate) fn time_at(&self, now_ms: u64) -> u64 {
+        let (time_ms, at_ms) = self.resources.clock.taken.get();
+        let (agreed_ms, slowed_ms) = (self.replica.time_at(now_ms), time_ms + (now_ms - at_ms) * 19 / 20);
+        // Every reading counts, since time passes within a turn and the replicas' time may fall in the next.
+        if agreed_ms >= slowed_ms {
+            self.resources.clock.taken.set((agreed_ms, now_ms));
+        }
+        agreed_ms.max(slowed_ms)
+    }
+
+    /// Steps back to the replicas' time, if that is too far behind to be met by running slow.
+    pub(crate) fn keep_time(&mut self) {
+        let (time_ms, now_ms) = (self.time_ms(), self.host.uptime_ms());
+        let agreed_ms = self.replica.time_at(now_ms);
+        let ahead_ms = time_ms.saturating_sub(agreed_ms);
+        if ahead_ms > MAX_SLOWED_MS {
+            tracing::warn!(by_ms = ahead_ms, "the group's time goes back to its replicas' clocks");
+            self.resources.clock.taken.set((agreed_ms, now_ms));
+        }
+    }
+
+    /// What the group's witnesses say of the time.
+    pub fn outside_time(&self) -> OutsideTime {
+        self.readings.outside_time(self.network, self.group, self.host.uptime_ms())
+    }
+
+    /// The time that has passed by that, even if the group's own has not.
+    pub fn earliest_ms(&self) -> u64 {
+        self.machine().0.running.bounds(self.time_ms(), &self.outside_time()).earliest_ms
+    }
+
+    /// A witness group that is silent now may be heard again before a single's cut.
+    fn bounds_at_the_cut(&self) -> TimeBounds {
+        let outside_time = self.readings.by_last_words(self.network, self.group, self.host.uptime_ms());
+        self.machine().0.running.bounds(self.time_ms(), &outside_time)
+    }
+
+    /// The time that most of its witnesses have reached, by their last word, or 0.
+    pub(crate) fn witnessed_ms(&self) -> u64 {
+        self.bounds_at_the_cut().witnessed_ms
+    }
+
+    /// The time that its witnesses may have taken a ledger to by a cut at the uptime `cut_ms`, if that is so far
+    /// ahead of its own that a single which has expired by it can neither land nor fail. Otherwise 0.
+    pub(crate) fn overtaken_ms(&self, cut_ms: u64) -> u64 {
+        let bounds = self.bounds_at_the_cut();
+        let wait_ms = cut_ms.saturating_sub(self.host.uptime_ms());
+        bounds.ahead_ms.filter(|_| self.saves_singles()).map_or(0, |it| it.saturating_add(wait_ms))
+    }
+
+    /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.
+    pub(crate) fn foreseen_ms(&self) -> u64 {
+        let foreseen_ms = self.replica.foreseen_time_at(self.host.uptime_ms());
+        foreseen_ms.and_then(|it| Some(it.min(self.outside_time().gateways_from_ms?))).unwrap_or(0)
+    }
+
+    /// The latest expiry that a bundle may have now.
+    pub fn latest_expiry_s(&self) -> u64 {
+        self.latest_expiry_s_at(self.time_ms())
+    }
+
+    pub(crate) fn latest_expiry_s_at(&self, time_ms: u64) -> u64 {
+        time_ms.div_ceil(1000) + u64::from(self.network.max_lifetime_s)
+    }
+
+    /// Begins slots by a time that is `ahead_ms` ahead of the group's own, from now on.
+    pub fn shift_slots(&mut self, ahead_ms: i64) {
+        self.resources.clock.shift_ms = ahead_ms;
+    }
+
+    pub(crate) fn slot_time_ms(&self) -> u64 {
+        self.time_ms().saturating_add_signed(self.resources.clock.shift_ms)
+    }
+
+    /// The present slot.
+    pub fn slot(&self) -> u64 {
+        self.slot_time_ms() / self.network.slot_ms
+    }
+
+    /// When `slot` begins.
+    pub fn start_ms(&self, slot: u64) -> u64 {
+        slot.saturating_mul(self.network.slot_ms)
+    }
+
+    /// How much time has passed since `slot` began.
+    pub fn since_ms(&self, slot: u64) -> u64 {
+        self.slot_time_ms().saturating_sub(self.start_ms(slot))
+    }
+
+    /// The uptime at which `slot` will be `age_ms` old.
+    pub fn uptime_at(&self, slot: u64, age_ms: u64) -> u64 {
+        let wait_ms = self.start_ms(slot).saturating_add(age_ms).saturating_sub(self.slot_time_ms());
+        self.host.uptime_ms().saturating_add(wait_ms)
+    }
+}

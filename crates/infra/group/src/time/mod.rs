@@ -1,0 +1,5 @@
+//! A group's time, and what it hears of other nodes' clocks.
+
+pub(crate) mod leader;
+pub(crate) mod outside;
+pub(crate) mod running;

@@ -1,0 +1,584 @@
+//! Groups are each other's witnesses, and gateways are everyone's, so that none goes back in silence.
+//!
+//! A leader signs a [`Mark`] of how far its group has come, and its witnesses keep it. A replica that
+//! starts asks for the marks, and its group stops if it has lost what one of them marks. Only the
+//! group's own signature counts, so no witness can stop it.
+//!
+//! Every answer and notice, and every call of a builder group, carries a mark too. So whoever has been told
+//! something holds a mark that covers it.
+//!
+//! Unless a leader admits it, that replica waits until one witness *vouches*: a gateway that holds a mark, or
+//! a replica that is current in its own group. Gateways keep marks in memory alone, on purpose: the
+//! backup that takes a group back would take back the disk of a gateway beside it too.
+//!
+//! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
+//! vouches only if the asker shows that it is not: see [`Acquaintance`].
+//!
+//! A network that is founded again looks like a new one, but to a group that has kept its disks. So the founders of a
+//! network hear every witness group, in two rounds: in the second, each has heard all of its own witnesses.
+//!
+//! A leader may be cut off from all but its followers, so those pass marks on, in the group and in its witnesses.
+//!
+//! A witness lets go of a mark only for a later one of the same lead, or when a leader says that it
+//! has checked that very mark. So a group that has gone back cannot talk over the evidence.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_host::Host;
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
+use sb_replica::{Machine, Mark, Replica, probe::Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupMachine, Message, RoleState, Route};
+
+/// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
+const MARK_EVERY_MS: u64 = 500;
+/// Between the questions of a replica that has started and has had no leader.
+const ASK_EVERY_MS: u64 = 100;
+/// A group that is being added goes back to the first round after so many questions at most, as it would by a restart.
+const QUESTIONS_IN_SECOND_ROUND: usize = 30;
+/// One witness may have missed what another has seen, so the others get this long after it, besides the way.
+const HEARING_MS: u64 = 500;
+/// A witness that has shown a forgery gets no signature checked for this long.
+const IGNORE_FORGER_MS: u64 = 1000;
+
+/// A witness keeps the marks of so many unchecked leads of one group. The group remembers no more of its leads.
+pub(crate) const MAX_UNCHECKED_LEADS: usize = 128;
+/// So many of those go with each call of a gateway. A group that invents leads must not multiply its calls.
+const MAX_SHOWN_LEADS: usize = 3;
+
+/// A mark, with its group's signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedMark {
+    mark: Mark,
+    signature: GroupSignature,
+}
+
+impl SignedMark {
+    /// Signs a mark of `group` with its `key`.
+    pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
+        Self { mark, signature: key.sign(&digest(network, group, mark)) }
+    }
+
+    /// The mark of all that `replica` has applied. It is signed afresh only if that has grown since `last`.
+    pub(crate) fn renew<M: Machine>(
+        last: Option<Self>,
+        key: &GroupKey,
+        network: &Network,
+        replica: &Replica<M>,
+    ) -> Option<Self> {
+        let mark = replica.told_mark()?;
+        last.filter(|last| last.mark == mark)
+            .or_else(|| Some(Self::new(key, network, replica.id().group, mark)))
+    }
+
+    pub(crate) fn lead(&self) -> u64 {
+        self.mark.lead
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        self.mark.progress.epoch
+    }
+
+    pub(crate) fn is_signed_by(&self, network: &Network, group: Name) -> bool {
+        network.key(group).is_some_and(|key| key.signed(&digest(network, group, self.mark), &self.signature))
+    }
+
+    /// Whether the group of `replica` made it, and it may not be of the past that `replica` has applied. Of a lead
+    /// that is too old to tell, only what lies within `end` counts as that.
+    pub(crate) fn is_forgotten_by<C: RoleState>(
+        &self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        end: Position,
+    ) -> bool {
+        let Position { term, index } = self.mark.progress.position;
+        let is_unsure = self.is_too_old_for(replica) && (term > end.term || index > end.index);
+        (is_unsure || !replica.accounts_for(&self.mark)) && self.is_signed_by(network, replica.id().group)
+    }
+
+    pub(crate) fn is_in_the_past_of<M: Machine>(&self, replica: &Replica<M>) -> bool {
+        replica.accounts_for(&self.mark)
+    }
+
+    /// Whether neither `replica` nor its role remembers the lead.
+    pub(crate) fn is_too_old_for<C: RoleState>(&self, replica: &Replica<GroupMachine<C>>) -> bool {
+        replica.is_too_old(&self.mark)
+            && !replica.machine().is_some_and(|(it, _)| it.core.remembers(&self.mark))
+    }
+
+    fn later(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |it| it.mark.progress)
+    }
+}
+
+/// The newest mark of each group.
+pub type Marks = BTreeMap<Name, SignedMark>;
+
+fn digest(network: &Network, group: Name, Mark { progress, lead }: Mark) -> Hash {
+    let mut hasher = Hasher::new("mark");
+    hasher.name(network.name).name(group);
+    hasher.number(progress.epoch).number(progress.position.term).number(progress.position.index);
+    hasher.number(lead).finish()
+}
+
+/// What a replica's own state shows of the witness that it asks. By this a witness group that holds no mark
+/// of the asker tells "it made none that I could have logged" from "I am too new to have seen any".
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Acquaintance {
+    /// Its group is so new that it has logged no mark of any witness.
+    Newborn,
+    /// It founds the network, has heard every witness group once, and asks whether each has heard all of its own.
+    Founder,
+    /// It has logged this mark of the witness, so the witness's history began before the asker's disk was written.
+    Holds(Mark),
+    /// It knows only other witnesses, or has yet to load its state.
+    Stranger,
+}
+
+impl Acquaintance {
+    fn of(witness: Name, logged: Option<&Marks>) -> Self {
+        match logged {
+            Some(marks) if marks.is_empty() => Self::Newborn,
+            _ => logged.and_then(|it| it.get(&witness)).map_or(Self::Stranger, |it| Self::Holds(it.mark)),
+        }
+    }
+
+    /// Whether `witness` would have a mark of the asker if it had been sent one.
+    pub(crate) fn is_old_enough<M: Machine>(
+        self,
+        witness: &Replica<M>,
+        may_have_lost: bool,
+        now_ms: u64,
+    ) -> bool {
+        match self {
+            // One that is founded again looks the same.
+            Self::Newborn => !may_have_lost,
+            // A network in which a group has been overridden is not new, and that group may have lost its marks.
+            Self::Founder => witness.epoch() == 0,
+            Self::Holds(mark) => witness.has_kept(&mark, now_ms),
+            Self::Stranger => false,
+        }
+    }
+}
+
+/// What a group and its witnesses say to each other.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum WitnessMessage {
+    /// A leader to a witness.
+    Keep {
+        /// Its newest mark.
+        signed: SignedMark,
+        /// An earlier one, which it has checked.
+        replaces: Option<Mark>,
+    },
+    /// A replica to a witness: which mark of this group does it hold?
+    Ask {
+        /// Present if it needs an oath. It is new at each start, so that no answer from before then counts.
+        nonce: Option<u64>,
+        /// What it knows of this witness.
+        acquaintance: Acquaintance,
+    },
+    /// A witness to a replica: this one, though it may know of a later one soon.
+    Show(SignedMark),
+    /// A gateway, or a replica that is current, to one that asked: this one, or none.
+    Swear {
+        /// The question's.
+        nonce: u64,
+        /// The newest that it or its group holds.
+        held: Option<SignedMark>,
+        /// Whether it is a replica whose log shows that its group has had a leader.
+        has_been_led: bool,
+    },
+}
+
+impl WitnessMessage {
+    fn send(self, host: &mut dyn Host, to: NodeId) {
+        Message::WitnessMessage(self).send(host, to);
+    }
+
+    fn send_by(self, host: &mut dyn Host, route: &Route) {
+        route.send(host, &Message::WitnessMessage(self));
+    }
+}
+
+/// The marks that a gateway, or a group, keeps for other groups.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub(crate) marks: Marks,
+    /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be
+    /// behind. These can stop a group, but are no ground for vouching. The oldest is first.
+    told: BTreeMap<Name, Vec<SignedMark>>,
+    /// The leads of those marks that have asked for the others, since their group had restarted.
+    askers: BTreeMap<Name, BTreeSet<u64>>,
+    /// The epoch of its own group's last override, and the groups that it witnessed then. It may have lost their marks.
+    last_loss: (u64, BTreeSet<Name>),
+}
+
+impl Witness {
+    /// Its marks of `group` alone.
+    pub(crate) fn of(&self, group: Name) -> Self {
+        let marks = self.marks.get(&group).map(|&it| (group, it)).into_iter().collect();
+        let told = self.told.get(&group).map(|it| (group, it.clone())).into_iter().collect();
+        let askers = self.askers.get(&group).map(|it| (group, it.clone())).into_iter().collect();
+        Self { marks, told, askers, ..Self::default() }
+    }
+
+    /// Takes the marks of the groups that `newer` has, in place of its own.
+    pub(crate) fn extend(&mut self, newer: Self) {
+        self.marks.extend(newer.marks);
+        self.told.extend(newer.told);
+        self.askers.extend(newer.askers);
+        if newer.last_loss.0 > self.last_loss.0 {
+            self.last_loss = newer.last_loss;
+        }
+    }
+
+    /// Notes that its own `group` is in this `epoch`.
+    pub(crate) fn enter(&mut self, network: &Network, group: Name, epoch: u64) {
+        if epoch > self.last_loss.0 {
+            self.last_loss = (epoch, witness_groups(network, group).map(|(name, _)| name).collect());
+        }
+    }
+
+    /// Whether an override up to this `epoch` may have cost it every mark of `group`.
+    pub(crate) fn may_have_lost(&self, group: Name, epoch: u64) -> bool {
+        epoch > self.last_loss.0 || self.last_loss.1.contains(&group)
+    }
+
+    /// Keeps the mark that has come with a `message` of `group`, if any. Call it before acting on the message.
+    pub fn overhear(&mut self, network: &Network, group: Name, message: &Message) {
+        let (signed, is_leaders) = match *message {
+            Message::Answer { stamp, .. } | Message::Notice { stamp, .. } | Message::Pong { stamp, .. } => {
+                (stamp.mark, true)
+            }
+            Message::Polled { mark, .. } => (mark, false),
+            _ => return,
+        };
+        self.note(network, group, signed, is_leaders);
+    }
+
+    pub(crate) fn note(
+        &mut self,
+        network: &Network,
+        group: Name,
+        signed: Option<SignedMark>,
+        is_leaders: bool,
+    ) {
+        let Some(signed) = signed.filter(|_| network.members(group).is_some()) else { return };
+        self.keep(group, signed, is_leaders, None);
+    }
+
+    /// Notes that the lead of `signed`, which has been noted, asks for the marks.
+    pub(crate) fn note_asker(&mut self, group: Name, signed: Option<SignedMark>) {
+        let held: BTreeSet<_> = self.all(group).map(|it| it.mark.lead).collect();
+        let askers = self.askers.entry(group).or_default();
+        askers.extend(signed.map(|it| it.mark.lead));
+        askers.retain(|lead| held.contains(lead));
+    }
+
+    /// Keeps `signed`, and lets go of the marks that its lead has checked by the one that it `replaces`.
+    fn keep(&mut self, group: Name, signed: SignedMark, is_leaders: bool, replaces: Option<Mark>) {
+        let is_checked = |it: &SignedMark| {
+            replaces
+                .is_some_and(|checked| checked.lead == it.mark.lead && checked.progress >= it.mark.progress)
+        };
+        let told = self.told.entry(group).or_default();
+        let earlier = told.iter().find(|it| it.mark.lead == signed.mark.lead);
+        let signed = earlier.map_or(signed, |it| it.later(signed));
+        told.retain(|it| it.mark.lead != signed.mark.lead && !is_checked(it));
+        match self.marks.get_mut(&group) {
+            Some(held) if held.mark.lead == signed.mark.lead => *held = held.later(signed),
+            Some(held) if is_checked(held) => *held = signed,
+            None if is_leaders => _ = self.marks.insert(group, signed),
+            _ => {
+                told.push(signed);
+                told.sort_by_key(|it| it.mark.progress);
+                told.drain(..told.len().saturating_sub(MAX_UNCHECKED_LEADS));
+            }
+        }
+    }
+
+    /// The marks of `group` that no later lead has checked yet: the oldest, and the few that have come furthest.
+    pub fn to_show(&self, group: Name) -> impl Iterator<Item = SignedMark> {
+        let told = self.told.get(&group).into_iter().flat_map(|it| it.iter().rev().take(MAX_SHOWN_LEADS));
+        self.marks.get(&group).into_iter().chain(told).copied()
+    }
+
+    pub(crate) fn all(&self, group: Name) -> impl Iterator<Item = SignedMark> {
+        self.marks.get(&group).into_iter().chain(self.told.get(&group).into_iter().flatten()).copied()
+    }
+
+    /// The groups whose marks show that they have been overridden.
+    pub(crate) fn overridden(&self) -> impl Iterator<Item = Name> {
+        self.marks.keys().copied().filter(|&group| self.all(group).any(|it| it.epoch() > 0))
+    }
+
+    /// Whether a certificate that has come with `signed` may be a forgotten leader's, which a later one had not heard
+    /// of when it asked for the marks. A group that has gone back uses its terms again, so a later term shows no
+    /// successor of such an asker. Only a lead that has checked the asker's mark is one, and then that mark is gone.
+    pub(crate) fn outdates(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
+        let term = |it: &SignedMark| (it.epoch(), it.mark.progress.position.term);
+        let Some(signed) = signed else { return false };
+        let is_rival = |it: &SignedMark| {
+            let has_asked = self.askers.get(&group).is_some_and(|leads| leads.contains(&it.mark.lead));
+            has_asked && it.epoch() == signed.epoch() && it.mark.lead != signed.mark.lead
+        };
+        self.all(group)
+            .any(|it| (term(&signed) < term(&it) || is_rival(&it)) && it.is_signed_by(network, group))
+    }
+
+    /// Whether it holds a mark that the lead of `signed` has yet to check, and that no override of that lead's has given up.
+    /// An override that no witness was heard for may take an epoch again. Its inquiry would pass over that epoch's links.
+    pub fn has_unchecked(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
+        let Some(signed) = signed else { return false };
+        let is_unchecked = |it: &SignedMark| it.epoch() >= signed.epoch() && it.mark.lead != signed.mark.lead;
+        self.all(group).any(|it| is_unchecked(&it) && it.is_signed_by(network, group))
+    }
+
+    /// The latest mark of `group`, if it holds one that it can vouch by.
+    pub fn held(&self, group: Name) -> Option<SignedMark> {
+        self.all(group).reduce(SignedMark::later).filter(|_| self.marks.contains_key(&group))
+    }
+
+    /// Keeps or shows a mark of the sender's group. A ledger that is not in `network` yet may still be
+    /// withdrawn, and a later one of its name could never replace its mark.
+    pub fn receive(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        route: &Route,
+        witness_message: &WitnessMessage,
+    ) {
+        let from = route.peer;
+        match *witness_message {
+            WitnessMessage::Keep { signed, replaces } if network.members(from.group).is_some() => {
+                self.keep(from.group, signed, true, replaces);
+                // The leader answers each that is shown, so showing all of them again then would multiply them.
+                let shown = if replaces.is_some() { 1 } else { usize::MAX };
+                let unchecked =
+                    self.all(from.group).take(shown).filter(|it| it.mark.lead != signed.mark.lead);
+                unchecked.for_each(|it| WitnessMessage::Show(it).send_by(host, route));
+            }
+            WitnessMessage::Ask { nonce, .. } => match (self.held(from.group), self.all(from.group).last()) {
+                (None, Some(told)) => WitnessMessage::Show(told).send(host, from),
+                (held, _) => answer(host, held, from, nonce, false),
+            },
+            WitnessMessage::Keep { .. } | WitnessMessage::Show(_) | WitnessMessage::Swear { .. } => {}
+        }
+    }
+}
+
+/// The latest of the marks that each group has sent for keeping. A lead never goes back by those, but from a snapshot.
+#[derive(Default)]
+pub struct LatestMarks(BTreeMap<Name, SignedMark>);
+
+impl LatestMarks {
+    /// Shows a lead that has gone back how far it had come. If a message was only late, nothing comes of that.
+    pub fn hear(&mut self, host: &mut dyn Host, route: &Route, witness_message: &WitnessMessage) {
+        let WitnessMessage::Keep { signed, replaces: None } = *witness_message else { return };
+        let latest = self.0.entry(route.peer.group).or_insert(signed);
+        if latest.mark.lead == signed.mark.lead && latest.mark.progress > signed.mark.progress {
+            WitnessMessage::Show(*latest).send_by(host, route);
+        } else {
+            *latest = signed;
+        }
+    }
+}
+
+/// Shows a replica the mark of its group. A witness that can swear to it gives the question's `nonce`.
+pub(crate) fn answer(
+    host: &mut dyn Host,
+    held: Option<SignedMark>,
+    to: NodeId,
+    nonce: Option<u64>,
+    has_been_led: bool,
+) {
+    let sworn = nonce.map(|nonce| WitnessMessage::Swear { nonce, held, has_been_led });
+    sworn.or(held.map(WitnessMessage::Show)).into_iter().for_each(|it| it.send(host, to));
+}
+
+/// The answers to a replica's questions.
+struct Hearing {
+    nonce: u64,
+    sworn: BTreeSet<NodeId>,
+    /// When the first of them vouched.
+    vouched_ms: Option<u64>,
+}
+
+impl Hearing {
+    fn open(host: &mut dyn Host) -> Self {
+        Self { nonce: host.random(), sworn: BTreeSet::new(), vouched_ms: None }
+    }
+}
+
+/// A replica's dealings with its own group's witnesses.
+#[derive(Default)]
+pub(crate) struct Marking {
+    /// The last mark that it sent as leader.
+    signed: Option<SignedMark>,
+    marked_at_ms: u64,
+    ask_at_ms: u64,
+    questions: usize,
+    hearing: Option<Hearing>,
+    /// Whether it founds the network, and has had the first round of oaths.
+    is_in_second_round: bool,
+    ignored_until_ms: BTreeMap<NodeId, u64>,
+}
+
+impl Marking {
+    /// Sends the marks or questions that are due. The replica's own pings wake it often enough.
+    pub(crate) fn advance<M: Machine>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &Replica<M>,
+        (key, logged): (Option<&GroupKey>, Option<&Marks>),
+    ) {
+        let (me, now_ms) = (replica.id(), host.uptime_ms());
+        let gateways = network.gateways.iter().copied().map(NodeId::gateway);
+        if replica.wants_marks() && now_ms >= self.ask_at_ms {
+            (self.ask_at_ms, self.questions) = (now_ms + ASK_EVERY_MS, self.questions + 1);
+            // A false oath can send an added group to the second round, which an overridden witness never answers.
+            if replica.is_added()
+                && self.is_in_second_round
+                && self.questions.is_multiple_of(QUESTIONS_IN_SECOND_ROUND)
+                && self.hearing.take_if(|it| it.vouched_ms.is_none()).is_some()
+            {
+                self.is_in_second_round = false;
+            }
+            // Any replica of a group can answer, so they are asked in turn. But only its leader has the latest mark.
+            let turn = self.questions + usize::from(me.number);
+            let replicas = witness_groups(network, me.group).flat_map(|(group, members)| {
+                let is_asked = move |place| replica.awaits_witness() || place == turn % members.len();
+                let asked = members.iter().enumerate().filter(move |&(place, _)| is_asked(place));
+                asked.map(move |(_, &number)| NodeId { group, number })
+            });
+            let open = || Hearing::open(host);
+            let nonce = replica.awaits_witness().then(|| self.hearing.get_or_insert_with(open).nonce);
+            let logged = logged.filter(|_| replica.has_applied_its_log());
+            for witness in gateways.chain(replicas) {
+                let acquaintance = match Acquaintance::of(witness.group, logged) {
+                    Acquaintance::Newborn if self.is_in_second_round => Acquaintance::Founder,
+                    other => other,
+                };
+                WitnessMessage::Ask { nonce, acquaintance }.send(host, witness);
+            }
+        }
+        let Some((mark, key)) = replica.mark().zip(key) else { return self.signed = None };
+        if self.signed.is_none_or(|last| last.mark.lead != mark.lead)
+            || now_ms >= self.marked_at_ms + MARK_EVERY_MS
+        {
+            let signed = SignedMark::new(key, network, me.group, mark);
+            (self.signed, self.marked_at_ms) = (Some(signed), now_ms);
+            let followers = replica.healthy_peers().into_iter().map(|number| NodeId { number, ..me });
+            for witness in witnesses(network, me.group).chain(followers) {
+                WitnessMessage::Keep { signed, replaces: None }.send(host, witness);
+            }
+        }
+    }
+
+    /// Takes a witness's sworn answer, and lets the replica go on once it has had enough of them.
+    pub(crate) fn hear_oath<M: Machine>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &mut Replica<M>,
+        (witness, nonce, held, has_been_led): (NodeId, u64, Option<SignedMark>, bool),
+    ) {
+        let group = replica.id().group;
+        // A witness keeps whatever the group sends it, so a forgery is as good as no mark.
+        let has_mark = held
+            .map_or(Some(false), |held| self.check(host, network, replica, (&Route::direct(witness), held)));
+        let Some(has_mark) = has_mark else { return };
+        let counts = replica.awaits_witness() && witnesses(network, group).any(|it| it == witness);
+        let Some(hearing) = self.hearing.as_mut().filter(|it| counts && it.nonce == nonce) else { return };
+        hearing.sworn.insert(witness);
+        // A group that is added need not wait for a witness that is down, once it has heard the oldest in service.
+        // A later one may have come after the group had lost its disks, and so have seen nothing.
+        let is_oldest = witness_groups(network, group).next().is_some_and(|(it, _)| it == witness.group);
+        let is_enough = replica.is_added() && has_been_led && is_oldest;
+        if replica.is_unused() && !is_enough && hearing.vouched_ms.is_none() {
+            let has_sworn = |(group, _): (Name, _)| hearing.sworn.iter().any(|it| it.group == group);
+            if !witness_groups(network, group).all(has_sworn) {
+                return;
+            } else if !self.is_in_second_round {
+                *hearing = Hearing::open(host);
+                (self.is_in_second_round, self.ask_at_ms) = (true, 0);
+                return;
+            }
+        }
+        // A gateway that holds no mark has restarted, and knows nothing.
+        let (now_ms, vouches) = (host.uptime_ms(), has_mark || !witness.is_gateway());
+        hearing.vouched_ms = hearing.vouched_ms.or(vouches.then_some(now_ms));
+        let Some(vouched_ms) = hearing.vouched_ms else { return };
+        if now_ms >= vouched_ms + HEARING_MS + 2 * network.delay_ms
+            || witnesses(network, group).all(|witness| hearing.sworn.contains(&witness))
+        {
+            replica.vouch(host);
+        }
+    }
+
+    /// Whether some witness group may yet show that its group has been founded before. One that came with an
+    /// empty disk has no rounds, and leaves the answer to the founders.
+    pub(crate) fn is_in_first_round<M: Machine>(&self, replica: &Replica<M>) -> bool {
+        !replica.has_been_led() && !self.is_in_second_round
+    }
+
+    /// Takes a mark that a witness has shown, which may be forged. Says whether it is true, if it was checked.
+    pub(crate) fn check<M: Machine>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &mut Replica<M>,
+        (route, shown): (&Route, SignedMark),
+    ) -> Option<bool> {
+        let (witness, group, now_ms) = (route.peer, replica.id().group, host.uptime_ms());
+        if replica.accounts_for(&shown.mark) {
+            let renewal =
+                self.signed.map(|signed| WitnessMessage::Keep { signed, replaces: Some(shown.mark) });
+            renewal.into_iter().for_each(|renewal| renewal.send_by(host, route));
+            return Some(true);
+        }
+        if self.ignored_until_ms.get(&witness).is_some_and(|&until_ms| now_ms < until_ms) {
+            return None;
+        }
+        let is_signed = shown.is_signed_by(network, group);
+        if is_signed {
+            replica.hear_mark(host, shown.mark);
+        } else {
+            tracing::warn!(%witness, "a witness has shown a mark that this group never signed");
+            self.ignored_until_ms.insert(witness, now_ms + IGNORE_FORGER_MS);
+        }
+        Some(is_signed)
+    }
+}
+
+/// Passes on a mark that the `leader` of this replica's group has sent it for their witnesses, or that
+/// another group has sent it for that leader to keep.
+pub(crate) fn relay(
+    host: &mut dyn Host,
+    network: &Network,
+    leader: NodeId,
+    route: &Route,
+    keep: &WitnessMessage,
+) {
+    if route.peer == leader {
+        witnesses(network, leader.group).for_each(|witness| keep.clone().send(host, witness));
+    } else {
+        route.refer(host, leader, &Message::WitnessMessage(keep.clone()));
+    }
+}
+
+fn witnesses(network: &Network, group: Name) -> impl Iterator<Item = NodeId> {
+    let replicas = witness_groups(network, group)
+        .flat_map(|(group, members)| members.iter().map(move |&number| NodeId { group, number }));
+    network.gateways.iter().copied().map(NodeId::gateway).chain(replicas)
+}
+
+/// The groups that witness `group`, with their members: builder groups for a ledger, and the reverse.
+pub(crate) fn witness_groups(network: &Network, group: Name) -> impl Iterator<Item = (Name, &[u16])> {
+    let is_ledger = network.ledger(group).is_some();
+    let builders = network.builders.iter().filter(move |_| is_ledger).map(|it| (it.name, &*it.members));
+    builders.chain(network.ledgers.iter().filter(move |_| !is_ledger).map(|it| (it.name, &*it.members)))
+}

@@ -1,0 +1,127 @@
+//! Messages about checkpoints, and serving them to peers. None is longer for a larger state.
+
+use bytes::Bytes;
+use sb_host::{Host, Lane};
+use sb_store::{FrameRange, Manifest, StoreError, fetch};
+use serde::{Deserialize, Serialize};
+
+use super::{Applier, Checkpoint, State, StoreNews, Target, fatal, head::HeadDownload, spawn};
+use crate::{Machine, consensus::Consensus, message::Message};
+
+/// The most ranges being read for peers. Further requests are dropped, and will be repeated.
+const MAX_SERVING: usize = 128;
+/// A head is kept for this long after a peer last asked for it, however many checkpoints follow.
+const KEEP_HEAD_MS: u64 = 10_000;
+
+/// The head of a checkpoint that a peer has been offered.
+pub(super) struct OfferedHead {
+    index: u64,
+    head: Bytes,
+    pub(super) until_ms: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    WantManifest,
+    /// With only the first piece of its head.
+    Manifest {
+        manifest: Bytes,
+        head_bytes: u64,
+    },
+    /// Asks for a piece of the head of the checkpoint at `index`.
+    WantHead {
+        index: u64,
+        offset: u64,
+    },
+    /// Empty if the sender no longer has it.
+    Head {
+        index: u64,
+        offset: u64,
+        piece: Bytes,
+    },
+    WantRange(FrameRange),
+    /// The frames from the range's start: all, some, or none if the sender lacks the first.
+    Range(FrameRange, Bytes),
+}
+
+impl<M: Machine> Applier<M> {
+    pub(crate) fn receive(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &Consensus,
+        from: u16,
+        message: Transfer,
+    ) {
+        let is_in_doubt =
+            matches!(self.state, State::Diverged | State::Erasing) || !consensus.disputed_by().is_empty();
+        match message {
+            Transfer::WantManifest | Transfer::WantHead { .. } | Transfer::WantRange(_) if is_in_doubt => {}
+            Transfer::WantManifest => self.offer(host, from),
+            Transfer::Manifest { manifest, head_bytes } => {
+                match Manifest::decode(&manifest).and_then(Checkpoint::new) {
+                    Ok(checkpoint) => {
+                        let first = checkpoint.manifest.head.clone();
+                        let head = HeadDownload::new(from, checkpoint.index(), head_bytes, first);
+                        self.consider_offer(host, consensus, Target { checkpoint, head });
+                    }
+                    Err(error) => {
+                        tracing::warn!(node = %self.config.id, from, %error, "a peer's manifest is unusable")
+                    }
+                }
+            }
+            Transfer::WantHead { index, offset } => self.serve_head(host, from, index, offset),
+            Transfer::Head { index, offset, piece } => {
+                if let State::Fetching(fetch) = &mut self.state {
+                    fetch.hear_head(from, index, offset, piece);
+                }
+            }
+            Transfer::WantRange(range) => self.serve(host, from, range),
+            Transfer::Range(range, frames) => self.download.hear(from, range, frames),
+        }
+    }
+
+    fn offer(&mut self, host: &mut dyn Host, to: u16) {
+        let Some(checkpoint) = &self.checkpoint else { return };
+        let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest.clone());
+        let (head, until_ms) = (manifest.head.clone(), host.uptime_ms() + KEEP_HEAD_MS);
+        manifest.head.truncate(self.config.message_bytes as usize);
+        let offer = Transfer::Manifest { manifest: manifest.encode().into(), head_bytes: head.len() as u64 };
+        Message::Transfer(offer).send(host, self.config.id, to);
+        self.offered_heads.insert(to, OfferedHead { index, head, until_ms });
+    }
+
+    fn serve_head(&mut self, host: &mut dyn Host, to: u16, index: u64, offset: u64) {
+        let mut piece = Bytes::new();
+        if let Some(offered) = self.offered_heads.get_mut(&to).filter(|offered| offered.index == index) {
+            offered.until_ms = host.uptime_ms() + KEEP_HEAD_MS;
+            piece = offered.head.slice(offered.head.len().min(offset as usize)..);
+            piece.truncate(self.config.message_bytes as usize);
+        }
+        Message::Transfer(Transfer::Head { index, offset, piece }).send(host, self.config.id, to);
+    }
+
+    fn serve(&mut self, host: &mut dyn Host, to: u16, range: FrameRange) {
+        if self.serving == MAX_SERVING {
+            return;
+        }
+        self.serving += 1;
+        let disk = self.disk.clone();
+        spawn(host, Lane::Read, move || {
+            let (frames, lacking) = match fetch::serve(&*disk, range) {
+                Ok(frames) => (frames, None),
+                Err(StoreError::Damaged { range }) => (Bytes::new(), Some(range)),
+                Err(error) => return Err(fatal(error)),
+            };
+            let message = Message::Transfer(Transfer::Range(range, frames)).encode();
+            Ok(StoreNews::Served { to, message, lacking })
+        });
+    }
+
+    /// Peers that answer and have a checkpoint. The leader comes last, since it has other work.
+    pub(super) fn sources(consensus: &Consensus, now_ms: u64) -> Vec<u16> {
+        let mut sources: Vec<u16> =
+            consensus.checkpoints_of_peers(now_ms).map(|(_, number)| number).collect();
+        sources.sort_by_key(|&number| consensus.leader() == Some(number));
+        sources
+    }
+}

@@ -1,0 +1,197 @@
+//! Rebuilding the log from loose entries: one's own after a start, and peers' after damage.
+//!
+//! A leader would send whatever is missing, but there may be none until the newest log is whole
+//! again. So while there is no leader, a replica that lacks entries below its floor asks every
+//! peer for them by position. Replicas damaged in different places thereby mend each other.
+
+use std::collections::BTreeSet;
+
+use sb_host::Host;
+
+use super::Consensus;
+use crate::{
+    Standing,
+    log::{Chain, Entry, Position, Salvage},
+    message::{Message, Report},
+    peer::Peer,
+    wal::{Claim, Summary},
+};
+
+/// Many times what an election takes.
+const BLOCKED_FOR_MS: u64 = 2_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Repair {
+    /// How far the log went before damage cut it short. Probes are answered with this.
+    pub(super) claim: Option<Claim>,
+    /// Whether this incarnation has acknowledged anything, after which its log may only grow.
+    pub(super) has_followed: bool,
+    salvage: Salvage,
+    /// Since when there has been no leader, and a peer with no state has had a newer log.
+    blocked_since_ms: Option<u64>,
+    /// The entry that was last asked for, and the peers that lack it.
+    wanted: Option<(Position, BTreeSet<u16>)>,
+}
+
+impl Repair {
+    pub(super) fn finish(&mut self) {
+        *self = Self { has_followed: self.has_followed, ..Self::default() };
+    }
+}
+
+impl Consensus {
+    /// Extends the log, which ends at the checkpoint, with the entries found on the disk.
+    pub(super) fn rebuild_log(&mut self, entries: Salvage, summary: &Summary) {
+        let own = Claim { last: summary.last, commit: summary.commit };
+        for claim in [Some(own), summary.claim].into_iter().flatten() {
+            match entries.chain(claim.last, self.log(), self.commit()) {
+                Chain::Whole(chain) => self.take_from_disk(chain, claim.commit.min(claim.last.index)),
+                Chain::Gap(gap) => {
+                    // What came before an earlier claim's gap was joined at an earlier start.
+                    if claim == own {
+                        self.take_from_disk(entries.chain_before(gap, self.log(), self.commit()), 0);
+                    }
+                    self.repair.claim = Some(Claim { commit: claim.commit.max(own.commit), ..claim })
+                }
+                Chain::Superseded => {}
+            }
+        }
+        self.repair.salvage = entries;
+        self.absorb();
+    }
+
+    fn take_from_disk(&mut self, chain: Vec<Entry>, commit: u64) {
+        chain.into_iter().for_each(|entry| self.raft.raft_log.store.put(entry));
+        let last_index = self.log().last().index;
+        self.raft.raft_log.persisted = last_index;
+        self.raft.raft_log.unstable.offset = last_index + 1;
+        self.raft.raft_log.commit_to(commit);
+    }
+
+    /// A replica that has no state cannot lead, and votes for no shorter log than its own. So one that
+    /// has kept running must take that log, as it would after a restart.
+    pub(super) fn follow_stateless_peer(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        let is_ahead =
+            |report: &Report| report.standing == Standing::Fetching && report.answer.last > self.log().last();
+        let reports: Option<Vec<&Report>> =
+            self.awaited().iter().map(|number| self.peers.get(number)?.recent_report(now_ms)).collect();
+        let is_blocked = self.leader().is_none()
+            && self.local.absence.is_none()
+            && (self.has_reached_floor() || self.repair.has_followed)
+            && reports.is_some_and(|reports| reports.into_iter().any(is_ahead));
+        self.repair.blocked_since_ms = self.repair.blocked_since_ms.or(Some(now_ms)).filter(|_| is_blocked);
+        if self.repair.blocked_since_ms.take_if(|since_ms| now_ms >= *since_ms + BLOCKED_FOR_MS).is_some() {
+            self.begin_incarnation(host);
+        }
+    }
+
+    /// Does what a restart would. Leaders forget what it has acknowledged, so its last entries may be replaced.
+    fn begin_incarnation(&mut self, host: &mut dyn Host) {
+        self.leave();
+        self.discard_messages();
+        (self.incarnation, self.repair.has_followed) = (host.random().max(1), false);
+        self.probe(host);
+    }
+
+    pub(super) fn claimed_last(&self) -> Position {
+        self.repair.claim.map_or(self.log().last(), |claim| claim.last)
+    }
+
+    /// The index of an entry that is being asked for in vain.
+    pub(crate) fn missing_index(&self) -> Option<u64> {
+        self.repair.wanted.as_ref().map(|(position, _)| position.index)
+    }
+
+    /// An entry that every peer has said it lacks.
+    pub(super) fn lost_entry(&self) -> Option<Position> {
+        let (position, lacking) = self.repair.wanted.as_ref()?;
+        (self.awaited().is_subset(lacking) && !self.is_stranded()).then_some(*position)
+    }
+
+    /// Joins loose entries to the log if they reach the floor, and otherwise asks for what is missing.
+    pub(super) fn repair_log(&mut self, host: &mut dyn Host) {
+        // One that is left out would chase its group's log for ever, since no leader keeps it up to date.
+        // But it must make good a claim of its own, or give it up: the voters' floors may rest on that.
+        let is_idle = self.is_left_out() && self.repair.claim.is_none();
+        let is_needed = !self.has_reached_floor() && self.leader().is_none() && !is_idle;
+        let Some(floor) = self.floor.filter(|_| is_needed) else {
+            self.repair.wanted = None;
+            return;
+        };
+        match self.repair.salvage.chain(floor.last, self.log(), self.commit()) {
+            Chain::Whole(chain) => self.splice(&chain),
+            Chain::Gap(gap) => {
+                self.repair.wanted.take_if(|(wanted, _)| *wanted != gap);
+                self.repair.wanted.get_or_insert((gap, BTreeSet::new()));
+                for number in self.awaited() {
+                    Message::WantEntries(gap).send(host, self.config.id, number);
+                }
+            }
+            Chain::Superseded => {}
+        }
+    }
+
+    fn splice(&mut self, chain: &[Entry]) {
+        let Some(first) = chain.first() else { return };
+        if self.repair.has_followed && first.previous() != self.log().last() {
+            return;
+        }
+        let entries: Vec<_> = chain.iter().map(|entry| entry.payload.to_raft(entry.position)).collect();
+        let (previous, commit) = (first.previous(), self.heard_commit());
+        self.raft.raft_log.maybe_append(previous.index, previous.term, commit, &entries);
+        self.absorb();
+    }
+
+    pub(super) fn serve_entries(&self, host: &mut dyn Host, to: u16, wanted: Position) {
+        let find = |position: Position| {
+            let in_log = self.log().get(position.index).filter(|entry| entry.position == position);
+            in_log.or_else(|| self.repair.salvage.get(position))
+        };
+        let mut bytes = 0;
+        let entries =
+            std::iter::successors(find(wanted), |entry| find(entry.previous())).take_while(|entry| {
+                let has_room = bytes < self.config.message_bytes;
+                bytes += entry.bytes();
+                has_room
+            });
+        Message::Entries { wanted, entries: entries.cloned().collect() }.send(host, self.config.id, to);
+    }
+
+    pub(super) fn hear_entries(
+        &mut self,
+        host: &mut dyn Host,
+        from: u16,
+        gap: Position,
+        entries: Vec<Entry>,
+    ) {
+        let Some((_, lacking)) = self.repair.wanted.as_mut().filter(|(wanted, _)| *wanted == gap) else {
+            return;
+        };
+        if entries.first().is_some_and(|entry| entry.position == gap) {
+            entries.into_iter().for_each(|entry| self.repair.salvage.insert(entry));
+            self.repair_log(host);
+            return;
+        }
+        lacking.insert(from);
+        let lacking = lacking.clone();
+        if self.awaited().is_subset(&lacking) {
+            self.give_up_on(host, gap);
+        }
+    }
+
+    /// No peer has the entry at `gap`.
+    fn give_up_on(&mut self, host: &mut dyn Host, gap: Position) {
+        if self.reports().any(|report| report.checkpoint >= gap.index) {
+            self.dropped_up_to = self.dropped_up_to.max(gap.index);
+        } else if let Some(claim) = self.repair.claim.filter(|claim| claim.last >= gap)
+            && !self.with_probe(Peer::fresh_report, |probe| probe.may_be_committed(gap))
+        {
+            let last = self.repair.salvage.newest_before(gap).unwrap_or(Position::EMPTY);
+            self.repair.claim = Some(Claim { last, ..claim });
+            self.writer.summarize();
+            self.notice_progress();
+            self.probe(host);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! One Raft group for any state machine, with no I/O of its own.
+//!
+//! A role owns a [`Replica`] of its [`Machine`], passes it messages and finished jobs, and calls
+//! [`Replica::poll`] for [`Event`]s. Elections and replication are the `raft` crate's. This crate
+//! adds the rest:
+//!
+//! | module | what |
+//! | --- | --- |
+//! | `log`, `wal` | the log in memory and on disk, with one fsync for each batch |
+//! | `consensus` | timers, rule 9, members, handing over to a fitter replica, comparing states |
+//! | [`probe`], `lineage` | whether a restarted group may go on, and whether a [`Mark`] is of its past |
+//! | `applier` | the machine and its store: loading, checkpoints, fetching from peers |
+//! | `peer`, `clock` | what pings tell of each peer, and the group's time (rule 8) |
+//!
+//! # Protocol
+//!
+//! 1. **On disk before it is sent.** No vote or acknowledgement leaves before the fsync that bears
+//!    it out. A command is applied once a majority has it on disk.
+//! 2. **Every start is a new incarnation.** Raft messages pass only between the incarnations that
+//!    they name, and a leader forgets what an earlier incarnation acknowledged.
+//! 3. **A starting replica takes no part until it has a floor**: a term and a log position as new
+//!    as anything that it may have forgotten. It has one when every other member has answered a
+//!    fresh probe and a majority remember their past, or when a leader has committed an entry without
+//!    it since its start. It then votes only in later terms, for logs that reach the floor, and
+//!    campaigns only when its own does. If acknowledged data may be gone it gets none: see [`Stoppage`].
+//! 4. **A damaged replica still claims all that it held**, and fetches what is lost from any peer:
+//!    entries by position, the store by range, live state before history. If no copy is left, the group
+//!    waits for an operator.
+//! 5. **Only [`found`] founds a group.** Empty disks never do.
+//! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
+//!    once. A leader that is merely slow hands over.
+//! 7. **Replicas compare a digest of their states.** Raft does not pass between two that differ, and one
+//!    that differs from a majority gives up its state until an operator rebuilds it. A role must tell
+//!    nothing of its state beyond [`Replica::confirmed_index`].
+//!
+//! # What it persists
+//!
+//! | file | contents |
+//! | --- | --- |
+//! | `marker` | twice: the format's version, the network, the node, and the founders if it is one |
+//! | `log-NUMBER-SALT` | checksummed entries, and after each batch the term, the vote, where the log ends, and any evidence of a loss |
+//! | `store-*` | the machine's state, as `sb-store` keeps it, with each checkpoint's position, members and leads |
+//! | `diverged` | nothing: it says that the store has been given up |
+
+mod applier;
+mod archive;
+mod clock;
+mod config;
+mod consensus;
+mod job;
+mod lineage;
+mod log;
+mod machine;
+mod membership;
+mod message;
+mod peer;
+pub mod probe;
+mod replica;
+mod samples;
+mod status;
+mod wal;
+
+pub use archive::{ARCHIVES, Archive};
+pub use config::ReplicaConfig;
+pub use lineage::Mark;
+pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
+use membership::Membership;
+pub use membership::{Operation, OperationError};
+pub use replica::{MAX_COMMAND_BYTES, Replica};
+pub use status::{MemberStatus, ReplicaStatus, Standing, Stoppage};
+pub use wal::{FORMAT_VERSION, found};

@@ -1,0 +1,121 @@
+//! The marks that a replica gives its group's witnesses, and takes from them.
+
+use sb_host::Host;
+
+use super::Replica;
+use crate::{Machine, Mark, log::Position};
+
+impl<M: Machine> Replica<M> {
+    /// How far the group has come, for witnesses to keep. `None` unless leading.
+    pub fn mark(&self) -> Option<Mark> {
+        self.told_mark().filter(|mark| self.is_leading() && mark.progress.position.term == self.term())
+    }
+
+    /// The mark of what is both applied and archived. No recovery takes that back.
+    pub fn told_mark(&self) -> Option<Mark> {
+        let archived = self.consensus.archived_index();
+        if archived < self.applied_index() { self.consensus.mark_at(archived) } else { self.applied_mark() }
+    }
+
+    /// How far this replica has applied the log, which covers all that it can tell anyone.
+    pub fn applied_mark(&self) -> Option<Mark> {
+        self.applier.applied().and_then(|applied| applied.lineage.mark(applied.members.epoch))
+    }
+
+    /// Whether `mark` is of the past that this replica has applied, or no longer counts.
+    pub fn accounts_for(&self, mark: &Mark) -> bool {
+        self.applier
+            .applied()
+            .is_some_and(|applied| applied.lineage.accounts_for(mark, applied.members.epoch))
+    }
+
+    /// Whether it accounts for `mark` only because it no longer remembers a lead that old.
+    pub fn is_too_old(&self, mark: &Mark) -> bool {
+        let applied = self.applier.applied().filter(|it| it.members.epoch == mark.progress.epoch);
+        applied.is_some_and(|it| it.lineage.is_too_old(mark))
+    }
+
+    /// Where the applied log ended before the present term.
+    pub fn inherited_end(&self) -> Position {
+        self.applier.applied().map(|it| it.lineage.end_before(self.term())).unwrap_or_default()
+    }
+
+    /// Whether its group still has all that it had when it made `mark`, with no override since.
+    pub fn has_kept(&self, mark: &Mark, now_ms: u64) -> bool {
+        mark.progress.epoch == self.epoch()
+            && (self.accounts_for(mark) || self.consensus.has_yet_to_commit(mark, now_ms))
+    }
+
+    /// Whether so many replicas may have restarted since the entry at `position` that old disks could have lost later ones.
+    pub fn may_have_gone_back_to(&self, position: Position, now_ms: u64) -> bool {
+        !self.consensus.has_run_since(position, now_ms)
+    }
+
+    /// Looks for a sign that its machine has gone on from a snapshot. For [`Replica::may_have_gone_back_to`] that counts as
+    /// a restart. Call it before anything else in a turn.
+    pub fn notice_sleep(&mut self, host: &mut dyn Host) {
+        if self.has_started {
+            self.consensus.notice_sleep(host);
+        }
+    }
+
+    /// In place of [`Replica::notice_sleep`], for a group that must serve on. It only lets witnesses tell the two pasts apart.
+    pub fn renew_lead_after_sleep(&mut self, host: &mut dyn Host) {
+        self.is_stirred |= self.has_started && self.consensus.renew_lead_after_sleep(host);
+    }
+
+    /// Whether its state shows all that its own log holds as committed.
+    pub fn has_applied_its_log(&self) -> bool {
+        self.applied_index() >= self.consensus.commit()
+    }
+
+    /// Whether it has started and has had no leader yet. Witnesses should be asked for marks meanwhile.
+    pub fn wants_marks(&self) -> bool {
+        self.has_started && self.consensus.wants_witnesses()
+    }
+
+    /// Whether it will believe its peers only once [`vouch`](Self::vouch) is called.
+    pub fn awaits_witness(&self) -> bool {
+        self.has_started && self.consensus.awaits_witness()
+    }
+
+    /// Whether it is a founder that has never taken part in its group.
+    pub fn is_unused(&self) -> bool {
+        self.consensus.is_unused()
+    }
+
+    /// See [`ReplicaConfig::is_added`](crate::ReplicaConfig::is_added).
+    pub fn is_added(&self) -> bool {
+        self.config.is_added
+    }
+
+    /// Whether its log shows that its group has had a leader.
+    pub fn has_been_led(&self) -> bool {
+        self.consensus.has_been_led()
+    }
+
+    /// Says that it has heard a witness whose mark cannot be from an old disk.
+    pub fn vouch(&mut self, host: &mut dyn Host) {
+        self.is_stirred = true;
+        self.consensus.vouch(host);
+    }
+
+    /// Whether the marks that it keeps for others are the newest that its group has logged.
+    pub fn is_current(&self, now_ms: u64) -> bool {
+        (self.is_leading() && self.hears_majority())
+            || (self.machine().is_some() && self.consensus.is_current(now_ms))
+    }
+
+    /// Takes a mark that the group really made. If the group has lost what it marks, it stops.
+    pub fn hear_mark(&mut self, host: &mut dyn Host, mark: Mark) {
+        self.is_stirred = true;
+        if self.wants_marks() {
+            self.consensus.hear_witness(host, mark.progress);
+        } else if !self.accounts_for(&mark)
+            && let Some(barrier) = self.barrier()
+            && let Some(tenure) = &mut self.tenure
+        {
+            tenure.suspect.get_or_insert((barrier, mark));
+        }
+    }
+}

@@ -1,0 +1,486 @@
+//! The replica, as its role drives it.
+
+mod marks;
+
+use std::{collections::VecDeque, mem, sync::Arc};
+
+use sb_host::{Bytes, Disk, Done, Fatal, Host, Lane, MAX_MESSAGE_BYTES};
+use sb_protocol::{NodeId, wire};
+use sb_store::{Store, StoreError, fetch};
+
+use crate::{
+    Barrier, Event, Machine, Mark, Operation, OperationError, ProposalId, ReplicaConfig, ReplicaStatus,
+    Standing,
+    applier::{self, Applier, Checkpoint},
+    consensus::Consensus,
+    job::{self, Finished, Outcome, Started},
+    log::{Payload, Position},
+    message::Message,
+    status,
+    wal::{self, Summary},
+};
+
+/// The largest command, which leaves room in a message for others before it.
+pub const MAX_COMMAND_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 3;
+
+/// After applying for this long, the replica lets its host deliver what has arrived.
+const MAX_APPLYING_MS: u64 = 20;
+/// The most errors reported between two polls. Others will be met again.
+const MAX_REPORTED: usize = 64;
+
+/// One member of a group that replicates an `M`.
+pub struct Replica<M: Machine> {
+    config: ReplicaConfig,
+    consensus: Consensus,
+    applier: Applier<M>,
+    /// Until the disk has been read, the replica hears and says nothing.
+    has_started: bool,
+    /// The lead that the role has been told of.
+    tenure: Option<Tenure>,
+    tickets: u64,
+    barriers: u64,
+    reported: Vec<StoreError>,
+    applying_since_ms: Option<u64>,
+    /// Whether something has happened that the next poll must see to.
+    is_stirred: bool,
+}
+
+/// The time between [`Event::Leading`] and [`Event::Deposed`].
+struct Tenure {
+    opening: Position,
+    /// Each proposal that is not yet applied, with its index. Congestion bounds them.
+    tickets: VecDeque<(u64, ProposalId)>,
+    /// Each confirmed round of barriers, with the index that must be applied first.
+    barriers: VecDeque<(Barrier, u64)>,
+    /// A mark that is not of this log's past. A later leader may have made it, unless the barrier passes.
+    suspect: Option<(Barrier, Mark)>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Starts a replica on `disk`. Loading goes on in jobs.
+    pub fn new(
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        setup: Arc<M::Setup>,
+        host: &mut dyn Host,
+    ) -> Result<Self, Fatal> {
+        let founding = wal::claim_disk(&*disk, &config)?;
+        let (job_disk, job_config) = (disk.clone(), config.clone());
+        job::spawn(host, Lane::Log, move || read_disk(&*job_disk, &job_config));
+        Ok(Self {
+            consensus: Consensus::new(config.clone(), disk.clone(), host),
+            applier: Applier::new(config.clone(), disk, setup, founding),
+            config,
+            has_started: false,
+            tenure: None,
+            tickets: 0,
+            barriers: 0,
+            reported: Vec::new(),
+            applying_since_ms: None,
+            is_stirred: false,
+        })
+    }
+
+    /// Takes a message from `Channel::Replication`.
+    pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Bytes) {
+        if self.has_started && from.group == crate::ARCHIVES {
+            self.is_stirred = true;
+            let lacked =
+                wire::decode(&message).ok().and_then(|it| self.consensus.hear_archive(host, from.number, it));
+            return lacked.into_iter().for_each(|mark| self.hear_mark(host, mark));
+        }
+        if !self.has_started || from.group != self.config.id.group || from == self.config.id {
+            return;
+        }
+        if self.consensus.ignores(from.number, host.uptime_ms()) {
+            return;
+        }
+        self.is_stirred = true;
+        match wire::decode(&message) {
+            Ok(Message::Transfer(message)) => {
+                self.applier.receive(host, &self.consensus, from.number, message)
+            }
+            Ok(message) => self.consensus.receive(host, from.number, message),
+            Err(error) => {
+                tracing::warn!(node = %self.config.id, %from, %error, "a peer's message is unusable")
+            }
+        }
+    }
+
+    /// Learns that the connection from `peer` has closed.
+    pub fn hung_up(&mut self, host: &dyn Host, peer: NodeId) {
+        if self.has_started && peer.group == self.config.id.group {
+            self.is_stirred = true;
+            self.consensus.lose_peer(peer.number, host.uptime_ms());
+        }
+    }
+
+    /// Takes the result of a job, and gives it back if the job was not the replica's own.
+    pub fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<Option<Done>, Fatal> {
+        let outcome = match done.downcast::<Outcome>() {
+            Ok(outcome) => *outcome,
+            Err(done) => return Ok(Some(done)),
+        };
+        self.is_stirred = true;
+        match outcome? {
+            Finished::Started(started) => {
+                let snapshot_meta = self.applier.start(host, &started);
+                let mut log = started.log;
+                // Only a founder that has yet to begin has a right to an empty log.
+                log.summary.evidence.has_forgotten |= log.summary == Summary::default()
+                    && !(self.applier.is_founder() && snapshot_meta.position == Position::FOUNDED);
+                self.consensus.start(host, &snapshot_meta, self.applier.local(), log);
+                self.has_started = true;
+            }
+            Finished::Written(written) => self.consensus.written(host, written),
+            Finished::Tidied => {}
+            Finished::Store(news) => self.applier.hear(host, &mut self.consensus, *news),
+        }
+        Ok(None)
+    }
+
+    /// Does what is due, and applies at most one command. Call it until it gives `None`, acting on
+    /// each event at once, and again after any call that takes `&mut self`.
+    pub fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Event<M::Applied>>, Fatal> {
+        self.is_stirred = false;
+        if !self.has_started {
+            return Ok(None);
+        }
+        if self.consensus.is_given_up {
+            return Err(Fatal::Mismatch(format!(
+                "the data directory of {} holds a history that an override gave up: move it away, and the \
+                 replica is filled by its peers",
+                self.config.id
+            )));
+        }
+        for error in mem::take(&mut self.reported) {
+            match error {
+                StoreError::Damaged { range } => self.applier.repair(host, range),
+                other => return Err(applier::fatal(other)),
+            }
+        }
+        loop {
+            self.applier.advance(host, &mut self.consensus, self.tenure.is_none());
+            self.consensus.advance(host, self.applier.local());
+            if let Some(event) = self.follow_lead() {
+                return Ok(Some(event));
+            }
+            let Some(index) = self.next_to_apply(host.uptime_ms()) else {
+                self.consensus.report_progress(host);
+                return Ok(None);
+            };
+            let entry = self.consensus.log().get(index).expect("the log reaches back to the checkpoint");
+            if let Some(applied) = self.applier.apply(entry) {
+                let tickets = self.tenure.as_mut().map(|tenure| &mut tenure.tickets);
+                let proposal_id = tickets.and_then(|tickets| tickets.pop_front_if(|(at, _)| *at == index));
+                return Ok(Some(Event::Applied {
+                    applied,
+                    proposal_id: proposal_id.map(|(_, proposal_id)| proposal_id),
+                }));
+            }
+        }
+    }
+
+    fn next_to_apply(&mut self, now_ms: u64) -> Option<u64> {
+        let index = self.applier.next_index().filter(|&index| index <= self.consensus.commit());
+        let since_ms = self.applying_since_ms.take().unwrap_or(now_ms);
+        if index.is_some() && now_ms - since_ms >= MAX_APPLYING_MS {
+            self.is_stirred = true;
+            return None;
+        }
+        self.applying_since_ms = index.map(|_| since_ms);
+        index
+    }
+
+    /// What the role must next be told about its lead, if anything.
+    fn follow_lead(&mut self) -> Option<Event<M::Applied>> {
+        let (opening, local) = (self.consensus.opening(), self.applier.local());
+        let confirmed = self.consensus.confirmed();
+        let Some(tenure) = &mut self.tenure else {
+            let opening =
+                opening.filter(|opening| local.absence.is_none() && opening.index <= local.applied)?;
+            self.tenure =
+                Some(Tenure { opening, tickets: VecDeque::new(), barriers: VecDeque::new(), suspect: None });
+            self.consensus.forget_stranding();
+            return Some(Event::Leading);
+        };
+        if opening != Some(tenure.opening) {
+            self.tenure = None;
+            return Some(Event::Deposed);
+        }
+        tenure.barriers.extend(confirmed);
+        let passed =
+            std::iter::from_fn(|| tenure.barriers.pop_front_if(|(_, index)| *index <= local.applied));
+        let (passed, _) = passed.last()?;
+        if let Some((_, mark)) = tenure.suspect.take_if(|(barrier, _)| *barrier <= passed)
+            && !self.accounts_for(&mark)
+        {
+            self.consensus.stop_forked(mark.progress);
+            self.tenure = None;
+            return Some(Event::Deposed);
+        }
+        Some(Event::Confirmed(passed))
+    }
+
+    /// The uptime at which to poll again if nothing arrives.
+    pub fn wake_at_ms(&self) -> u64 {
+        if self.is_stirred { 0 } else { self.consensus.wake_at_ms().min(self.applier.wake_at_ms()) }
+    }
+
+    /// Proposes a command of up to [`MAX_COMMAND_BYTES`]. `None` unless leading. The commands of
+    /// one lead are applied in the order proposed, with no gaps.
+    pub fn propose(&mut self, command: Vec<u8>) -> Option<ProposalId> {
+        assert!(command.len() <= MAX_COMMAND_BYTES, "a command fits in a message");
+        let tenure = self.tenure.as_mut()?;
+        self.is_stirred = true;
+        self.tickets += 1;
+        // If the lead has just been lost, the role is about to hear that this proposal id is void.
+        if self.consensus.opening() == Some(tenure.opening) {
+            let position = self.consensus.append(&Payload::Command(command.into()));
+            tenure.tickets.push_back((position.index, ProposalId(self.tickets)));
+        }
+        Some(ProposalId(self.tickets))
+    }
+
+    /// Begins a linearizable read. `None` unless leading. Calls between two polls share a round trip.
+    pub fn barrier(&mut self) -> Option<Barrier> {
+        let tenure = self.tenure.as_ref()?;
+        self.is_stirred = true;
+        self.barriers += 1;
+        if self.consensus.opening() == Some(tenure.opening) {
+            self.consensus.raise(Barrier(self.barriers));
+        }
+        Some(Barrier(self.barriers))
+    }
+
+    /// Takes the members that a newer network file lists.
+    pub fn set_listed(&mut self, members: &[u16]) {
+        self.consensus.set_listed(members);
+    }
+
+    /// Whether `number` may be a replica that has joined since its file was written. Numbers only rise.
+    pub fn may_be_new(&self, number: u16) -> bool {
+        self.consensus.may_be_new(number)
+    }
+
+    /// Whether it has stopped because acknowledged data may be gone.
+    pub fn shows_loss(&self) -> bool {
+        self.consensus.stoppage().is_some()
+    }
+
+    /// From now on, a learner becomes a voter only if it is one of `members`. Every voter must be listed, and
+    /// a restart waits for whoever is listed. So a new replica should first catch up, and be listed only then.
+    pub fn promote_only(&mut self, members: &[u16]) {
+        self.consensus.promote_only(members);
+    }
+
+    /// `None` while loading or fetching. Always `Some` while leading.
+    pub fn machine(&self) -> Option<(&M, &Store)> {
+        self.applier.machine()
+    }
+
+    /// Which replica this is.
+    pub fn id(&self) -> NodeId {
+        self.config.id
+    }
+
+    /// Whether the last word on the lead was [`Event::Leading`].
+    pub fn is_leading(&self) -> bool {
+        self.tenure.is_some()
+    }
+
+    /// Whether it has won its term and has its machine, so that [`Event::Leading`] has come or is about
+    /// a commit away.
+    pub fn is_elected(&self) -> bool {
+        self.consensus.opening().is_some() && self.machine().is_some()
+    }
+
+    /// The leader, as far as this replica knows.
+    pub fn leader(&self) -> Option<u16> {
+        self.consensus.leader()
+    }
+
+    /// Whether it may take part in its group, and if not, why.
+    pub fn standing(&self) -> Standing {
+        self.consensus.standing()
+    }
+
+    /// The index of the last entry that the machine has applied.
+    pub fn applied_index(&self) -> u64 {
+        self.applier.local().applied
+    }
+
+    /// The index up to which a majority is known to have had the same state as this replica.
+    pub fn confirmed_index(&self) -> u64 {
+        self.consensus.confirmed_index().min(self.consensus.archived_index())
+    }
+
+    /// The same for a ledger's answers to gateways, which wait only briefly for the archives.
+    pub fn confirmed_for_singles(&self) -> u64 {
+        if self.consensus.is_unprotected() {
+            self.consensus.confirmed_index()
+        } else {
+            self.confirmed_index()
+        }
+    }
+
+    /// Whether its log goes to archives.
+    pub fn has_archives(&self) -> bool {
+        !self.config.archives.is_empty()
+    }
+
+    /// Rises with each override.
+    pub fn epoch(&self) -> u64 {
+        self.consensus.members().epoch
+    }
+
+    /// The numbers that its group has taken away for good.
+    pub fn retired(&self) -> impl Iterator<Item = u16> {
+        self.consensus.members().retired.iter().copied()
+    }
+
+    /// The Raft term.
+    pub fn term(&self) -> u64 {
+        self.consensus.term()
+    }
+
+    /// Whether it leads, and a majority was still answering its heartbeats at its last turn.
+    pub fn hears_majority(&self) -> bool {
+        self.consensus.hears_majority()
+    }
+
+    /// The other voters that are in good standing and have answered within half a second.
+    pub fn healthy_peers(&self) -> Vec<u16> {
+        self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()
+    }
+
+    /// Those, and this replica, in order.
+    pub fn healthy_members(&self) -> Vec<u16> {
+        let mut healthy = self.healthy_peers();
+        healthy.push(self.config.id.number);
+        healthy.sort_unstable();
+        healthy
+    }
+
+    /// The group's time (rule 8), in Unix ms. It may step back a little, as when a sample arrives.
+    pub fn time_ms(&self, host: &dyn Host) -> u64 {
+        self.time_at(host.uptime_ms())
+    }
+
+    /// The same, at an uptime that has just been read.
+    pub fn time_at(&self, uptime_ms: u64) -> u64 {
+        uptime_ms.saturating_add_signed(self.consensus.group_offset_ms(uptime_ms))
+    }
+
+    /// The time that most of the group's clocks will show, once they have taken the steps that are about to come.
+    pub fn foreseen_time_at(&self, uptime_ms: u64) -> Option<u64> {
+        self.consensus.foreseen_offset_ms(uptime_ms).map(|it| uptime_ms.saturating_add_signed(it))
+    }
+
+    /// Takes the time of the last command that the machine has applied, to choose between two clocks by.
+    pub fn set_logged_time(&mut self, time_ms: u64) {
+        self.consensus.set_logged_time(time_ms);
+    }
+
+    /// Takes the present time outside the group, if that is known, for the same choice. That of the witness groups
+    /// alone counts only after a restart, when the group has no time of its own to keep to.
+    pub fn set_outside_time(&mut self, host: &dyn Host, agreed_ms: Option<u64>, groups_ms: Option<u64>) {
+        let offset_ms = |time_ms: Option<u64>| time_ms?.checked_signed_diff(host.uptime_ms());
+        self.consensus.set_outside_offset(offset_ms(agreed_ms), offset_ms(groups_ms));
+    }
+
+    /// Notes that the process ends a turn. It reads its messages again when this replica is due, if not before.
+    pub fn end_turn(&mut self) {
+        self.consensus.read_by_ms = self.consensus.wake_at_ms();
+    }
+
+    /// Begins a checkpoint if one is due. Call it at a quiet moment of each slot, on every replica.
+    pub fn checkpoint_if_due(&mut self, host: &mut dyn Host) {
+        self.applier.checkpoint_if_due(host, &self.consensus);
+    }
+
+    /// Takes the error of a read from the store. Damage is fetched again; any other stops the node.
+    pub fn report(&mut self, error: StoreError) {
+        if self.reported.len() < MAX_REPORTED {
+            self.reported.push(error);
+        }
+        self.is_stirred = true;
+    }
+
+    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
+    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
+        matches!(*error, StoreError::Damaged { range } if self.applier.is_beyond_mending(&self.consensus, range))
+    }
+
+    /// Whether the log or the store is so far behind the proposals that new work should be refused.
+    pub fn is_congested(&self) -> bool {
+        let unapplied_bytes = self.consensus.log().bytes_after(self.applier.local().applied);
+        let store_bytes = self.machine().map_or(0, |(_, store)| store.unwritten_bytes());
+        unapplied_bytes.max(self.consensus.unwritten_bytes()).max(store_bytes / 2)
+            >= self.config.congested_bytes
+    }
+
+    /// How the replica and its group stood at the last poll.
+    pub fn status(&self) -> ReplicaStatus {
+        let (consensus, local, now_ms) = (&self.consensus, self.applier.local(), self.consensus.turn_at_ms());
+        let (clock_ahead_of_group_ms, group_ahead_of_wall_ms) = consensus.clock_errors_ms(now_ms);
+        ReplicaStatus {
+            id: self.config.id,
+            standing: consensus.standing(),
+            waiting_for: status::waiting_for(consensus, local, self.applier.bytes_to_fetch()),
+            disputed_by: consensus.disputed_by(),
+            stoppage: consensus.stoppage().cloned(),
+            // A message may have moved it on to its successor's term since the last poll.
+            leading: self.tenure.as_ref().is_some_and(|tenure| consensus.opening() == Some(tenure.opening)),
+            leader: self.leader(),
+            term: self.term(),
+            epoch: self.epoch(),
+            members: status::members(consensus, self.config.id.number, now_ms),
+            last_index: consensus.log().last().index,
+            durable_index: consensus.durable_index(),
+            sound_end: consensus.sound_end(now_ms),
+            commit_index: consensus.commit(),
+            applied_index: local.applied,
+            checkpoint_index: local.checkpoint,
+            log_bytes: consensus.log().bytes_after(0),
+            bytes_to_fetch: self.applier.bytes_to_fetch(),
+            lacks_history: self.applier.lacks_history(),
+            lag_ms: consensus.lag_ms(now_ms),
+            clock_ahead_of_group_ms,
+            group_ahead_of_wall_ms,
+        }
+    }
+
+    /// Carries out an operator's command.
+    pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
+        self.is_stirred = true;
+        if operation == Operation::Vouch && !self.has_started {
+            return Err(OperationError::NoState);
+        }
+        if operation == Operation::Blank {
+            return self.applier.begin_blank(host, &mut self.consensus);
+        }
+        if operation != Operation::Rebuild {
+            return self.consensus.operate(host, operation);
+        }
+        let is_stopped_by_dispute = !self.is_leading() && !self.consensus.disputed_by().is_empty();
+        if self.applier.local().absence != Some(Standing::Diverged) && !is_stopped_by_dispute {
+            return Err(OperationError::NotDiverged);
+        }
+        self.applier.rebuild(host);
+        Ok(())
+    }
+}
+
+/// Blocks.
+fn read_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Outcome {
+    let log = wal::recover(disk, config)?;
+    fetch::recover(disk)?;
+    let (checkpoint, is_checkpoint_damaged) = match Checkpoint::read(disk) {
+        Ok(checkpoint) => (checkpoint, false),
+        Err(StoreError::DamagedManifest) => (None, true),
+        Err(error) => return Err(applier::fatal(error)),
+    };
+    let has_diverged = applier::has_diverged(disk)?;
+    Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged, has_diverged })))
+}

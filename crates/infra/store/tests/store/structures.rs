@@ -1,0 +1,256 @@
+//! Each structure's bounds, and sizes that the random logs do not reach.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use sb_host::{Disk, MemoryDisk};
+use sb_store::{Found, Id, IdIndex, RecordLog, Store, StoreConfig, StoreError, StreamId, Table};
+
+use crate::machine::{Random, id, key};
+use crate::replica::all_ranges;
+
+const STREAM: StreamId = StreamId(0);
+
+fn create(config: StoreConfig) -> (Arc<MemoryDisk>, Store) {
+    let disk = Arc::new(MemoryDisk::new());
+    (disk.clone(), Store::create(disk, config).unwrap())
+}
+
+fn checkpoint(store: &mut Store) {
+    let written = store.checkpoint("", "").run().unwrap();
+    store.finish(&written);
+}
+
+fn reopen(disk: &Arc<MemoryDisk>, store: &mut Store) {
+    let written = store.checkpoint("", "").run().unwrap();
+    *store = Store::open(disk.clone(), StoreConfig::STANDARD, written.manifest().unwrap()).unwrap();
+}
+
+fn disk_bytes(disk: &MemoryDisk) -> u64 {
+    disk.list().unwrap().iter().map(|(_, length)| length).sum()
+}
+
+#[test]
+fn a_large_genesis_is_written_as_it_is_loaded() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..200_000).chain([5]).map(|number| (key(number), number)));
+    assert!(store.unwritten_bytes() < 1 << 20);
+    reopen(&disk, &mut store);
+    let restored = Table::<u64>::open(&mut store, STREAM).unwrap();
+    for table in [table, restored] {
+        assert!(table.iter().map(|(_, value)| *value).eq(0..200_000));
+        assert!((0..200_000).all(|number| table.get(&key(number)) == Some(&number)));
+        assert_eq!(table.get(&key(200_000)), None);
+    }
+}
+
+#[test]
+fn a_journal_stays_in_proportion_to_its_table() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let random = &mut Random::seed_from_u64(1);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..1_000).map(|number| (key(number), 1_000)));
+    checkpoint(&mut store);
+    let genesis_bytes = disk_bytes(&disk);
+    for _ in 0..500 {
+        (0..200).for_each(|_| _ = table.set(&mut store, key(random.random_range(0..1_000)), 1_000));
+        table.tidy(&mut store);
+        checkpoint(&mut store);
+        assert!(disk_bytes(&disk) < 5 * genesis_bytes);
+    }
+}
+
+#[test]
+fn removed_keys_leave_the_disk_and_stay_removed_across_restarts() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let mut table = Table::open(&mut store, STREAM).unwrap();
+    table.load(&mut store, (0..5_000).map(|number| (key(number), number)));
+    checkpoint(&mut store);
+    let full_bytes = disk_bytes(&disk);
+    for slot in 0..100 {
+        // From the end, so that few entries move, and the journal is as short as it can be.
+        for number in (50..5_000).rev().skip(slot * 200).take(200) {
+            assert_eq!(table.remove(&mut store, &key(number)), Some(number));
+        }
+        table.set(&mut store, key(9_000 + slot as u64), 1);
+        table.remove(&mut store, &key(9_000 + slot as u64));
+        table.tidy(&mut store);
+        checkpoint(&mut store);
+        assert!(Table::<u64>::open(&mut store, STREAM).unwrap().iter().eq(table.iter()));
+    }
+    assert!(table.iter().map(|(_, value)| *value).eq(0..50));
+    assert!(disk_bytes(&disk) < full_bytes / 10);
+}
+
+#[test]
+fn pruning_frees_the_disk_and_an_old_reader_never_says_absent() {
+    let (disk, mut store) = create(StoreConfig::TINY);
+    let mut record_log = RecordLog::open(&mut store, STREAM).unwrap();
+    let record = Bytes::from(vec![1; 100]);
+    (0..1_000).for_each(|key| record_log.put(&mut store, key, record.clone()));
+    checkpoint(&mut store);
+    let (old_reader, full_bytes) = (record_log.reader(&store), disk_bytes(&disk));
+    record_log.prune_below(&mut store, 990);
+    for _ in 0..StoreConfig::TINY.linger_checkpoints {
+        checkpoint(&mut store);
+        assert_eq!(old_reader.get(0).unwrap(), Found::Present(record.clone()));
+    }
+    checkpoint(&mut store);
+    assert!(disk_bytes(&disk) < full_bytes / 20);
+    assert!(matches!(old_reader.get(0), Err(StoreError::Damaged { range }) if store.needs(range).is_none()));
+    assert_eq!(record_log.reader(&store).get(989).unwrap(), Found::Pruned);
+    assert_eq!(record_log.reader(&store).get(990).unwrap(), Found::Present(record));
+}
+
+#[test]
+fn a_reader_sees_the_shelf_as_it_was() {
+    let (_, mut store) = create(StoreConfig::STANDARD);
+    let mut record_log = RecordLog::open(&mut store, STREAM).unwrap();
+    let large: Bytes = (0..3_000_000u32).map(|number| (number % 251) as u8).collect();
+    record_log.put(&mut store, u64::MAX - 1, large.clone());
+    let early = record_log.reader(&store);
+    record_log.put(&mut store, 5, "late".into());
+    record_log.put(&mut store, u64::MAX, "last".into());
+    checkpoint(&mut store);
+    let answers =
+        |reader: sb_store::RecordLogReader| [5, u64::MAX - 1, u64::MAX].map(|key| reader.get(key).unwrap());
+    assert_eq!(answers(early), [Found::Absent, Found::Present(large.clone()), Found::Absent]);
+    assert_eq!(answers(record_log.reader(&store)), ["late".into(), large, "last".into()].map(Found::Present));
+}
+
+#[test]
+fn a_shelf_is_gone_through_backwards_in_few_steps_though_its_index_is_damaged() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let mut record_log = RecordLog::open(&mut store, STREAM).unwrap();
+    let mut keys: Vec<u64> = (1..1000).chain((1..1000).map(|it| (1 << 40) + it)).collect();
+    keys.iter().for_each(|&key| record_log.put(&mut store, key, "link".into()));
+    record_log.put(&mut store, 5000, "late".into());
+    record_log.prune_below(&mut store, 10);
+    keys.push(5000);
+    keys.retain(|&key| key >= 10);
+    keys.sort_unstable_by_key(|&key| std::cmp::Reverse(key));
+    checkpoint(&mut store);
+    let walk = |reader: sb_store::RecordLogReader| {
+        Vec::from_iter(std::iter::successors(reader.key_before(u64::MAX), |&key| reader.key_before(key)))
+    };
+    assert_eq!(walk(record_log.reader(&store)), keys);
+
+    for (file, length) in disk.list().unwrap().into_iter().filter(|it| it.0.starts_with("store-001")) {
+        (0..length / 2).step_by(16).for_each(|offset| disk.flip_byte(&file, offset));
+    }
+    let (reader, found) = (record_log.reader(&store), walk(record_log.reader(&store)));
+    assert!(found.len() < keys.len() && found.iter().all(|key| keys.contains(key)));
+    assert!(keys.iter().all(|&key| found.contains(&key) || reader.get(key).is_err()));
+}
+
+#[test]
+fn a_huge_second_is_retired_in_pieces_across_restarts() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    let mark = |id: &Id| *id[4..].first_chunk().unwrap();
+    let mut ids: Vec<Id> = (0..150_000).map(|_| id(10, random)).collect();
+    ids.iter().for_each(|id| id_index.insert(&mut store, *id, mark(id)));
+    id_index.retire_below(&mut store, 10);
+    for _ in 0..2 {
+        id_index.retire_below(&mut store, 11);
+        ids.push(id(10, random));
+        id_index.insert(&mut store, ids[ids.len() - 1], mark(&ids[ids.len() - 1]));
+        reopen(&disk, &mut store);
+        id_index = IdIndex::open(&mut store, STREAM).unwrap();
+        assert!(ids.iter().all(|id| !id_index.is_retired(id) && id_index.recent(id) == Some(mark(id))));
+    }
+    id_index.retire_below(&mut store, 11);
+    checkpoint(&mut store);
+    assert!(id_index.is_retired(&ids[0]));
+    let reader = id_index.reader(&store);
+    assert!(ids.iter().all(|id| reader.get(id).unwrap() == Found::Present(mark(id))));
+    assert_eq!(reader.get(&id(10, random)).unwrap(), Found::Absent);
+}
+
+#[test]
+fn a_later_mark_replaces_an_earlier_one_while_its_second_is_being_retired_and_afterwards() {
+    let (_disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    let ids: Vec<Id> = (0..100_000).map(|_| id(10, random)).collect();
+    ids.iter().for_each(|id| id_index.insert(&mut store, *id, [1; 8]));
+    id_index.retire_below(&mut store, 10);
+    for replaced in &ids[..2] {
+        id_index.retire_below(&mut store, 11);
+        id_index.insert(&mut store, *replaced, [2; 8]);
+        (0..2).for_each(|_| id_index.retire_below(&mut store, 11));
+    }
+    checkpoint(&mut store);
+    let reader = id_index.reader(&store);
+    assert_eq!(
+        [0, 1, 2].map(|place| reader.get(&ids[place]).unwrap()),
+        [2, 2, 1].map(|it| Found::Present([it; 8]))
+    );
+}
+
+#[test]
+fn ids_that_are_not_evenly_spread_are_found_too() {
+    let (_, mut store) = create(StoreConfig::STANDARD);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    let id = |number: u32| {
+        let mut id = [0; 32];
+        id[4..8].copy_from_slice(&number.to_le_bytes());
+        id[31] = (number / 3_000) as u8;
+        id
+    };
+    (0..10_000).step_by(2).for_each(|number| id_index.insert(&mut store, id(number), [1; 8]));
+    id_index.retire_below(&mut store, 1);
+    let reader = id_index.reader(&store);
+    for number in 0..10_000 {
+        let expected = if number % 2 == 0 { Found::Present([1; 8]) } else { Found::Absent };
+        assert_eq!(reader.get(&id(number)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn retiring_that_goes_back_reopens_only_empty_seconds_and_prunes_in_its_own_order() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    let [past, future, present] = [10, 90_000, 20].map(|expiry_s| id(expiry_s, random));
+    [past, future].into_iter().for_each(|id| id_index.insert(&mut store, id, [1; 8]));
+    id_index.retire_below(&mut store, 100_000);
+    id_index.retire_below(&mut store, 15);
+    reopen(&disk, &mut store);
+    id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    assert_eq!([past, future, present].map(|id| id_index.is_retired(&id)), [true, true, false]);
+
+    let position = id_index.position(15);
+    id_index.insert(&mut store, present, [1; 8]);
+    id_index.retire_below(&mut store, 25);
+    let found = |reader: sb_store::IdIndexReader| [past, future, present].map(|id| reader.get(&id).unwrap());
+    assert_eq!(found(id_index.reader(&store)), [Found::Present([1; 8]); 3]);
+    id_index.prune_below(&mut store, position);
+    assert_eq!(found(id_index.reader(&store)), [Found::Pruned, Found::Pruned, Found::Present([1; 8])]);
+    assert!(id_index.is_retired(&future));
+}
+
+#[test]
+fn an_id_that_expires_in_years_does_not_keep_the_journal_from_being_dropped() {
+    let (disk, mut store) = create(StoreConfig::STANDARD);
+    let random = &mut Random::seed_from_u64(1);
+    let mut id_index = IdIndex::open(&mut store, STREAM).unwrap();
+    let far = [id(u32::MAX, random), id(u32::MAX, random)];
+    far.into_iter().for_each(|id| id_index.insert(&mut store, id, [7; 8]));
+    for expiry_s in 0..300 {
+        (0..1000).for_each(|_| id_index.insert(&mut store, id(expiry_s + 2, random), [1; 8]));
+        id_index.retire_below(&mut store, expiry_s);
+        if expiry_s % 35 == 0 {
+            reopen(&disk, &mut store);
+            id_index = IdIndex::open(&mut store, STREAM).unwrap();
+        }
+        assert_eq!(far.map(|id| id_index.recent(&id)), [Some([7; 8]); 2]);
+    }
+    let written = store.checkpoint("", "").run().unwrap();
+    let bytes: usize = all_ranges(written.manifest().unwrap()).iter().map(|range| range.bytes()).sum();
+    let (shelf_bytes, journal_bytes) = (300_000 * 36, 100_000 * 40);
+    assert!(bytes < shelf_bytes + journal_bytes, "{bytes} bytes");
+}

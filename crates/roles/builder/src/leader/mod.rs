@@ -1,0 +1,310 @@
+//! What a builder group's leader does.
+
+mod certificates;
+mod overload;
+mod recovery;
+mod slot;
+mod staging;
+
+use std::sync::Arc;
+
+use sb_execution::Rulebook;
+use sb_group::{Call, CallEvent, Caller, Gauge, Leader, Message, Pulse, Request, Response, RoleState, Route};
+use sb_host::Point;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, Refusal, Status, WaitingFor};
+use sb_replica::{ProposalId, probe::Position};
+
+use self::{
+    certificates::Certificates,
+    recovery::{after_override::Reconciler, after_restart::RestartCheck, lost_parts::LostParts},
+    slot::{Slot, clock::SlotClock, simulation::Recheck},
+    staging::Staging,
+};
+use crate::{BuilderCommand, BuilderEvent, BuilderState, FailedPart};
+
+type Context<'a> = sb_group::Context<'a, BuilderLeader>;
+type Ledgers = Caller<Asked>;
+
+/// The most weight that may be pending, whatever the reason.
+const MAX_PENDING_WEIGHT: usize = 1_200_000;
+
+/// Why a ledger was called.
+pub(crate) enum Asked {
+    /// To stage these bundles, of this weight.
+    Stage(Vec<BundleId>, usize),
+    /// Whether it has these already.
+    Recall(Vec<Arc<CheckedBundle>>),
+    /// For the keys of the read set at this place in the draft.
+    Read(usize),
+    Offer,
+    Pass,
+    Settle,
+    Release,
+    /// About the links from before an override.
+    Inherit(recovery::after_override::Question),
+    /// Whether a restart has made the group forget anything.
+    Marks,
+    Judge(Recheck),
+    /// Whether these parts fail by its own rules.
+    Rerun(Vec<FailedPart>),
+    /// About the parts that this ledger has lost by an override of its own.
+    LostParts(Name),
+}
+
+/// A builder group's leader.
+pub struct BuilderLeader {
+    ledgers: Ledgers,
+    staging: Staging,
+    slot_clock: SlotClock,
+    slot: Slot,
+    certificates: Certificates,
+    reconciler: Reconciler,
+    restart_check: RestartCheck,
+    lost_parts: LostParts,
+    revision: u64,
+}
+
+impl Leader for BuilderLeader {
+    type RoleState = BuilderState;
+    type Settings = Rulebook;
+
+    fn new(cx: &mut Context) -> Self {
+        let id = cx.id();
+        let mut ledgers = Caller::new(cx.host, cx.network.clone(), id);
+        ledgers.set_mark(cx.mark());
+        if cx.core().epoch() < cx.epoch() {
+            // Before anything can expire, or be cancelled.
+            let ledgers = cx.network.ledgers.iter().map(|ledger| ledger.name).collect();
+            cx.propose(BuilderCommand::Inquire { epoch: cx.epoch(), ledgers });
+        } else if cx.core().undecided().is_some() {
+            cx.host.reach(Point::OfferedAgain);
+        }
+        Self {
+            ledgers,
+            staging: Staging::default(),
+            slot_clock: SlotClock::new(),
+            slot: Slot::new(cx),
+            certificates: Certificates::default(),
+            reconciler: Reconciler::default(),
+            restart_check: RestartCheck::default(),
+            lost_parts: LostParts::default(),
+            revision: cx.network.revision,
+        }
+    }
+
+    /// The inquiry that follows an override does all that, and more.
+    fn resume(
+        queue: &BuilderState,
+        network: &Network,
+        (epoch, end): (u64, Position),
+    ) -> Option<BuilderCommand> {
+        let ledgers = network.ledgers.iter().map(|ledger| ledger.name);
+        (queue.epoch() == epoch).then(|| BuilderCommand::Resume { ledgers: ledgers.collect(), end })
+    }
+
+    fn awaits_marks(queue: &BuilderState, ledger: Name) -> bool {
+        queue.first_uncleared(ledger).is_some()
+    }
+
+    fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
+        let weight = bundle.weight();
+        let has_room = |ledger| {
+            self.staging.has_room(ledger, weight, cx.host.uptime_ms())
+                && self.slot.admission.has_room(ledger, weight)
+        };
+        cx.core().weight() < MAX_PENDING_WEIGHT
+            && bundle.ledgers().into_iter().all(has_room)
+            && !self.staging.cannot_excuse(bundle)
+            && self.slot.admission.take(weight)
+    }
+
+    fn fullness_percent(&self, cx: &Context, saving: usize) -> u64 {
+        self.slot.fullness_percent(cx, saving)
+    }
+
+    fn admit(&mut self, cx: &mut Context, bundle: &CheckedBundle) -> Result<(), Refusal> {
+        cx.settings.check(cx.network, &bundle.bundle)?;
+        let overloaded = Refusal::Overloaded { retry_after_ms: cx.network.slot_ms };
+        self.staging.admit(cx.core(), bundle).then_some(()).ok_or(overloaded)
+    }
+
+    fn flush(&mut self, cx: &mut Context, bundles: &[Arc<CheckedBundle>]) {
+        self.follow_network(cx);
+        self.staging.add(cx, bundles);
+        self.staging.send(cx, &mut self.ledgers);
+    }
+
+    fn has_gathered(&self) -> bool {
+        false
+    }
+
+    fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
+        self.certificates.serve(cx, call, request);
+    }
+
+    fn receive(&mut self, cx: &mut Context, from: Route, message: Message) {
+        self.ledgers.receive(cx.host, from, message);
+        while let Some(event) = self.ledgers.next_event() {
+            match event {
+                CallEvent::Answer { group, tag, request, response, session, .. } => {
+                    self.answered(cx, (group, session), tag, &request, response)
+                }
+                CallEvent::Pulse(ledger) => self.note_pulse(cx, ledger),
+                CallEvent::Outcomes(_) | CallEvent::WatchesLost(_) | CallEvent::CallsLost(_) => {}
+            }
+        }
+    }
+
+    fn applied(&mut self, cx: &mut Context, event: BuilderEvent, proposal_id: Option<ProposalId>) {
+        self.ledgers.set_mark(cx.mark());
+        match event {
+            BuilderEvent::Opened => self.slot.opened(cx, &mut self.ledgers),
+            BuilderEvent::Decided { slot, ledgers, any_missed, any_kept_turn } => {
+                if any_missed || any_kept_turn {
+                    self.slot.draft_anew();
+                }
+                if any_missed {
+                    self.slot.missed();
+                }
+                self.certificates.want(ledgers);
+                if cx.core().undecided().is_none() {
+                    self.slot.decided(cx, slot);
+                    self.certificates.serve_waiting(cx);
+                }
+            }
+            BuilderEvent::Certified { ledger, certificate } => {
+                self.certificates.certified(cx, &mut self.ledgers, ledger, certificate.map(|it| *it));
+            }
+            BuilderEvent::Other => self.lost_parts.applied(cx, proposal_id),
+        }
+    }
+
+    fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
+        self.staging.finished(outcomes);
+        for (id, _) in outcomes {
+            self.slot.held.finished(id);
+            self.slot.deferrals.finished(id);
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) -> u64 {
+        self.ledgers.set_mark(cx.mark());
+        self.follow_network(cx);
+        let confirmed = cx.confirmed_index();
+        self.ledgers.confirm(cx.host, confirmed);
+        if cx.core().epoch() < cx.epoch() {
+            return self.ledgers.advance(cx.host);
+        }
+        self.reconciler.advance(cx, &mut self.ledgers);
+        self.restart_check.advance(cx, &mut self.ledgers);
+        cx.shift_slots(self.slot_clock.shift_ms(cx));
+        let round_ms = self.slot.advance(cx, &mut self.ledgers, &mut self.staging);
+        self.staging.sweep(cx);
+        self.certificates.advance(cx, &mut self.ledgers);
+        self.staging.send(cx, &mut self.ledgers);
+        let search_ms = self.lost_parts.advance(cx, &mut self.ledgers);
+        round_ms.min(search_ms).min(self.ledgers.advance(cx.host))
+    }
+
+    fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {
+        if cx.core().is_linked(id) {
+            return WaitingFor::Votes;
+        }
+        let ledgers = cx.core().pending(id).map(|pending| pending.bundle.ledgers()).unwrap_or_default();
+        match ledgers.into_iter().find(|&ledger| self.ledgers.leader(cx.host, ledger).is_none()) {
+            Some(ledger) => WaitingFor::Ledger(ledger),
+            None if self.slot.held.contains(id) => WaitingFor::Hold,
+            None => WaitingFor::Slot,
+        }
+    }
+
+    fn may_fail(&mut self, cx: &Context, id: &BundleId) -> bool {
+        self.staging.may_fail(cx, id)
+    }
+
+    fn may_have_lost(cx: &Context, id: &BundleId) -> bool {
+        cx.core().epoch() < cx.epoch() || cx.core().may_have_lost(id)
+    }
+
+    fn is_pruned_elsewhere(cx: &Context, id: &BundleId) -> bool {
+        cx.core().is_pruned_on_ledgers(id, cx.overridden())
+    }
+
+    fn key(queue: &BuilderState) -> &GroupKey {
+        &queue.setup.key
+    }
+
+    fn pulse(queue: &BuilderState) -> Pulse {
+        let open = queue
+            .undecided()
+            .and_then(|link| link.ledgers().next())
+            .map(|(_, link)| link)
+            .into_iter()
+            .collect();
+        Pulse { slot: queue.last_slot(), pending: queue.len() as u64, open, ..Pulse::default() }
+    }
+
+    fn gauges(&self, _: &BuilderState, gauges: &mut Vec<Gauge>) {
+        let backlogs = self.staging.backlogs();
+        gauges.extend(
+            backlogs.map(|(ledger, weight)| Gauge {
+                ledger: Some(ledger),
+                ..Gauge::new("backlog", weight as u64)
+            }),
+        );
+    }
+}
+
+impl BuilderLeader {
+    fn follow_network(&mut self, cx: &Context) {
+        if self.revision != cx.network.revision {
+            self.revision = cx.network.revision;
+            self.ledgers.set_network(cx.network.clone());
+        }
+    }
+
+    fn note_pulse(&mut self, cx: &mut Context, ledger: Name) {
+        if let Some((leader, pulse)) = self.ledgers.leader(cx.host, ledger).zip(self.ledgers.pulse(ledger)) {
+            self.slot.liveness.hear(cx, leader);
+            self.slot_clock.hear(cx, ledger, pulse.time_ms, self.ledgers.least_delay_ms(ledger));
+        }
+        self.certificates.note_pulse(cx, &self.ledgers, ledger);
+    }
+
+    fn answered(
+        &mut self,
+        cx: &mut Context,
+        (ledger, session): (Name, u64),
+        asked: Asked,
+        request: &Request,
+        response: Response,
+    ) {
+        if let (Asked::Read(_) | Asked::Pass, &Response::Overridden { epoch }) = (&asked, &response) {
+            self.lost_parts.asked(ledger, epoch);
+        }
+        match (asked, request) {
+            (Asked::Stage(ids, weight), _) => {
+                let declined = self.staging.answered(cx, ledger, (&ids, weight), response);
+                self.slot.admission.declined(ledger, declined);
+            }
+            (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
+            (Asked::Read(place), _) => self.slot.was_read(cx, (ledger, place), response),
+            (Asked::Offer, &Request::Offer { number, base, ref parts, .. }) => {
+                self.slot.voted(cx, &mut self.ledgers, (ledger, number, base, parts), (session, response));
+            }
+            (Asked::Judge(doubtful), _) => {
+                let parts = doubtful.judge(cx, &mut self.staging, ledger, response);
+                self.slot.failures.fail(cx, &mut self.ledgers, parts);
+            }
+            (Asked::Rerun(parts), _) => self.slot.failures.reran(cx, ledger, parts, response),
+            (Asked::Settle, _) => self.certificates.answered(cx, ledger, &response),
+            (Asked::Release, _) => certificates::released(cx, ledger, response),
+            (Asked::LostParts(loser), _) => self.lost_parts.answered(cx, loser, (ledger, request), response),
+            (Asked::Marks, _) => self.restart_check.answered(cx, &self.ledgers, ledger, response),
+            (Asked::Inherit(question), _) => {
+                self.reconciler.answered(cx, &mut self.ledgers, (ledger, question, request), response);
+            }
+            _ => {}
+        }
+    }
+}

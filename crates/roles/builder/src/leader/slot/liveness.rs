@@ -1,0 +1,99 @@
+//! Which ledgers are worth waiting for.
+//!
+//! A ledger that is left out of a link costs its bundles a slot, and waiting for it costs the others a
+//! fraction of one. So the builder waits through an election, but not twice in a row in vain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_protocol::{Name, NodeId};
+
+use crate::leader::{Context, Ledgers};
+
+/// A ledger that has been silent for less than this may have a new leader at any moment.
+const ELECTION_MS: u64 = 600;
+/// A leader counts as new for this long.
+const NEW_MS: u64 = 200;
+/// How long a new builder leader waits to hear from most ledgers.
+const FIRST_PONGS_MS: u64 = 100;
+/// For how many slots after its last miss a ledger that keeps missing has its bundles run last.
+const DOUBTED_SLOTS: u64 = 4;
+
+/// Moments are uptimes.
+pub(crate) struct Liveness {
+    since_ms: u64,
+    /// Each ledger's last pulse: whose it was, and when it came.
+    heard: BTreeMap<Name, (NodeId, u64)>,
+    /// When a ledger's leader was last heard for the first time.
+    met_ms: u64,
+    /// The ledgers that were left out, and have not answered a read in time since.
+    lagging: BTreeSet<Name>,
+    /// How many links in a row each ledger has missed, and when the last.
+    misses: BTreeMap<Name, (u8, u64)>,
+}
+
+impl Liveness {
+    pub(crate) fn new(cx: &Context) -> Self {
+        let now_ms = cx.host.uptime_ms();
+        Self {
+            since_ms: now_ms,
+            heard: BTreeMap::new(),
+            met_ms: now_ms,
+            lagging: BTreeSet::new(),
+            misses: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn hear(&mut self, cx: &Context, leader: NodeId) {
+        let now_ms = cx.host.uptime_ms();
+        if self.heard.insert(leader.group, (leader, now_ms)).is_none_or(|(last, _)| last != leader) {
+            self.met_ms = now_ms;
+            self.lagging.remove(&leader.group);
+        }
+    }
+
+    pub(crate) fn left_out(&mut self, ledger: Name) {
+        self.lagging.insert(ledger);
+    }
+
+    pub(crate) fn read_in_time(&mut self, ledger: Name) {
+        self.lagging.remove(&ledger);
+    }
+
+    pub(crate) fn missed(&mut self, cx: &Context, ledger: Name) {
+        let misses = self.misses.entry(ledger).or_default();
+        *misses = (misses.0.saturating_add(1), cx.host.uptime_ms());
+    }
+
+    pub(crate) fn voted(&mut self, ledger: Name) {
+        self.misses.remove(&ledger);
+    }
+
+    /// One miss may be an election. And only a link can show that a ledger is well again, so it soon gets one more try.
+    pub(crate) fn keeps_missing(&self, cx: &Context, ledger: Name) -> bool {
+        let is_recent = |at_ms| cx.host.uptime_ms() < at_ms + DOUBTED_SLOTS * cx.network.slot_ms;
+        self.misses.get(&ledger).is_some_and(|&(misses, at_ms)| misses >= 2 && is_recent(at_ms))
+    }
+
+    /// The uptime until which a new leader knows too little of the ledgers to begin a slot.
+    pub(crate) fn blind_until_ms(&self, cx: &Context) -> u64 {
+        let has_heard_most = 2 * self.heard.len() > cx.network.ledgers.len();
+        if has_heard_most { 0 } else { self.since_ms + FIRST_PONGS_MS + 2 * cx.network.delay_ms }
+    }
+
+    /// Whether the ledger is up, or may be electing.
+    pub(crate) fn expects(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
+        let heard_ms = self.heard.get(&ledger).map_or(self.since_ms, |&(_, heard_ms)| heard_ms);
+        ledgers.leader(cx.host, ledger).is_some()
+            || cx.host.uptime_ms() < heard_ms + ELECTION_MS + 6 * cx.network.delay_ms
+    }
+
+    /// Whether to wait for its answer to a read beyond the usual time.
+    pub(crate) fn has_hope_for(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
+        !self.lagging.contains(&ledger) && self.expects(cx, ledgers, ledger)
+    }
+
+    /// Whether this leader, or some ledger's, is new.
+    pub(crate) fn has_just_met(&self, cx: &Context) -> bool {
+        cx.host.uptime_ms() < self.met_ms + NEW_MS + 4 * cx.network.delay_ms
+    }
+}

@@ -1,0 +1,252 @@
+//! A leader has bad memory, and one byte goes wrong in what it has checked, or in what it makes a certificate of.
+
+use std::{
+    panic::{self, AssertUnwindSafe},
+    sync::Arc,
+};
+
+use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link};
+use sb_execution::{Range, Rulebook, View, kinds::Money};
+use sb_group::{Command, GroupMachine, OpenLinks, SealCheck, Tidy};
+use sb_host::MemoryDisk;
+use sb_protocol::{
+    Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network,
+    Reason, Salt, Share, Status, Step, Veto, Vote, action::kind, root, wire,
+};
+use sb_replica::Machine;
+use sb_store::{Found, Store, StoreConfig};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::stage::{BUILDER, LEDGERS, NETWORK, key, network};
+
+const A: Name = LEDGERS[0];
+const B: Name = LEDGERS[1];
+const OWN_KIND: Name = Name::new("parking");
+const RETENTION_S: u32 = 30;
+
+/// A sound replica, whose link number 1 has one bundle, of `A` and `B`.
+struct Replica {
+    machine: GroupMachine<BuilderState>,
+    store: Store,
+    id: BundleId,
+}
+
+impl Replica {
+    fn with_open_link() -> Self {
+        Self::with_open_link_on(kind::PAYMENTS, Rulebook::standard())
+    }
+
+    /// `A` is of this `kind`.
+    fn with_open_link_on(kind: Name, rulebook: Rulebook) -> Self {
+        let steps = [A, B].map(|it| Step::transfer(it, Address([1; 20]), Address([7; 20]), 1)).into();
+        let bundle = Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() };
+        let id = bundle.id(&network()).unwrap();
+        let setup = BuilderSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
+        let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
+        let mut machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
+        let mut network = Network { retention_s: Some(RETENTION_S), ..network() };
+        network.ledgers[0].kind = kind;
+        machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
+        let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
+        machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
+        let (mut replica, bases) = (
+            Self { machine, store, id },
+            [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into(),
+        );
+        replica.log(BuilderCommand::Open { epoch: 0, slot: 0, turns: vec![0], chained: Vec::new(), bases });
+        replica
+    }
+
+    fn log(&mut self, command: BuilderCommand) -> BuilderEvent {
+        self.machine.run(&mut self.store, 0, Command::Own(command)).event.unwrap()
+    }
+
+    fn certify(&mut self, link: LinkAt) -> Option<Certificate> {
+        match self.log(BuilderCommand::Certify { ledger: A, link }) {
+            BuilderEvent::Certified { certificate, .. } => certificate.map(|it| *it),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn link(&self) -> &Link {
+        self.machine.core.recent(1).unwrap()
+    }
+
+    fn vote(&self, ledger: Name, peer: Name) -> BuilderCommand {
+        let shares = vec![Share { peer, accepted: root([self.id]) }];
+        let vote = Vote::sign(&key(), (NETWORK, ledger, self.link().at(ledger).unwrap()), Vec::new(), shares);
+        BuilderCommand::Vote {
+            number: 1,
+            ledger,
+            session: 0,
+            vote: self.link().check_vote(&network(), ledger, vote),
+        }
+    }
+
+    fn with_committed_link() -> Self {
+        let mut replica = Self::with_open_link();
+        replica.log(replica.vote(A, B));
+        replica.log(replica.vote(B, A));
+        assert!(replica.link().certificate(A).unwrap().ids(Decision::Committed).eq([&replica.id]));
+        replica
+    }
+}
+
+/// What `value` can become by one flipped bit, or by the two that lie between one decision and the other.
+fn garbled<T: Serialize + DeserializeOwned>(value: &T) -> impl Iterator<Item = T> {
+    let bytes = wire::encode(value);
+    (0..bytes.len()).flat_map(|at| [1, 2, 3, 4, 8, 16, 32, 64, 128].map(|it| (at, it))).filter_map(
+        move |(at, mask)| {
+            let mut bytes = bytes.clone();
+            bytes[at] ^= mask;
+            wire::decode(&bytes).ok()
+        },
+    )
+}
+
+#[test]
+fn no_wrong_byte_in_a_leaders_link_makes_a_good_certificate_that_voids_a_committed_bundle() {
+    let (replica, network) = (Replica::with_committed_link(), network());
+    for link in garbled(replica.link()) {
+        // A leader that stops has told nobody anything.
+        let certificate = panic::catch_unwind(AssertUnwindSafe(|| link.certificate(A))).ok().flatten();
+        if let Some(certificate) = certificate.filter(|it| it.verify(&network).is_some()) {
+            assert_eq!(certificate.ids(Decision::Void).count(), 0);
+        }
+    }
+}
+
+/// The voter would apply its part, while the other ledger refused that vote for good.
+#[test]
+fn no_wrong_byte_in_a_checked_vote_commits_a_bundle_that_a_ledger_cannot_settle() {
+    let (sound, network) = (Replica::with_open_link(), network());
+    for command in garbled(&sound.vote(B, A)) {
+        let mut replica = Replica::with_open_link();
+        replica.log(replica.vote(A, B));
+        replica.log(command);
+        if let Some(certificate) = replica.link().certificate(A) {
+            let can_land = certificate.verify(&network).is_some() && certificate.has_vote(B, 0);
+            assert!(can_land || certificate.parts == [(replica.id, Decision::Void)]);
+        }
+    }
+}
+
+/// The checksum that covers the kind of a veto also covers a vote's list of lenders.
+#[test]
+fn no_wrong_byte_in_a_checked_vote_fails_a_bundle_that_was_only_put_off() {
+    let sound = Replica::with_open_link();
+    let signer = (NETWORK, B, sound.link().at(B).unwrap());
+    let vote = Vote::sign(&key(), signer, vec![(0, Veto::NotNow)], Vec::new());
+    let vote = Some(sound.link().check_vote(&network(), B, vote).unwrap());
+    for command in garbled(&BuilderCommand::Vote { number: 1, ledger: B, session: 0, vote }) {
+        let mut replica = Replica::with_open_link();
+        replica.log(command);
+        assert_eq!(
+            replica.machine.statuses.in_memory(&replica.id),
+            Some(Status::Unknown),
+            "it has an outcome"
+        );
+    }
+}
+
+#[test]
+fn a_group_calls_no_link_lost_that_only_its_leader_takes_for_pruned() {
+    let mut replica = Replica::with_committed_link();
+    let at = replica.link().at(A).unwrap();
+    for link in [at, LinkAt { number: 2, ..at }] {
+        let event = replica.log(BuilderCommand::Certify { ledger: A, link });
+        assert_eq!(event, BuilderEvent::Certified { ledger: A, certificate: None });
+    }
+}
+
+/// What a replica makes of a leader's word that the part on `A` fails as `rule_broken`, with the payer's `balance`.
+fn status_after_failing(kind: Name, rulebook: Rulebook, balance: u64) -> Status {
+    let mut replica = Replica::with_open_link_on(kind, rulebook);
+    let views = [balance, 0].map(|it| View::Counter(Range { low: it, high: it })).to_vec();
+    let part = wire::encode(&(replica.id, A, views, Failure::at(1, A, Reason::RuleBroken)));
+    replica.log(BuilderCommand::Close { number: 1 });
+    replica.log(BuilderCommand::Release(vec![(A, 2), (B, 2)]));
+    replica.log(BuilderCommand::Fail(vec![wire::decode(&part).unwrap()]));
+    replica.machine.statuses.in_memory(&replica.id).unwrap()
+}
+
+/// They would diverge, and two of three stop their group. One has a mended rule, and one lacks the kind.
+#[test]
+fn replicas_agree_on_a_failure_whatever_rules_they_have_for_a_teams_own_kind() {
+    for rulebook in [Rulebook::standard().with(OWN_KIND, Money::Currency), Rulebook::standard()] {
+        let status = status_after_failing(OWN_KIND, rulebook, 1);
+        assert_eq!(status, Status::Failed(Failure::at(1, A, Reason::RuleBroken)));
+    }
+}
+
+#[test]
+fn a_replica_does_not_take_a_leaders_word_for_a_built_in_rule() {
+    let status = |balance| status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+    assert_eq!(status(1), Status::Unknown);
+    assert_eq!(status(0), Status::Failed(Failure::at(1, A, Reason::InsufficientFunds)));
+}
+
+// Known issue: no follower has seen what the ledger showed.
+#[test]
+#[should_panic(expected = "a good bundle has failed")]
+fn no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle() {
+    for balance in garbled(&1u64) {
+        let status = status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+        assert_eq!(status, Status::Unknown, "a good bundle has failed");
+    }
+}
+
+/// A sound replica takes this command when `A` has link 1 open, and then hears nothing for longer than the retention.
+/// Returns what it would then tell `A`.
+fn certificate_long_after(command: BuilderCommand) -> Option<Certificate> {
+    let mut replica = Replica::with_committed_link();
+    let link = replica.link().at(A).unwrap();
+    replica.log(BuilderCommand::LetGo { ledger: B, shown: OpenLinks::new(B, link.height, Vec::new()) });
+    replica.log(command);
+    for second in 1..4 * u64::from(RETENTION_S) {
+        let tidy = Command::Tidy(Tidy { ran_ms: 1000, ..Tidy::default() });
+        replica.machine.run(&mut replica.store, second * 1000, tidy);
+    }
+    match replica.machine.core.link_history(&replica.store).get(link.number).unwrap() {
+        Found::Present(link) => link.certificate(A),
+        _ => replica.certify(link),
+    }
+}
+
+#[test]
+fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
+    let replica = Replica::with_committed_link();
+    let at = replica.link().at(A).unwrap();
+    let shown = |height, open| BuilderCommand::LetGo { ledger: A, shown: OpenLinks::new(A, height, open) };
+    assert!(certificate_long_after(shown(at.height, Vec::new())).unwrap().is_of_lost_link(), "it is pruned");
+    for sound in
+        [shown(at.height, vec![at]), shown(at.height - 1, Vec::new()), BuilderCommand::Release(vec![(A, 1)])]
+    {
+        for command in garbled(&sound).chain([sound.clone()]) {
+            assert_eq!(certificate_long_after(command), replica.link().certificate(A));
+        }
+    }
+}
+
+#[test]
+fn no_wrong_byte_in_a_link_that_a_leader_sets_aside_replaces_its_record() {
+    let replica = Replica::with_committed_link();
+    let sound = BuilderCommand::SetAside { ledger: A, links: vec![replica.link().clone().into()] };
+    for command in garbled(&sound).chain([sound.clone()]) {
+        assert_eq!(certificate_long_after(command), replica.link().certificate(A));
+    }
+}
+
+/// Its leader has only to pass on what every replica signs.
+#[test]
+fn a_replica_signs_the_instalments_of_a_link_that_a_restart_has_interrupted() {
+    let mut replica = Replica::with_committed_link();
+    let (at, whole) = (replica.link().at(A).unwrap(), replica.link().certificate(A));
+    replica.log(BuilderCommand::Resume { ledgers: LEDGERS.into(), end: Default::default() });
+    replica.log(BuilderCommand::Clear(A));
+    let instalment = replica.certify(at).unwrap();
+    assert!(instalment.verify(&network()).is_some());
+    assert_eq!(instalment.parts, [(replica.id, Decision::Open)]);
+    replica.log(BuilderCommand::Clear(B));
+    assert_eq!((replica.certify(at), replica.link().certificate(A)), (None, whole));
+}

@@ -1,0 +1,215 @@
+//! A ledger that keeps the slot's deadlines and votes for all that is staged, with no state of its own.
+
+use std::collections::BTreeMap;
+
+use sb_execution::{Authority, CellView, Key, Range, View};
+use sb_group::{Message, OpenLinks, Pulse, Request, Response, Stamp, Trouble};
+use sb_protocol::{
+    AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
+    action::ANYONE, root, wire,
+};
+
+use crate::stage::{BUILDER, key};
+
+/// How long it takes to check and log what is staged.
+const STAGING_MS: u64 = 30;
+
+/// Alters the true answer to a request.
+type Lie = Box<dyn Fn(&Request, &mut Response)>;
+
+pub(crate) struct Ledger {
+    /// Its leader.
+    pub(crate) id: NodeId,
+    /// Whether it has one. If not, messages are lost.
+    pub(crate) is_up: bool,
+    /// How far into a slot it has cut it, and can answer a read.
+    pub(crate) cut_ms: u64,
+    /// Whether another group's open link holds all its money.
+    pub(crate) is_held: bool,
+    /// Whether its state is at its cap, and every part would add to it.
+    pub(crate) is_full: bool,
+    /// How far its time is ahead of the true one.
+    pub(crate) ahead_ms: i64,
+    /// How far into a slot it votes, at the earliest.
+    pub(crate) vote_ms: u64,
+    /// How many bundles it has been sent.
+    pub(crate) checked: usize,
+    /// The certificates that it has been sent.
+    pub(crate) certificates: Vec<Certificate>,
+    pub(crate) lie: Lie,
+    pub(crate) pulse_lie: Box<dyn Fn(&mut Pulse)>,
+    /// How many times each pong lists the calls that it is working on as forgotten.
+    pub(crate) forgets: usize,
+    staged: BTreeMap<BundleId, Bundle>,
+    /// The last slot whose grace has run out.
+    sealed_slot: u64,
+    /// The height of that slot's block.
+    height: u64,
+    /// The calls that it is working on, by serial, each with the time at which it came.
+    calls: BTreeMap<u64, (u64, Request)>,
+}
+
+impl Ledger {
+    pub(crate) fn new(group: Name) -> Self {
+        Self {
+            id: NodeId { group, number: 0 },
+            is_up: true,
+            cut_ms: 0,
+            is_held: false,
+            is_full: false,
+            ahead_ms: 0,
+            vote_ms: 0,
+            checked: 0,
+            certificates: Vec::new(),
+            lie: Box::new(|_, _| {}),
+            pulse_lie: Box::new(|_| {}),
+            forgets: 0,
+            staged: BTreeMap::new(),
+            sealed_slot: 0,
+            // No two ledgers are at one height.
+            height: 1000 * u64::from(group.as_bytes()[0]),
+            calls: BTreeMap::new(),
+        }
+    }
+
+    /// Comes back under another leader.
+    pub(crate) fn elect(&mut self) {
+        (self.is_up, self.id.number) = (true, self.id.number + 1);
+        self.calls.clear();
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { session: self.id.number.into(), ..Stamp::default() }
+    }
+
+    fn pulse(&self, time_ms: u64) -> Pulse {
+        let mut pulse = Pulse { slot: self.sealed_slot, height: self.height, time_ms, ..Pulse::default() };
+        (self.pulse_lie)(&mut pulse);
+        pulse
+    }
+
+    /// Takes a call, or answers a ping.
+    pub(crate) fn receive(&mut self, wall_ms: u64, message: Message) -> Option<Message> {
+        let time_ms = wall_ms.saturating_add_signed(self.ahead_ms);
+        match message {
+            Message::Call { serial, request, .. } => {
+                self.calls.insert(serial, (time_ms, Request::clone(&request)));
+                None
+            }
+            Message::Ping { mut awaited } => {
+                awaited.retain(|serial| !self.calls.contains_key(serial));
+                awaited.extend(Vec::from_iter(self.calls.keys()).repeat(self.forgets));
+                let (term, pulse) = (self.id.number.into(), self.pulse(time_ms));
+                Some(Message::Pong { term, stamp: self.stamp(), forgotten: awaited, can_serve: true, pulse })
+            }
+            _ => None,
+        }
+    }
+
+    /// The answers that are due.
+    pub(crate) fn advance(&mut self, network: &Network, wall_ms: u64) -> Vec<Message> {
+        let (time_ms, mut answers) = (wall_ms.saturating_add_signed(self.ahead_ms), Vec::new());
+        let sealed_slot = (time_ms - network.timing().overtime_ms) / network.slot_ms;
+        self.height += u64::from(sealed_slot > self.sealed_slot);
+        self.sealed_slot = sealed_slot;
+        for (serial, (came_ms, request)) in std::mem::take(&mut self.calls) {
+            match self.respond(network, (came_ms, time_ms), &request) {
+                Some(mut response) => {
+                    (self.lie)(&request, &mut response);
+                    answers.push(Message::Answer { serial, stamp: self.stamp(), response });
+                }
+                None => drop(self.calls.insert(serial, (came_ms, request))),
+            }
+        }
+        answers
+    }
+
+    fn respond(
+        &mut self,
+        network: &Network,
+        (came_ms, time_ms): (u64, u64),
+        request: &Request,
+    ) -> Option<Response> {
+        let start_ms = |slot: u64| slot * network.slot_ms;
+        let is_sealed = |slot: u64| came_ms >= start_ms(slot) + network.timing().overtime_ms;
+        Some(match *request {
+            Request::Stage { .. } if time_ms < came_ms + STAGING_MS => return None,
+            Request::Stage { ref bundles, .. } => {
+                self.checked += bundles.len();
+                self.staged
+                    .extend(bundles.iter().map(|it| (it.bundle.id(network).unwrap(), it.bundle.clone())));
+                Response::Staged(vec![true; bundles.len()])
+            }
+            Request::Read { slot, .. } if time_ms < start_ms(slot) + self.cut_ms => {
+                return None;
+            }
+            Request::Offer { base, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
+                return None;
+            }
+            Request::Read { slot, .. } | Request::Offer { base: Base { slot, .. }, .. }
+                if is_sealed(slot) =>
+            {
+                Response::Missed
+            }
+            Request::Read { slot, ref keys, .. } => {
+                let height = self.height + u64::from(slot > self.sealed_slot);
+                Response::Base {
+                    base: Base { height, slot, ..Base::default() },
+                    views: self.views(keys, false),
+                }
+            }
+            Request::Offer { number, base, ref parts, .. } if self.is_full => {
+                let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::StateFull)).collect();
+                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
+                Response::Vote(Vote::sign(&key(), signer, vetoes, Vec::new()))
+            }
+            Request::Offer { number, base, ref parts, .. } => {
+                let unstaged = (0..).zip(parts).filter(|(_, id)| !self.staged.contains_key(id));
+                let vetoes = unstaged.map(|(index, _)| (index, Veto::NotNow)).collect();
+                let signer = (network.name, self.id.group, LinkAt::on(&base, BUILDER.group, number));
+                Response::Vote(Vote::sign(&key(), signer, vetoes, self.shares(parts)))
+            }
+            Request::Recall(ref ids) => {
+                Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
+            }
+            Request::Look { ref keys, patient: false } => {
+                Response::Seen { as_of: AsOf { height: 0, sealed: true }, views: self.views(keys, true) }
+            }
+            Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
+            Request::Settle(ref certificate) => {
+                self.certificates.push(certificate.clone());
+                Response::Done
+            }
+            Request::Release { .. } => {
+                let Pulse { height, open, .. } = self.pulse(time_ms);
+                Response::OpenLinks(OpenLinks::new(self.id.group, height, open))
+            }
+            Request::Marks => Response::Marks { marks: Vec::new(), is_recovering: false },
+            _ => Response::Done,
+        })
+    }
+
+    /// Anyone may create, and has plenty of money. While a link `is_open`, it relies on every other cell.
+    fn views(&self, keys: &[Key], is_open: bool) -> Vec<View> {
+        let balance = Range { low: if self.is_held { 0 } else { 1 << 40 }, high: 1 << 40 };
+        let view = |key: &Key| {
+            if *key == Authority::grant(ANYONE) {
+                View::Cell(CellView { value: wire::encode(&true).into(), ..CellView::default() }.into())
+            } else if key.is_cell() {
+                View::Cell(CellView { open_read: is_open, ..CellView::default() }.into())
+            } else {
+                View::Counter(balance)
+            }
+        };
+        keys.iter().map(view).collect()
+    }
+
+    fn shares(&self, parts: &[BundleId]) -> Vec<Share> {
+        let mut shared = BTreeMap::<_, Vec<_>>::new();
+        for (id, bundle) in parts.iter().filter_map(|id| self.staged.get_key_value(id)) {
+            bundle.ledgers().into_iter().for_each(|peer| shared.entry(peer).or_default().push(id));
+        }
+        shared.remove(&self.id.group);
+        shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect()
+    }
+}

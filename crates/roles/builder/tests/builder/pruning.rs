@@ -1,0 +1,331 @@
+//! A link is kept until its own ledgers have settled it, and no other ledger has a say in that.
+
+use sb_group::{Request, Response, Trouble};
+use sb_protocol::{LinkAt, Veto, Vote};
+
+use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
+
+/// Enough for a link to be released, and to outlive its retention.
+const LONG_MS: u64 = 15_000;
+
+fn with_short_retention() -> Stage {
+    Stage::start_with(|network| network.retention_s = Some(2))
+}
+
+/// Lands a bundle of `a` and `b`, and returns its link as `b` knows it. Neither has yet shown that block in a pulse.
+fn link(stage: &mut Stage) -> LinkAt {
+    let [a, b, _] = LEDGERS;
+    stage.wait_until(500);
+    let id = stage.save([a, b]).unwrap();
+    stage.wait_until(100);
+    assert!(!stage.is_pending(id));
+    stage.ledger(b).certificates.iter().map(|it| it.link).max().unwrap()
+}
+
+fn is_kept(stage: &mut Stage, link: LinkAt) -> bool {
+    match stage.ask(Request::Certificate { number: link.number, ledger: LEDGERS[1] }) {
+        Some(Response::Certificate(_)) => true,
+        Some(Response::Trouble(Trouble::Pruned)) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn links_are_pruned_while_a_ledger_that_has_no_part_in_them_is_down() {
+    let ([.., c], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(c).is_up = false;
+    let link = link(&mut stage);
+    assert!(is_kept(&mut stage, link));
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, link));
+}
+
+#[test]
+fn a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    let (earlier, open) = (link(&mut stage), link(&mut stage));
+    stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![open]);
+    let later = link(&mut stage);
+    stage.wait_ms(2 * LONG_MS);
+    assert_eq!([earlier, open, later].map(|link| is_kept(&mut stage, link)), [false, true, false]);
+
+    stage.ledger(b).pulse_lie = Box::new(|_| {});
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, open));
+}
+
+#[test]
+fn a_link_is_kept_for_a_ledger_that_went_down_before_it_showed_that_block() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    let link = link(&mut stage);
+    stage.ledger(b).is_up = false;
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(LONG_MS);
+    assert!(is_kept(&mut stage, link));
+
+    stage.ledger(b).elect();
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, link));
+}
+
+#[test]
+fn a_ledger_that_is_down_keeps_only_its_own_links_from_being_pruned() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_retention());
+    stage.wait_until(500);
+    stage.save([c, b]).unwrap();
+    stage.wait_until(100);
+    let own = stage.ledger(c).certificates[0].link;
+    stage.ledger(c).is_up = false;
+    stage.wait_ms(2000);
+    let other = link(&mut stage);
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(LONG_MS);
+    assert_eq!([own, other].map(|link| is_kept(&mut stage, link)), [true, false]);
+
+    stage.ledger(c).elect();
+    stage.wait_ms(LONG_MS);
+    assert!(!is_kept(&mut stage, own));
+}
+
+fn with_short_slots() -> Stage {
+    Stage::start_with(|network| (network.retention_s, network.slot_ms) = (Some(2), 200))
+}
+
+/// Sends the last ledger a bundle every 200 ms, so many `times`.
+fn keep_the_last_ledger_busy(stage: &mut Stage, times: usize) {
+    let [_, b, c] = LEDGERS;
+    for _ in 0..times {
+        stage.save([c, b]).unwrap();
+        stage.wait_ms(200);
+    }
+}
+
+fn assert_the_liar_keeps_only_its_own_links(mut stage: Stage) {
+    let [a, b, _] = LEDGERS;
+    keep_the_last_ledger_busy(&mut stage, 1100);
+    stage.wait_ms(1000);
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(1000);
+    let other = stage.ledger(a).certificates[0].link;
+    stage.wait_ms(8 * LONG_MS);
+    assert!(!is_kept(&mut stage, other), "the others' link is still kept");
+}
+
+#[test]
+fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    let mut stage = with_short_slots();
+    stage.ledger(LEDGERS[2]).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    assert_the_liar_keeps_only_its_own_links(stage);
+}
+
+// Known issue: a ledger that lies can stop the pruning of links.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_never_shows_its_marks_after_a_restart_keeps_only_its_own_links_from_being_pruned() {
+    let mut stage = with_short_slots();
+    stage.ledger(LEDGERS[2]).lie = Box::new(|request, response| {
+        if matches!(request, Request::Marks) {
+            *response = Response::Trouble(Trouble::Unavailable);
+        }
+    });
+    stage.replace_builder();
+    assert_the_liar_keeps_only_its_own_links(stage);
+}
+
+#[test]
+fn a_ledger_that_has_hidden_its_blocks_takes_bundles_again_once_it_is_mended() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    keep_the_last_ledger_busy(&mut stage, 550);
+
+    stage.ledger(c).pulse_lie = Box::new(|_| {});
+    stage.wait_ms(LONG_MS);
+    assert_eq!(stage.pending(), 0);
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
+/// Every base is a million blocks too high. A ledger that is overridden on an old backup has been that high, too.
+#[test]
+fn a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    stage.ledger(c).lie = Box::new(|_, response| {
+        if let Response::Base { base, .. } = response {
+            base.height += 1_000_000;
+        }
+    });
+    keep_the_last_ledger_busy(&mut stage, 550);
+    let first = stage.ledger(c).certificates[0].link;
+
+    stage.ledger(c).lie = Box::new(|_, _| {});
+    keep_the_last_ledger_busy(&mut stage, 550);
+    assert!(!is_kept(&mut stage, first));
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
+#[test]
+fn a_busy_ledger_that_is_often_down_takes_bundles_as_soon_as_it_is_back() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    for outage in 0..8 {
+        keep_the_last_ledger_busy(&mut stage, 60 + 3 * outage);
+        stage.ledger(c).is_up = false;
+        stage.wait_ms(LONG_MS);
+        stage.ledger(c).is_up = true;
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
+/// An overridden ledger is cleared only after all the others, so an honest one can take many links before that.
+#[test]
+fn a_busy_ledger_that_is_cleared_late_goes_on_taking_bundles() {
+    for phase_ms in [0, 1700, 3400] {
+        let ([down, b, c], mut stage) = (LEDGERS, with_short_slots());
+        stage.ledger(down).is_up = false;
+        stage.ledger(c).lie = Box::new(|_, response| {
+            if let Response::Marks { is_recovering, .. } = response {
+                *is_recovering = true;
+            }
+        });
+        stage.replace_builder();
+        stage.wait_ms(phase_ms);
+        keep_the_last_ledger_busy(&mut stage, 200);
+
+        stage.ledger(down).elect();
+        for _ in 0..10 {
+            let id = stage.save([c, b]).unwrap();
+            let waited_ms = stage.waits_ms(id);
+            assert!(waited_ms < 1000, "it has waited for {waited_ms} ms");
+        }
+    }
+}
+
+/// The links of its lost blocks are kept until it has as many blocks again.
+#[test]
+fn a_busy_ledger_that_has_lost_many_blocks_goes_on_taking_bundles() {
+    let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
+    for lost in [10_000, 20_000] {
+        keep_the_last_ledger_busy(&mut stage, 73);
+        stage.ledger(c).pulse_lie = Box::new(move |pulse| pulse.height -= lost);
+        stage.ledger(c).lie = Box::new(move |_, response| {
+            if let Response::Base { base, .. } = response {
+                base.height -= lost;
+            }
+        });
+    }
+    for _ in 0..100 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000);
+    }
+}
+
+/// The last ledger takes about so many `links` while it is not cleared, loses so many blocks, and is then cleared.
+fn cleared_after_losing(links: usize, lost: u64) -> Stage {
+    let ([down, _, c], mut stage) = (LEDGERS, with_short_slots());
+    let recover = |lost: u64| {
+        move |_: &Request, response: &mut Response| match response {
+            Response::Marks { is_recovering, .. } => *is_recovering = true,
+            Response::Base { base, .. } => base.height -= lost,
+            _ => {}
+        }
+    };
+    stage.ledger(down).is_up = false;
+    stage.ledger(c).lie = Box::new(recover(0));
+    stage.replace_builder();
+    keep_the_last_ledger_busy(&mut stage, links);
+    stage.ledger(c).lie = Box::new(recover(lost));
+    stage.ledger(c).pulse_lie = Box::new(move |pulse| pulse.height -= lost);
+    stage.ledger(down).elect();
+    stage.wait_ms(LONG_MS);
+    stage
+}
+
+fn assert_the_last_ledger_is_not_slowed(stage: &mut Stage) {
+    let [_, b, c] = LEDGERS;
+    for _ in 0..5 {
+        let id = stage.save([c, b]).unwrap();
+        assert!(stage.waits_ms(id) < 1000, "an honest ledger is slowed");
+    }
+}
+
+// Known issue: a ledger that loses many blocks before it is cleared is slowed.
+#[test]
+#[should_panic(expected = "an honest ledger is slowed")]
+fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_taking_bundles() {
+    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 50_000));
+}
+
+/// Its turn comes within 200 s, long before it has as many blocks again.
+#[test]
+fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_is_slowed_only_until_its_next_turn() {
+    let ([_, b, c], mut stage) = (LEDGERS, cleared_after_losing(130, 50_000));
+    let id = stage.save([c, b]).unwrap();
+    assert!(stage.waits_ms(id) > 1000, "the test needs a ledger that is slowed");
+    stage.wait_ms(200_000 + LONG_MS);
+    assert_the_last_ledger_is_not_slowed(&mut stage);
+}
+
+#[test]
+fn a_busy_ledger_that_loses_few_blocks_before_it_is_cleared_goes_on_taking_bundles() {
+    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 100));
+}
+
+/// Its height has been lowered by a later link, and the ledger's list still keeps it.
+#[test]
+fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
+    let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(b).lie = Box::new(|_, response| {
+        if let Response::Base { base, .. } = response {
+            base.height += 1_000_000;
+        }
+    });
+    let next = |stage: &mut Stage| {
+        link(stage);
+        stage.ledger(b).certificates.last().unwrap().link
+    };
+    let (settled, open) = (next(&mut stage), next(&mut stage));
+    stage.ledger(b).lie = Box::new(|_, _| {});
+    let later = next(&mut stage);
+    stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![open]);
+    stage.wait_ms(LONG_MS);
+    stage.replace_builder();
+    stage.wait_ms(2 * LONG_MS);
+    assert_eq!([settled, open, later].map(|link| is_kept(&mut stage, link)), [false, true, false]);
+}
+
+/// It puts the same bundles off in every link, so that the test need not sign a million.
+// Known issue: a ledger that lies can stop the pruning of links.
+#[test]
+#[should_panic(expected = "the others' link is still kept")]
+fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
+    let ([a, b, c], mut stage) = (LEDGERS, with_short_retention());
+    stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
+    stage.ledger(c).lie = Box::new(move |request, response| {
+        if let (Request::Offer { number, base, parts, .. }, Response::Vote(vote)) = (request, response) {
+            let vetoes = (0..parts.len() as u32).map(|index| (index, Veto::NotNow)).collect();
+            *vote = Vote::sign(
+                &key(),
+                (NETWORK, c, LinkAt::on(base, BUILDER.group, *number)),
+                vetoes,
+                Vec::new(),
+            );
+        }
+    });
+    assert!(stage.save_many([c, b], 16_000).iter().all(Result::is_ok));
+    stage.wait_ms(90_000);
+    stage.save([a, b]).unwrap();
+    stage.wait_ms(2000);
+    let other = stage.ledger(a).certificates[0].link;
+    let is_own = stage.ledger(c).certificates.iter().any(|it| it.link.number == other.number);
+    assert!(!is_own, "the test needs a link without it");
+    // Links of that size are set aside two at a time.
+    stage.wait_ms(12 * LONG_MS);
+    assert!(!is_kept(&mut stage, other), "the others' link is still kept");
+}

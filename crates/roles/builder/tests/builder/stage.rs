@@ -1,0 +1,366 @@
+//! The builder's process, on a disk in memory and a clock that the test moves.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use sb_builder::{Builder, BuilderConfig};
+use sb_execution::Rulebook;
+use sb_group::{Message, Request, Response, RoleState, SealCheck, WitnessMessage};
+use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_protocol::{
+    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
+    SignedBundle, Step, Wallet, action::kind, wire,
+};
+use sb_replica::ReplicaConfig;
+
+use crate::ledger::Ledger;
+
+pub(crate) const NETWORK: Name = Name::new("test");
+pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), number: 0 };
+pub(crate) const LEDGERS: [Name; 3] = [Name::new("a"), Name::new("b"), Name::new("c")];
+/// The time at which each test begins: the start of a slot.
+const START_MS: u64 = 1_800_000_000_000;
+const TICK_MS: u64 = 5;
+
+#[derive(Default)]
+struct Machine {
+    uptime_ms: u64,
+    wall_ahead_ms: u64,
+    draws: u64,
+    jobs: VecDeque<Job>,
+    sent: VecDeque<(NodeId, Message)>,
+}
+
+impl Host for Machine {
+    fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    fn wall_ms(&self) -> u64 {
+        START_MS + self.uptime_ms + self.wall_ahead_ms
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
+        self.sent.push_back((to, wire::decode(&message).unwrap()));
+    }
+
+    fn spawn(&mut self, _: Lane, job: Job) {
+        self.jobs.push_back(job);
+    }
+
+    fn reach(&mut self, _: Point) {}
+
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+pub(crate) struct Stage {
+    builder: Builder,
+    machine: Machine,
+    disk: Arc<MemoryDisk>,
+    pub(crate) network: Arc<Network>,
+    ledgers: BTreeMap<Name, Ledger>,
+    /// What the gateway has been told of its calls to save.
+    verdicts: Vec<Result<BundleId, Refusal>>,
+    serial: u64,
+}
+
+impl Stage {
+    /// A builder that knows its ledgers, in the middle of a slot.
+    pub(crate) fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    /// The same, on what `adjust` makes of the network.
+    pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
+        let mut network = network();
+        adjust(&mut network);
+        let (network, disk, mut machine) =
+            (Arc::new(network), Arc::new(MemoryDisk::new()), Machine::default());
+        sb_replica::found(&*disk, &replica(&network)).unwrap();
+        let builder = start_builder(&network, &disk, &mut machine);
+        let ledgers = LEDGERS.map(|name| (name, Ledger::new(name))).into();
+        let mut stage = Self { builder, machine, disk, network, ledgers, verdicts: Vec::new(), serial: 0 };
+        stage.wait_ms(3500);
+        stage
+    }
+
+    pub(crate) fn ledger(&mut self, name: Name) -> &mut Ledger {
+        self.ledgers.get_mut(&name).unwrap()
+    }
+
+    /// Puts the builder's wall clock forward, and no other.
+    pub(crate) fn jump_ms(&mut self, ahead_ms: u64) {
+        self.machine.wall_ahead_ms += ahead_ms;
+    }
+
+    /// The same at one moment, in steps too small to count as a restart, so that the builder keeps its lead.
+    pub(crate) fn creep_s(&mut self, ahead_s: u64) {
+        for _ in 0..ahead_s {
+            self.jump_ms(1000);
+            self.work();
+            assert!(self.builder.is_leading());
+        }
+    }
+
+    /// The same in one step, which counts as a restart. The builder has 100 ms to lead again.
+    pub(crate) fn leap_s(&mut self, ahead_s: u64) {
+        self.jump_ms(ahead_s * 1000);
+        self.wait_ms(100);
+        assert!(self.builder.is_leading());
+    }
+
+    /// Puts it right again.
+    pub(crate) fn jump_back(&mut self) {
+        self.machine.wall_ahead_ms = 0;
+    }
+
+    /// Lets time pass while the builder does nothing.
+    pub(crate) fn freeze_ms(&mut self, duration_ms: u64) {
+        self.machine.uptime_ms += duration_ms;
+    }
+
+    /// Puts a leader in the builder's place that has only the log.
+    pub(crate) fn replace_builder(&mut self) {
+        self.builder = start_builder(&self.network, &self.disk, &mut self.machine);
+        while !self.builder.is_leading() {
+            self.wait_ms(TICK_MS);
+        }
+    }
+
+    pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.machine.uptime_ms += TICK_MS;
+            self.work();
+            self.exchange();
+        }
+    }
+
+    /// Lets time pass in which other work leaves the builder one turn in each `turn_ms`.
+    pub(crate) fn wait_busily_ms(&mut self, duration_ms: u64, turn_ms: u64) {
+        for _ in 0..duration_ms / turn_ms {
+            self.machine.uptime_ms += turn_ms;
+            for (from, reply) in self.replies() {
+                self.builder.receive(&mut self.machine, from, Channel::Service, wire::encode(&reply).into());
+            }
+            while let Some(job) = self.machine.jobs.pop_front() {
+                self.builder.complete(&mut self.machine, job()).unwrap();
+            }
+            self.builder.advance(&mut self.machine).unwrap();
+        }
+    }
+
+    pub(crate) fn pending(&self) -> usize {
+        self.builder.core().unwrap().len()
+    }
+
+    /// Waits until a slot is next `offset_ms` old.
+    pub(crate) fn wait_until(&mut self, offset_ms: u64) {
+        self.wait_ms((1000 + offset_ms - self.machine.uptime_ms % 1000) % 1000);
+    }
+
+    pub(crate) fn is_pending(&self, id: BundleId) -> bool {
+        self.builder.core().unwrap().pending(&id).is_some()
+    }
+
+    /// For how much longer the bundle stays pending, up to ten seconds.
+    pub(crate) fn waits_ms(&mut self, id: BundleId) -> u64 {
+        let from_ms = self.machine.uptime_ms;
+        while self.is_pending(id) && self.machine.uptime_ms < from_ms + 10_000 {
+            self.wait_ms(TICK_MS);
+        }
+        self.machine.uptime_ms - from_ms
+    }
+
+    /// Whether the builder gives a gateway its share of the bundle's receipt, within a slot.
+    pub(crate) fn has_commit_proof(&mut self, id: BundleId) -> bool {
+        matches!(self.ask(Request::CommitProof(id)), Some(Response::CommitProof(_)))
+    }
+
+    /// What the builder answers a gateway, if it does within a slot.
+    pub(crate) fn ask(&mut self, request: Request) -> Option<Response> {
+        self.serial += 1;
+        let asked = self.serial;
+        self.deliver(
+            NodeId::gateway(0),
+            &Message::Call { serial: asked, request: request.into(), mark: None },
+        );
+        (0..1000 / TICK_MS).find_map(|_| {
+            self.machine.uptime_ms += TICK_MS;
+            self.work();
+            let answer = self.machine.sent.iter().find_map(|(_, sent)| match sent {
+                Message::Answer { serial, response, .. } if *serial == asked => Some(response.clone()),
+                _ => None,
+            });
+            self.exchange();
+            answer
+        })
+    }
+
+    /// What the builder sends straight away when it gets `message`.
+    pub(crate) fn sends_upon(&mut self, from: NodeId, message: &Message) -> Vec<(NodeId, Message)> {
+        let before = self.machine.sent.len();
+        self.deliver(from, message);
+        self.machine.sent.split_off(before).into()
+    }
+
+    /// Sends a bundle with a payment on each of `ledgers`.
+    pub(crate) fn save(&mut self, ledgers: [Name; 2]) -> Result<BundleId, Refusal> {
+        self.save_many(ledgers, 1).remove(0)
+    }
+
+    /// Sends `count` of them.
+    pub(crate) fn save_many(&mut self, ledgers: [Name; 2], count: usize) -> Vec<Result<BundleId, Refusal>> {
+        self.save_steps(count, |payer, _| {
+            ledgers.map(|ledger| Step::transfer(ledger, payer, Address([7; 20]), 1))
+        })
+    }
+
+    /// Sends `count` bundles of one sender, whose steps are made from its address and a fresh number.
+    pub(crate) fn save_steps(
+        &mut self,
+        count: usize,
+        steps: impl Fn(Address, u64) -> [Step; 2],
+    ) -> Vec<Result<BundleId, Refusal>> {
+        let bundles = self.sign(&Wallet::derive(0, "user", 0), count, steps);
+        self.save_signed(&bundles)
+    }
+
+    /// Makes `count` bundles as [`Stage::save_steps`] does, for any sender.
+    pub(crate) fn sign(
+        &mut self,
+        sender: &Wallet,
+        count: usize,
+        steps: impl Fn(Address, u64) -> [Step; 2],
+    ) -> Vec<SignedBundle> {
+        let sign = |_| {
+            self.serial += 1;
+            let expires_at = ((START_MS + self.machine.wall_ahead_ms) / 1000) as u32 + 500;
+            let salt = Salt(self.serial.to_be_bytes());
+            let steps = steps(sender.address(), self.serial).to_vec();
+            sender.sign(Bundle { network: self.network.name, steps, expires_at, salt })
+        };
+        (0..count).map(sign).collect()
+    }
+
+    /// Sends `bundles`, which all weigh the same.
+    pub(crate) fn save_signed(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
+        for batch in bundles.chunks(Request::MAX_BATCH_WEIGHT / bundles[0].bundle.weight()) {
+            self.serial += 1;
+            let request =
+                Request::Save { bundles: batch.to_vec(), watch: false, within_ms: Vec::new() }.into();
+            self.deliver(NodeId::gateway(0), &Message::Call { serial: self.serial, request, mark: None });
+        }
+        self.await_verdicts(bundles.len())
+    }
+
+    /// Sends each bundle in a call of its own, all before the builder has checked any.
+    pub(crate) fn save_at_once(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
+        for bundle in bundles {
+            self.serial += 1;
+            let request =
+                Request::Save { bundles: vec![bundle.clone()], watch: false, within_ms: Vec::new() }.into();
+            let call = wire::encode(&Message::Call { serial: self.serial, request, mark: None });
+            self.builder.receive(&mut self.machine, NodeId::gateway(0), Channel::Service, call.into());
+        }
+        self.await_verdicts(bundles.len())
+    }
+
+    fn await_verdicts(&mut self, count: usize) -> Vec<Result<BundleId, Refusal>> {
+        while self.verdicts.len() < count {
+            self.wait_ms(TICK_MS);
+        }
+        std::mem::take(&mut self.verdicts)
+    }
+
+    fn deliver(&mut self, from: NodeId, message: &Message) {
+        self.builder.receive(&mut self.machine, from, Channel::Service, wire::encode(message).into());
+        self.work();
+    }
+
+    /// Does all that is due. Jobs take no time.
+    fn work(&mut self) {
+        while self.builder.advance(&mut self.machine).unwrap() == 0 || !self.machine.jobs.is_empty() {
+            if let Some(job) = self.machine.jobs.pop_front() {
+                self.builder.complete(&mut self.machine, job()).unwrap();
+            }
+        }
+    }
+
+    /// One round trip between the builder and everyone else.
+    fn exchange(&mut self) {
+        self.replies().into_iter().for_each(|(from, reply)| self.deliver(from, &reply));
+    }
+
+    fn replies(&mut self) -> Vec<(NodeId, Message)> {
+        let (wall_ms, mut replies) = (START_MS + self.machine.uptime_ms, Vec::new());
+        for (to, message) in self.machine.sent.drain(..) {
+            if let Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) = message {
+                replies.push((
+                    to,
+                    Message::WitnessMessage(WitnessMessage::Swear { nonce, held: None, has_been_led: true }),
+                ));
+            } else if let Some(ledger) = self.ledgers.get_mut(&to.group).filter(|it| it.is_up && it.id == to)
+            {
+                replies.extend(ledger.receive(wall_ms, message).map(|pong| (to, pong)));
+            } else if let Message::Answer { response: Response::Saved(verdicts), .. } = message {
+                self.verdicts.extend(verdicts.into_iter().map(|verdict| verdict.map(|(id, _)| id)));
+            }
+        }
+        for ledger in self.ledgers.values_mut().filter(|it| it.is_up) {
+            replies.extend(ledger.advance(&self.network, wall_ms).into_iter().map(|it| (ledger.id, it)));
+        }
+        replies
+    }
+}
+
+pub(crate) fn key() -> GroupKey {
+    GroupKey::from_secret([1; 32])
+}
+
+pub(crate) fn network() -> Network {
+    let ledger =
+        |name| LedgerInfo { name, kind: kind::PAYMENTS, key: key().public(), members: vec![0, 1, 2] };
+    Network {
+        name: NETWORK,
+        revision: 1,
+        slot_ms: 1000,
+        delay_ms: 0,
+        max_lifetime_s: 600,
+        retention_s: None,
+        ledgers: LEDGERS.map(ledger).into(),
+        builders: vec![BuilderInfo {
+            name: BUILDER.group,
+            key: key().public(),
+            members: vec![0],
+            from_expiry_s: 0,
+        }],
+        gateways: vec![0],
+    }
+}
+
+fn replica(network: &Network) -> ReplicaConfig {
+    ReplicaConfig::new(BUILDER, vec![0], network.name)
+}
+
+fn start_builder(network: &Arc<Network>, disk: &Arc<MemoryDisk>, machine: &mut Machine) -> Builder {
+    let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
+    sb_builder::start(
+        BuilderConfig {
+            replica,
+            file: network.into(),
+            seal_check: SealCheck::accept_all(),
+            key: key(),
+            rulebook,
+        },
+        disk.clone(),
+        machine,
+    )
+    .unwrap()
+}

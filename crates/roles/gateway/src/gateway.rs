@@ -1,0 +1,393 @@
+//! The gateway's state, and the sorting of all that reaches it.
+
+use std::{cmp::Reverse, collections::BTreeMap, collections::BinaryHeap, sync::Arc};
+
+use sb_client::{
+    ApiError,
+    api::{MAX_ITEMS, NetworkInfo, Reply, Request},
+};
+use sb_execution::Rulebook;
+use sb_group::{
+    CallEvent, Caller, CancelOutcome, LatestMarks, Message, NoStatus, Response, Route, TimeReading,
+    TimeTeller, Trouble, Witness, WitnessMessage,
+};
+use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
+use sb_protocol::{Name, Network, NodeId, Status, eip712};
+
+use crate::{
+    CallId, Counts, FeedId, Map, Origin, Output, Seed,
+    feeds::Feeds,
+    group::Group,
+    outcomes::Waits,
+    overload::{backlog::TAKING_OFFICE_MS, senders::Senders},
+    plans,
+    queries::{Computed, Query},
+    reads::Read,
+    sends::{SendTag, Sending},
+    wait_counts::WaitCounts,
+    watches::Question,
+};
+
+/// What a gateway needs to start.
+#[derive(Clone)]
+pub struct GatewayConfig {
+    /// Its number among the network's gateways.
+    pub number: u16,
+    /// The network.
+    pub network: Arc<Network>,
+    /// The rules of the network's kinds of ledger.
+    pub rulebook: Rulebook,
+}
+
+/// What a call to a leader is for.
+pub(crate) enum Purpose {
+    Save(Vec<SendTag>),
+    Watch(Question),
+    Query(Read),
+}
+
+/// A gateway.
+pub struct Gateway {
+    pub(crate) config: GatewayConfig,
+    pub(crate) caller: Caller<Purpose>,
+    /// When to give up each call to a leader, and its group. Entries outlive their calls' answers.
+    deadlines: BinaryHeap<Reverse<(u64, Name, sb_group::CallId)>>,
+    pub(crate) groups: BTreeMap<Name, Group>,
+    pub(crate) sendings: Map<CallId, Sending>,
+    pub(crate) queries: Map<CallId, Query>,
+    pub(crate) waits: Waits,
+    pub(crate) feeds: Feeds,
+    pub(crate) senders: Senders,
+    pub(crate) counts: Counts,
+    pub(crate) wait_counts: WaitCounts,
+    witness: Witness,
+    latest_marks: LatestMarks,
+    teller: TimeTeller,
+    outputs: Vec<Output>,
+    seed: Seed,
+    pub(crate) advanced_ms: u64,
+}
+
+impl Gateway {
+    /// A gateway that knows no leader yet.
+    pub fn new(config: GatewayConfig, host: &mut dyn Host) -> Self {
+        let (network, now_ms) = (config.network.clone(), host.uptime_ms());
+        let seed = Seed::with_seed(host.random());
+        let mut gateway = Self {
+            caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
+            config,
+            deadlines: BinaryHeap::new(),
+            groups: BTreeMap::new(),
+            sendings: Map::with_hasher(seed.clone()),
+            queries: Map::with_hasher(seed.clone()),
+            waits: Waits::default(),
+            feeds: Feeds::default(),
+            senders: Senders::new(&seed, now_ms),
+            counts: Counts::default(),
+            wait_counts: WaitCounts::default(),
+            witness: Witness::default(),
+            latest_marks: LatestMarks::default(),
+            teller: TimeTeller::default(),
+            outputs: Vec::new(),
+            seed,
+            advanced_ms: now_ms,
+        };
+        gateway.set_network(network);
+        gateway
+    }
+
+    /// Takes a newer description of the network.
+    pub fn set_network(&mut self, network: Arc<Network>) {
+        for name in network.groups() {
+            self.groups.entry(name).or_insert_with(|| Group::new(&self.seed, self.advanced_ms));
+        }
+        self.caller.set_network(network.clone());
+        self.config.network = network;
+        self.move_watches_home();
+    }
+
+    /// Takes a client's call.
+    pub fn call(&mut self, host: &mut dyn Host, call: CallId, origin: Origin, request: Request) {
+        self.queued_call(host, (call, 0), origin, request);
+    }
+
+    /// Takes a call that has waited `queued_ms` for this thread, which a single then has that much less of.
+    pub fn queued_call(
+        &mut self,
+        host: &mut dyn Host,
+        (call, queued_ms): (CallId, u64),
+        origin: Origin,
+        request: Request,
+    ) {
+        self.counts.calls += 1;
+        if let Err(error) = self.start(host, (call, queued_ms), origin, request) {
+            self.answer(call, Err(error));
+        }
+    }
+
+    /// Opens an outcome subscription, which calls on its connection may then name.
+    pub fn open_feed(&mut self, feed: FeedId) {
+        self.feeds.open(feed);
+    }
+
+    /// Closes one, if it is open.
+    pub fn close_feed(&mut self, feed: FeedId) {
+        self.feeds.close(feed);
+    }
+
+    /// The subscriptions that wait for outcomes while no group can be reached. The host should end them.
+    pub fn stranded_feeds(&self) -> Vec<FeedId> {
+        let is_cut_off = self.groups.values().all(|group| group.reach.is_lost());
+        if is_cut_off { self.feeds.waiting().collect() } else { Vec::new() }
+    }
+
+    /// Forgets a connection that has closed. Its calls are still answered.
+    pub fn hang_up(&mut self, origin: Origin) {
+        self.senders.hang_up(origin);
+    }
+
+    /// All that has come up for clients since the last time.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.feeds.flush(&mut self.outputs);
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Whether it holds a mark by which it can vouch for `group`.
+    pub fn has_mark_of(&self, group: Name) -> bool {
+        self.witness.held(group).is_some()
+    }
+
+    fn start(
+        &mut self,
+        host: &mut dyn Host,
+        (call, queued_ms): (CallId, u64),
+        origin: Origin,
+        request: Request,
+    ) -> Result<(), ApiError> {
+        if items_in(&request) > MAX_ITEMS {
+            return Err(ApiError::OverLimit(format!("at most {MAX_ITEMS} items in one call")));
+        }
+        match request {
+            Request::SendBundle(it) => {
+                self.send(host, Sending::one(call, queued_ms), origin, vec![it.bundle], None)
+            }
+            Request::SendBundles(it) => {
+                let feed =
+                    it.notify.map(|id| self.feeds.with_room(origin, id, it.bundles.len())).transpose()?;
+                self.send(host, Sending::many(call, queued_ms), origin, it.bundles, feed);
+            }
+            Request::WatchOutcomes(it) => {
+                let feed = self.feeds.with_room(origin, it.subscription, it.ids.len())?;
+                self.watch_outcomes(host, origin, feed, &it.ids)?;
+                self.answer(call, Ok(Reply::WatchOutcomes(())));
+            }
+            Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, origin, &it)?,
+            Request::WaitForHeight(it) => self.wait_for_height(host, call, origin, &it)?,
+            Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
+            Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
+            Request::Ping(_) if !self.hears_a_leader(host) => return Err(ApiError::Unavailable),
+            Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
+            Request::GetNetwork(_) => {
+                let network = Network::clone(&self.config.network);
+                let info = NetworkInfo { network, typed_data: eip712::typed_data() };
+                self.answer(call, Ok(Reply::GetNetwork(info)));
+            }
+            request => {
+                if matches!(request, Request::Cancel(_)) {
+                    self.senders.admit_cancellation(origin)?;
+                }
+                let plan = plans::plan(&self.config, request);
+                self.pursue(host, call, origin, plan);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn answer(&mut self, call: CallId, answer: Result<Reply, ApiError>) {
+        self.outputs.push(Output::Answer(call, answer));
+    }
+
+    pub(crate) fn group(&mut self, name: Name) -> &mut Group {
+        self.groups.get_mut(&name).expect("a group of the network")
+    }
+
+    /// Calls a group's leader for a client, who is not kept waiting for long.
+    pub(crate) fn ask(&mut self, host: &mut dyn Host, name: Name, request: sb_group::Request, why: Purpose) {
+        let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
+        let call = self.caller.call(host, name, request, why);
+        self.deadlines.push(Reverse((deadline_ms, name, call)));
+    }
+
+    fn hear(&mut self, host: &mut dyn Host, event: CallEvent<Purpose>) {
+        match event {
+            CallEvent::Answer { group, tag, mut response, repeated, .. } => {
+                if self.may_lack_a_ledger(group) {
+                    doubt_denials(&mut response);
+                }
+                self.conclude(host, group, tag, Some(response), repeated);
+            }
+            CallEvent::Outcomes(outcomes) => {
+                outcomes.into_iter().for_each(|(id, status)| self.tell(id, status))
+            }
+            CallEvent::WatchesLost(name) => self.group(name).watches.doubt_all(),
+            CallEvent::CallsLost(name) => self.let_go_of(&[name], host.uptime_ms()),
+            CallEvent::Pulse(name) => {
+                self.group(name).heard_ms = self.groups[&name].heard_ms.max(self.caller.reached_ms(name));
+                self.answer_height_waits(host, name);
+            }
+        }
+    }
+
+    /// Whether it is a builder group with an older network file. If that is from a backup, a bundle may have landed on
+    /// ledgers that the group does not know to ask.
+    fn may_lack_a_ledger(&self, group: Name) -> bool {
+        let network = &self.config.network;
+        network.builder(group).and(self.caller.pulse(group)).is_some_and(|it| it.revision < network.revision)
+    }
+
+    /// Ends a call to a leader. `unsure` says that an attempt may have taken effect unanswered.
+    fn conclude(
+        &mut self,
+        host: &mut dyn Host,
+        group: Name,
+        why: Purpose,
+        response: Option<Response>,
+        unsure: bool,
+    ) {
+        match why {
+            Purpose::Save(send_tags) => self.saved(group, send_tags, response, unsure),
+            Purpose::Watch(question) => self.watched(host, group, &question, response),
+            Purpose::Query(read) => self.inquired(host, group, read, response),
+        }
+    }
+
+    fn let_go_of_lost_groups(&mut self, host: &mut dyn Host) {
+        let (network, now_ms) = (&self.config.network, host.uptime_ms());
+        let lost = self.groups.iter_mut().filter_map(|(&name, group)| {
+            let searching_since_ms = self.caller.searching_since_ms(name, now_ms);
+            group.reach.review(network, name, (group.heard_ms, searching_since_ms), now_ms).then_some(name)
+        });
+        let lost: Vec<Name> = lost.collect();
+        if !lost.is_empty() {
+            self.let_go_of(&lost, now_ms);
+        }
+    }
+
+    /// Makes all that waits for the `lost` groups overdue, since another gateway may do better.
+    fn let_go_of(&mut self, lost: &[Name], now_ms: u64) {
+        let hasten = |Reverse((deadline_ms, group, call))| {
+            Reverse((if lost.contains(&group) { now_ms } else { deadline_ms }, group, call))
+        };
+        self.deadlines = self.deadlines.drain().map(hasten).collect();
+        self.fail_waits(lost);
+    }
+
+    fn give_up_overdue_calls(&mut self, host: &mut dyn Host) {
+        while let Some(&Reverse((deadline_ms, group, call))) = self.deadlines.peek()
+            && deadline_ms <= host.uptime_ms()
+        {
+            self.deadlines.pop();
+            if let Some((why, was_sent)) = self.caller.cancel(call) {
+                self.counts.given_up += 1;
+                self.conclude(host, group, why, None, was_sent);
+            }
+        }
+    }
+}
+
+impl Process for Gateway {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        if channel == Channel::Service
+            && let Ok(message) = Message::decode(&message, from)
+            && let Some((route, message)) =
+                Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
+        {
+            let group = route.peer.group;
+            match (message, self.groups.get_mut(&group)) {
+                (Message::NotLeading, Some(group)) => group.reach.hear(route.peer.number, host.uptime_ms()),
+                (Message::WitnessMessage(witness_message), _) => {
+                    // A replica that has just started must hear the time before it leads.
+                    if matches!(witness_message, WitnessMessage::Ask { .. }) {
+                        Message::Time(reading(host)).send(host, route.peer);
+                    }
+                    self.latest_marks.hear(host, &route, &witness_message);
+                    self.witness.receive(host, &self.config.network, &route, &witness_message)
+                }
+                (mut message, state) => {
+                    let network = &self.config.network;
+                    self.witness.overhear(network, group, &message);
+                    // A leader on a snapshot has watches that no call has renewed. Asking again shows it the marks.
+                    if let (Message::Notice { stamp, outcomes }, Some(state)) = (&mut message, state)
+                        && network.ledger(group).is_some()
+                        && self.witness.has_unchecked(network, group, stamp.mark)
+                    {
+                        outcomes.clear();
+                        state.watches.doubt_all();
+                    }
+                    self.caller.receive(host, route, message)
+                }
+            }
+            // A builder group asks the ledgers whether it has forgotten anything. A ledger asks nobody.
+            if self.config.network.ledger(group).is_some() {
+                self.caller.show_marks(group, self.witness.to_show(group));
+            }
+        }
+    }
+
+    fn complete(&mut self, _: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        let Computed(call, answer) = *done.downcast().expect("a gateway has one kind of job");
+        self.answer(call, answer);
+        Ok(())
+    }
+
+    /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        self.advanced_ms = host.uptime_ms();
+        while let Some(event) = self.caller.next_event() {
+            self.hear(host, event);
+        }
+        for (&name, group) in &mut self.groups {
+            let grace_ms = self.config.network.builder(name).map_or(0, |_| TAKING_OFFICE_MS);
+            group.saving.advance(self.caller.leader(host, name), grace_ms, self.advanced_ms);
+        }
+        self.let_go_of_lost_groups(host);
+        self.end_overdue_waits(host);
+        self.senders.advance(self.advanced_ms);
+        self.renew_watches(host);
+        self.send_reads(host);
+        self.review_probations(host);
+        let batch_due_ms = self.send_due_batches(host);
+        self.give_up_overdue_calls(host);
+        let (network, reading) = (&self.config.network, reading(host));
+        self.teller.advance(host, network, network.groups(), reading);
+        Ok(batch_due_ms.min(self.caller.advance(host)))
+    }
+}
+
+fn doubt_denials(response: &mut Response) {
+    match response {
+        Response::Statuses(statuses) => {
+            let denials = statuses.iter_mut().filter(|it| matches!(it, Ok(Status::Unknown | Status::Never)));
+            denials.for_each(|it| *it = Err(NoStatus::InDoubt));
+        }
+        Response::Cancelled(CancelOutcome::Status(Status::Unknown | Status::Never)) => {
+            *response = Response::Trouble(Trouble::Unavailable);
+        }
+        Response::Trouble(trouble @ Trouble::NotFound) => *trouble = Trouble::InDoubt,
+        _ => {}
+    }
+}
+
+fn reading(host: &dyn Host) -> TimeReading {
+    TimeReading { time_ms: host.wall_ms(), believed_ms: 0 }
+}
+
+fn items_in(request: &Request) -> usize {
+    match request {
+        Request::SendBundles(it) => it.bundles.len(),
+        Request::GetStatuses(it) => it.ids.len(),
+        Request::WatchOutcomes(it) => it.ids.len(),
+        Request::GetValues(it) => it.keys.len(),
+        _ => 1,
+    }
+}

@@ -1,0 +1,76 @@
+//! What a gateway keeps for one ledger or builder group.
+
+use sb_protocol::Network;
+
+use crate::{
+    Seed,
+    outcomes::HeightWait,
+    overload::{backlog::Backlog, probation::Probation, shares::Shares},
+    reach::Reach,
+    reads::Reads,
+    sends::Batch,
+    watches::Watches,
+};
+
+/// For how long a client's call waits for a leader's answer. It outlasts an election.
+const PATIENCE_MS: u64 = 2_000;
+/// The same once the group has had no leader for longer than that. An array is answered only when all
+/// its items are, so such a group must not hold it up for long.
+const PATIENCE_WHILE_DOWN_MS: u64 = 250;
+/// A leader that has answered no ping for this long, plus the round trip, is not being heard.
+const UNHEARD_MS: u64 = 350;
+/// The calls that wait for one ledger's next block, which clients share.
+const MAX_HEIGHT_WAITS: usize = 65_536;
+
+/// All that waits on one group. Each part has its own bound.
+pub(crate) struct Group {
+    /// When a leader that hears its majority last answered a ping.
+    pub(crate) heard_ms: u64,
+    pub(crate) reach: Reach,
+    /// The bundles not yet handed to the caller.
+    pub(crate) batch: Batch,
+    pub(crate) probation: Probation,
+    /// The bundles on probation, in the batch, or handed on and not yet answered.
+    pub(crate) saving: Backlog,
+    pub(crate) reads: Reads,
+    pub(crate) watches: Watches,
+    pub(crate) height_waits: Vec<HeightWait>,
+    pub(crate) height_shares: Shares,
+}
+
+impl Group {
+    pub(crate) fn new(seed: &Seed, now_ms: u64) -> Self {
+        Self {
+            heard_ms: now_ms,
+            reach: Reach::default(),
+            batch: Batch::default(),
+            probation: Probation::default(),
+            saving: Backlog::default(),
+            reads: Reads::default(),
+            watches: Watches::new(seed),
+            height_waits: Vec::new(),
+            height_shares: Shares::new(MAX_HEIGHT_WAITS, seed),
+        }
+    }
+
+    /// When to give up on something that begins now.
+    pub(crate) fn deadline_ms(&self, now_ms: u64, network: &Network) -> u64 {
+        if self.reach.is_lost() {
+            return now_ms;
+        }
+        let round_trips_ms = 4 * network.delay_ms;
+        now_ms
+            + round_trips_ms
+            + if self.is_down(now_ms, network) { PATIENCE_WHILE_DOWN_MS } else { PATIENCE_MS }
+    }
+
+    /// Whether it is lost, or its leader has missed several pings. Its replicas may answer all the same.
+    pub(crate) fn is_unheard(&self, now_ms: u64, network: &Network) -> bool {
+        self.reach.is_lost() || now_ms > self.heard_ms + UNHEARD_MS + 2 * network.delay_ms
+    }
+
+    /// Whether no leader has been heard for longer than an election takes, though the replicas may answer.
+    pub(crate) fn is_down(&self, now_ms: u64, network: &Network) -> bool {
+        now_ms > self.heard_ms + PATIENCE_MS + 4 * network.delay_ms
+    }
+}

@@ -1,0 +1,269 @@
+//! Waiting for outcomes and for blocks, on behalf of clients.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_client::{
+    ApiError, Report,
+    api::{MAX_WAIT_MS, Reply, WaitForHeight, WaitForOutcome},
+};
+use sb_group::{Message, Request, Response};
+use sb_host::Host;
+use sb_protocol::{BundleId, Name, NodeId, Status};
+
+use crate::{
+    CallId, FeedId, Gateway, Origin,
+    gateway::Purpose,
+    group::Group,
+    plans,
+    watches::{Question, Sent, Watcher},
+};
+
+const HEIGHT_WAIT_MS: u64 = 5_000;
+
+/// The calls that wait for an outcome.
+#[derive(Default)]
+pub(crate) struct Waits {
+    by_deadline: BTreeSet<(u64, CallId)>,
+    by_call: BTreeMap<CallId, (u64, BundleId, Origin)>,
+}
+
+impl Waits {
+    fn end(&mut self, call: CallId) -> (BundleId, Origin) {
+        let (deadline_ms, id, origin) = self.by_call.remove(&call).expect("a call that waits");
+        self.by_deadline.remove(&(deadline_ms, call));
+        (id, origin)
+    }
+}
+
+/// A call that waits for a block.
+pub(crate) struct HeightWait {
+    call: CallId,
+    connection: u64,
+    height: u64,
+    deadline_ms: u64,
+}
+
+impl Gateway {
+    /// Adds all the ids to a subscription, or none.
+    pub(crate) fn watch_outcomes(
+        &mut self,
+        host: &dyn Host,
+        origin: Origin,
+        feed: FeedId,
+        ids: &[BundleId],
+    ) -> Result<(), ApiError> {
+        let homes = ids.iter().map(|id| plans::known_home(&self.config.network, id));
+        let homes = homes.collect::<Result<Vec<_>, _>>()?;
+        let mut counts = BTreeMap::<Name, usize>::new();
+        homes.iter().for_each(|&home| *counts.entry(home).or_default() += 1);
+        counts.into_iter().try_for_each(|(home, count)| self.check_share(home, origin, count))?;
+        let time_ms = host.wall_ms();
+        for (&id, home) in ids.iter().zip(homes) {
+            if self.group(home).watches.add(id, origin, Watcher::Feed(feed), time_ms) {
+                self.feeds.expect(feed);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn wait_for_outcome(
+        &mut self,
+        host: &dyn Host,
+        call: CallId,
+        origin: Origin,
+        wait: &WaitForOutcome,
+    ) -> Result<(), ApiError> {
+        let WaitForOutcome { id, timeout_ms } = *wait;
+        let home = plans::known_home(&self.config.network, &id)?;
+        self.check_reach(home)?;
+        self.check_share(home, origin, 1)?;
+        let watcher = Watcher::Call { call, connection: origin.connection };
+        self.group(home).watches.add(id, origin, watcher, host.wall_ms());
+        let deadline_ms = host.uptime_ms() + timeout_ms.unwrap_or(MAX_WAIT_MS).min(MAX_WAIT_MS);
+        self.waits.by_deadline.insert((deadline_ms, call));
+        self.waits.by_call.insert(call, (deadline_ms, id, origin));
+        Ok(())
+    }
+
+    fn check_share(&self, home: Name, origin: Origin, more: usize) -> Result<(), ApiError> {
+        if self.groups[&home].watches.has_room(origin, more) {
+            return Ok(());
+        }
+        Err(ApiError::OverLimit(format!("this client watches too many bundles of {home}")))
+    }
+
+    /// A gateway that had missed a builder group has been watching that group's ids at the others.
+    pub(crate) fn move_watches_home(&mut self) {
+        let network = self.config.network.clone();
+        for group in network.builders.iter().map(|builder| builder.name) {
+            let moved = self.group(group).watches.take_moved(|id| network.home(id) != Some(group));
+            for (id, origin, watcher) in moved {
+                let home = network.home(&id).expect("a watched id has a home");
+                self.group(home).watches.add(id, origin, watcher, 0);
+            }
+        }
+    }
+
+    /// Tells everyone who watches the bundle `id` that it is no longer pending.
+    pub(crate) fn tell(&mut self, id: BundleId, status: Status) {
+        let Some(home) = self.config.network.home(&id) else { return };
+        let Some(watch) = self.group(home).watches.remove(&id) else { return };
+        if let Some(Sent { origin, arrived_ms, weight }) = watch.sender {
+            self.counts.end(&status);
+            self.wait_counts.add(self.advanced_ms.saturating_sub(arrived_ms));
+            self.senders.note_outcome(origin, weight, &status);
+        }
+        for watcher in watch.watchers() {
+            match watcher {
+                Watcher::Feed(feed) => self.feeds.tell(feed, Report { id, status }),
+                Watcher::Call { call, .. } => {
+                    self.waits.end(call);
+                    self.answer(call, Ok(Reply::WaitForOutcome(Report { id, status })));
+                }
+            }
+        }
+    }
+
+    /// Puts to each leader the watched ids that it may not know. These calls are never given up.
+    pub(crate) fn renew_watches(&mut self, host: &mut dyn Host) {
+        let (now_ms, network) = (host.uptime_ms(), &self.config.network);
+        let sweep = self.feeds.take_sweep(now_ms);
+        for (&name, group) in &mut self.groups {
+            if sweep {
+                let is_there = |watcher| !matches!(watcher, Watcher::Feed(id) if !self.feeds.is_open(id));
+                group.watches.keep_watchers(is_there);
+            }
+            let is_unheard = group.is_unheard(now_ms, network);
+            for (feed, warning) in group.watches.take_warnings(is_unheard, now_ms) {
+                self.feeds.notify(feed, warning);
+            }
+            for question in group.watches.next_round(now_ms, host.wall_ms(), 4 * network.delay_ms) {
+                let request = Request::Status { ids: question.ids.clone(), watch: true };
+                self.caller.call(host, name, request, Purpose::Watch(question));
+            }
+            if let Some(ids) = group.watches.next_poll(now_ms) {
+                let poll = Message::Poll { ids, marks: self.caller.shown_marks(name).to_vec() };
+                let members = network.members(name).unwrap_or_default();
+                members.iter().for_each(|&number| poll.send(host, NodeId { group: name, number }));
+            }
+        }
+    }
+
+    pub(crate) fn watched(
+        &mut self,
+        host: &dyn Host,
+        home: Name,
+        question: &Question,
+        response: Option<Response>,
+    ) {
+        let watches = &mut self.group(home).watches;
+        match response {
+            Some(Response::Statuses(statuses)) if statuses.len() == question.ids.len() => {
+                watches
+                    .answered(question, statuses, (host.uptime_ms(), host.wall_ms()))
+                    .into_iter()
+                    .for_each(|(id, status)| self.tell(id, status));
+            }
+            _ => watches.unanswered(question, host.uptime_ms()),
+        }
+    }
+
+    /// A wait that runs out reads the status afresh, since only the home can say that it is still pending.
+    pub(crate) fn end_overdue_waits(&mut self, host: &mut dyn Host) {
+        let now_ms = host.uptime_ms();
+        while let Some(&(deadline_ms, call)) = self.waits.by_deadline.first()
+            && deadline_ms <= now_ms
+        {
+            let (id, origin) = self.waits.end(call);
+            let home = self.config.network.home(&id).expect("a watched id has a home");
+            self.group(home)
+                .watches
+                .remove_watcher(&id, Watcher::Call { call, connection: origin.connection });
+            self.pursue(
+                host,
+                call,
+                origin,
+                Ok(plans::status(&self.config.network, id, Reply::WaitForOutcome)),
+            );
+        }
+        // The chain may be going on under a leader that this gateway has never heard of.
+        let is_in_vain = |it: &Group| !it.height_waits.is_empty() && it.is_down(now_ms, &self.config.network);
+        let down = self.groups.iter().filter(|(_, group)| is_in_vain(group));
+        for ledger in down.map(|(&name, _)| name).collect::<Vec<_>>() {
+            self.end_height_waits(ledger, |_| true, &Err(ApiError::Unavailable));
+        }
+        let is_overdue = |waits: &[HeightWait]| waits.first().is_some_and(|wait| wait.deadline_ms <= now_ms);
+        let overdue = self.groups.iter().filter(|(_, group)| is_overdue(&group.height_waits));
+        for ledger in overdue.map(|(&name, _)| name).collect::<Vec<_>>() {
+            self.answer_height_waits(host, ledger);
+        }
+    }
+
+    pub(crate) fn wait_for_height(
+        &mut self,
+        host: &dyn Host,
+        call: CallId,
+        origin: Origin,
+        wait: &WaitForHeight,
+    ) -> Result<(), ApiError> {
+        let WaitForHeight { ledger, height } = *wait;
+        plans::known_ledger(&self.config.network, ledger)?;
+        let sealed = self.sealed_height(ledger);
+        if sealed < height {
+            self.check_reach(ledger)?;
+        }
+        let Group { height_waits: waits, height_shares: shares, .. } = self.group(ledger);
+        if sealed >= height {
+            self.answer(call, Ok(Reply::WaitForHeight(sealed)));
+        } else if shares.has_room(origin, 1) {
+            shares.take(origin);
+            waits.push(HeightWait {
+                call,
+                connection: origin.connection,
+                height,
+                deadline_ms: host.uptime_ms() + HEIGHT_WAIT_MS,
+            });
+        } else {
+            return Err(ApiError::OverLimit(format!("too many of this client's calls wait for {ledger}")));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn answer_height_waits(&mut self, host: &dyn Host, ledger: Name) {
+        let (sealed, now_ms) = (self.sealed_height(ledger), host.uptime_ms());
+        let is_over = |wait: &mut HeightWait| wait.height <= sealed || wait.deadline_ms <= now_ms;
+        self.end_height_waits(ledger, is_over, &Ok(Reply::WaitForHeight(sealed)));
+    }
+
+    fn end_height_waits(
+        &mut self,
+        ledger: Name,
+        is_over: impl Fn(&mut HeightWait) -> bool,
+        answer: &Result<Reply, ApiError>,
+    ) {
+        for wait in self.group(ledger).height_waits.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.group(ledger).height_shares.give_back(wait.connection);
+            self.answer(wait.call, answer.clone());
+        }
+    }
+
+    fn check_reach(&self, group: Name) -> Result<(), ApiError> {
+        if self.groups[&group].reach.is_lost() { Err(ApiError::Unavailable) } else { Ok(()) }
+    }
+
+    /// Ends the calls that wait for an outcome or a block from any of `groups`.
+    pub(crate) fn fail_waits(&mut self, groups: &[Name]) {
+        for (call, (_, id, Origin { connection, .. })) in self.waits.by_call.clone() {
+            if let Some(home) = self.config.network.home(&id).filter(|home| groups.contains(home)) {
+                self.waits.end(call);
+                self.group(home).watches.remove_watcher(&id, Watcher::Call { call, connection });
+                self.answer(call, Err(ApiError::Unavailable));
+            }
+        }
+        groups.iter().for_each(|&group| self.end_height_waits(group, |_| true, &Err(ApiError::Unavailable)));
+    }
+
+    pub(crate) fn sealed_height(&self, ledger: Name) -> u64 {
+        self.caller.pulse(ledger).map_or(0, |pulse| pulse.height)
+    }
+}

@@ -1,0 +1,99 @@
+//! How each read is answered: whom to ask what, and what to make of the answers.
+
+mod bundles;
+mod chain;
+mod state;
+
+pub(crate) use bundles::{error_of, status};
+use sb_client::{
+    ApiError,
+    api::{Reply, Request as Call},
+};
+use sb_group::{Request, Response};
+use sb_protocol::{BundleId, LedgerInfo, Name, Network};
+
+use crate::GatewayConfig;
+
+/// A leader's answer, or why there is none.
+pub(crate) type Heard = Result<Response, ApiError>;
+/// Takes one answer for each question, in order.
+pub(crate) type Sequel = Box<dyn FnOnce(Vec<Heard>) -> Result<Plan, ApiError> + Send>;
+/// A ledger's time in milliseconds, if its leader is being heard.
+pub(crate) type LedgerTimes<'a> = dyn Fn(Name) -> Option<u64> + 'a;
+pub(crate) type TimedSequel = Box<dyn FnOnce(&LedgerTimes<'_>) -> Result<Plan, ApiError> + Send>;
+
+/// A leader's answer that does not fit the question is as good as none.
+const MISFIT: ApiError = ApiError::Unavailable;
+
+/// The next step towards a reply.
+pub(crate) enum Plan {
+    Reply(Box<Reply>),
+    /// Put these questions to these groups, all at once.
+    Ask(Vec<(Name, Request)>, Sequel),
+    /// Go on by the times that the ledgers' leaders have just told. The gateway's own clock may be wrong.
+    Time(TimedSequel),
+    /// Work that is too slow for the gateway's thread.
+    Compute(Box<dyn FnOnce() -> Result<Reply, ApiError> + Send>),
+}
+
+impl Plan {
+    fn ask(
+        group: Name,
+        request: Request,
+        sequel: impl FnOnce(Heard) -> Result<Self, ApiError> + Send + 'static,
+    ) -> Self {
+        Self::Ask(vec![(group, request)], Box::new(|mut heard| sequel(heard.pop().expect("one answer"))))
+    }
+}
+
+fn reply(reply: Reply) -> Result<Plan, ApiError> {
+    Ok(Plan::Reply(Box::new(reply)))
+}
+
+pub(crate) fn known_ledger(network: &Network, name: Name) -> Result<&LedgerInfo, ApiError> {
+    network
+        .ledger(name)
+        .ok_or_else(|| ApiError::InvalidRequest(format!("this gateway knows no ledger {name:?}")))
+}
+
+/// A gateway cannot know that it has missed a new ledger, so an id with no home may well have been saved.
+pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiError> {
+    network.home(id).ok_or(ApiError::UnknownHome)
+}
+
+/// The first step for a call that needs nothing of the gateway's own state.
+pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
+    let network = &config.network;
+    match call {
+        Call::GetStatus(it) => Ok(status(network, it.id, Reply::GetStatus)),
+        Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
+        Call::Cancel(it) => bundles::cancel(network, it.cancellation),
+        Call::GetReceipt(it) => bundles::receipt(network, it.id),
+        Call::Simulate(it) => state::simulate(config, it.bundle),
+        Call::GetBalance(it) => state::balance(network, &it),
+        Call::GetTickets(it) => state::tickets(network, &it),
+        Call::GetSeatOwner(it) => state::seat_owner(network, &it),
+        Call::GetEvent(it) => state::event(network, &it),
+        Call::GetItems(it) => state::items(network, &it),
+        Call::GetListing(it) => state::listing(network, &it),
+        Call::MayCreate(it) => state::may_create(network, &it),
+        Call::GetValues(it) => state::values(network, &it),
+        Call::GetPart(it) => chain::part(network, &it),
+        Call::GetHead(it) => chain::head(network, it.ledger),
+        Call::GetHeader(it) => chain::header(network, &it),
+        Call::GetBlock(it) => chain::block(network, &it),
+        Call::GetEncodedBlock(it) => chain::encoded_block(network, &it),
+        Call::GetSummaries(it) => chain::summaries(network, &it),
+        Call::GetCertificate(it) => chain::certificate(network, &it),
+        Call::GetSettledCertificate(it) => chain::settled_certificate(network, &it),
+        Call::SendBundle(_)
+        | Call::SendBundles(_)
+        | Call::WatchOutcomes(_)
+        | Call::WaitForOutcome(_)
+        | Call::WaitForHeight(_)
+        | Call::GetNetwork(_)
+        | Call::GetHealth(_)
+        | Call::GetTraffic(_)
+        | Call::Ping(_) => unreachable!("the gateway answers these itself"),
+    }
+}

@@ -1,0 +1,122 @@
+//! Carries out [`Plan`]s.
+
+use sb_client::{ApiError, api::Reply};
+use sb_group::{Response, Trouble};
+use sb_host::{Host, Lane, Point};
+use sb_protocol::Name;
+
+use crate::{
+    CallId, Gateway, Origin,
+    gateway::Purpose,
+    group::Group,
+    plans::{Heard, Plan, Sequel},
+    reads::{Question, Read, Topic},
+};
+
+/// A plan that waits for leaders' answers.
+pub(crate) struct Query {
+    origin: Origin,
+    heard: Vec<Heard>,
+    missing: usize,
+    sequel: Sequel,
+}
+
+/// Where a leader's answer goes.
+pub(crate) struct Place {
+    call: CallId,
+    index: usize,
+}
+
+/// What a gateway's job hands back.
+pub(crate) struct Computed(pub(crate) CallId, pub(crate) Result<Reply, ApiError>);
+
+impl Gateway {
+    /// Takes the next step towards answering `call`.
+    pub(crate) fn pursue(
+        &mut self,
+        host: &mut dyn Host,
+        call: CallId,
+        origin: Origin,
+        plan: Result<Plan, ApiError>,
+    ) {
+        match plan {
+            Err(error) => self.answer(call, Err(error)),
+            Ok(Plan::Reply(reply)) => self.answer(call, Ok(*reply)),
+            Ok(Plan::Time(judge)) => {
+                let pulse = |ledger| self.caller.leader(host, ledger).and(self.caller.pulse(ledger));
+                let plan = judge(&|ledger| pulse(ledger).map(|it| it.time_ms));
+                self.pursue(host, call, origin, plan);
+            }
+            Ok(Plan::Compute(job)) => {
+                host.spawn(Lane::Read, Box::new(move || Box::new(Computed(call, job()))))
+            }
+            Ok(Plan::Ask(questions, sequel)) => {
+                let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();
+                let query = Query { origin, heard, missing: questions.len(), sequel };
+                for (index, (name, request)) in questions.into_iter().enumerate() {
+                    let deadline_ms = self.groups[&name].deadline_ms(host.uptime_ms(), &self.config.network);
+                    let cost = request.read_cost(host.wall_ms());
+                    let topic = Topic::of(&request, self.sealed_height(name));
+                    let question = Question { request, topic, cost, deadline_ms };
+                    self.group(name).reads.push(origin, question, Place { call, index });
+                }
+                self.resume(host, call, query);
+            }
+        }
+    }
+
+    /// Puts to each leader the reads that its window has room for, and fails those that cannot wait.
+    pub(crate) fn send_reads(&mut self, host: &mut dyn Host) {
+        let (now_ms, mut sent, mut failed) = (host.uptime_ms(), Vec::new(), Vec::new());
+        for (&name, Group { reads, reach, .. }) in &mut self.groups {
+            let overdue = reads.remove_overdue(if reach.is_lost() { u64::MAX } else { now_ms });
+            sent.extend(std::iter::from_fn(|| reads.start_next()).map(|started| (name, started)));
+            failed.extend(overdue.into_iter().chain(reads.remove_excess()).map(|place| (name, place)));
+        }
+        for (name, (request, read)) in sent {
+            self.ask(host, name, request, Purpose::Query(read));
+        }
+        failed.into_iter().for_each(|(name, place)| self.take_answer(host, name, &place, None));
+    }
+
+    pub(crate) fn inquired(
+        &mut self,
+        host: &mut dyn Host,
+        group: Name,
+        read: Read,
+        response: Option<Response>,
+    ) {
+        let places = self.group(group).reads.finish(read);
+        for (response, place) in std::iter::repeat_n(response, places.len()).zip(places) {
+            self.take_answer(host, group, &place, response);
+        }
+    }
+
+    fn take_answer(&mut self, host: &mut dyn Host, group: Name, place: &Place, response: Option<Response>) {
+        let mut query = self.queries.remove(&place.call).expect("an inquiry waits for all its answers");
+        query.missing -= 1;
+        query.heard[place.index] = match response {
+            None | Some(Response::Trouble(Trouble::Unavailable)) => Err(ApiError::Unavailable),
+            Some(Response::Trouble(Trouble::InDoubt)) => Err(ApiError::InDoubt),
+            Some(Response::Trouble(Trouble::NotFound)) => Err(ApiError::NotFound),
+            Some(Response::Trouble(Trouble::Pruned)) => Err(ApiError::Pruned),
+            Some(Response::Trouble(Trouble::Rejected)) => {
+                Err(ApiError::InvalidRequest(format!("{group} rejected the request")))
+            }
+            Some(response) => Ok(response),
+        };
+        self.resume(host, place.call, query);
+    }
+
+    fn resume(&mut self, host: &mut dyn Host, call: CallId, query: Query) {
+        if query.missing > 0 {
+            self.queries.insert(call, query);
+            return;
+        }
+        let plan = (query.sequel)(query.heard);
+        if matches!(plan, Err(ApiError::InDoubt)) {
+            host.reach(Point::InDoubtRead);
+        }
+        self.pursue(host, call, query.origin, plan);
+    }
+}

@@ -1,0 +1,193 @@
+use sb_client::{
+    ApiError, Report,
+    api::{GetTraffic, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
+};
+use sb_gateway::FeedId;
+use sb_group::{Request, Response, Trouble};
+use sb_protocol::{BundleId, NodeId, Status, WaitingFor};
+
+use crate::stage::*;
+
+/// A stage with one saved payment, whose outcome a subscription waits for.
+fn watching() -> (Stage, FeedId, BundleId) {
+    let mut stage = Stage::new();
+    let feed = stage.open_feed(5);
+    save(&mut stage, PENDING);
+    (stage, feed, id_of(&payment(1)))
+}
+
+fn save(stage: &mut Stage, status: Status) {
+    stage.pass_batch_gap();
+    stage.send([payment(1)], Some(5));
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(status));
+}
+
+fn asked_to_watch(stage: &mut Stage, id: BundleId) -> Asked {
+    let asked = stage.asked(MONEY);
+    assert!(matches!(&asked.request, Request::Status { ids, watch: true } if *ids == [id]));
+    asked
+}
+
+#[test]
+fn an_outcome_is_told_once_however_often_it_was_sent_and_noticed() {
+    let (mut stage, feed, id) = watching();
+    save(&mut stage, PENDING);
+    assert_eq!(stage.told(), []);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+    assert_eq!(stage.watched(), 0);
+}
+
+#[test]
+fn a_wait_is_counted_once_from_the_first_arrival_and_rounded_up() {
+    let (mut stage, _, id) = watching();
+    stage.pass(500);
+    save(&mut stage, PENDING);
+    stage.pass(500);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    let traffic = stage.call(GetTraffic {});
+    let expected = Traffic { refused: 0, applied: 1, failed: 0, waits_ms: vec![(1024, 1)] };
+    assert_eq!(stage.answer(&traffic), Some(Ok(expected)));
+}
+
+#[test]
+fn a_bundle_that_was_final_when_sent_again_is_told_at_once() {
+    let mut stage = Stage::new();
+    let feed = stage.open_feed(5);
+    save(&mut stage, APPLIED);
+    assert_eq!(stage.told(), [(feed, id_of(&payment(1)), APPLIED)]);
+}
+
+#[test]
+fn outcomes_are_asked_for_again_after_a_lost_notice_or_a_new_leader() {
+    let mishaps: [fn(&mut Stage); 2] = [|stage| _ = stage.lose_notice(MONEY), |stage| stage.elect(MONEY)];
+    for mishap in mishaps {
+        let (mut stage, feed, id) = watching();
+        mishap(&mut stage);
+        stage.pass(400);
+        let asked = asked_to_watch(&mut stage, id);
+        stage.respond(&asked, Response::Trouble(Trouble::Unavailable));
+        stage.pass(200);
+        let asked = asked_to_watch(&mut stage, id);
+        stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+        assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+    }
+}
+
+#[test]
+fn any_replica_may_tell_an_outcome_once_the_leader_is_slow_to() {
+    let (mut stage, feed, id) = watching();
+    stage.pass(900);
+    assert_eq!(stage.polled, []);
+    stage.lose_notice(MONEY);
+    stage.pass(250);
+    asked_to_watch(&mut stage, id);
+    let follower = NodeId { group: MONEY, number: 2 };
+    assert!(stage.polled.contains(&(follower, vec![id])));
+    stage.answer_poll(follower, vec![(id, APPLIED)]);
+    assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+    stage.polled.clear();
+    stage.pass(500);
+    assert_eq!(stage.polled, []);
+}
+
+#[test]
+fn only_its_home_is_believed_about_an_outcome() {
+    let (mut stage, _, id) = watching();
+    stage.answer_poll(NodeId { group: BUILDER, number: 1 }, vec![(id, APPLIED)]);
+    stage.notify(BUILDER, vec![(id, APPLIED)]);
+    assert_eq!(stage.told(), []);
+}
+
+#[test]
+fn a_notice_that_overtakes_its_acknowledgement_is_not_lost() {
+    let mut stage = Stage::new();
+    let (feed, id) = (stage.open_feed(5), id_of(&payment(1)));
+    stage.send([payment(1)], Some(5));
+    let asked = stage.asked(MONEY);
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.judge(&asked.answered_before_any_notice(), &Ok(PENDING));
+    let asked = asked_to_watch(&mut stage, id);
+    stage.respond(&asked, Response::Statuses(vec![Ok(APPLIED)]));
+    assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+}
+
+#[test]
+fn a_watch_outlasts_a_long_outage() {
+    let mut stage = Stage::new();
+    let (feed, id) = (stage.open_feed(5), id_of(&payment(1)));
+    stage.kill_leader(MONEY);
+    let call = stage.call(WatchOutcomes { subscription: 5, ids: vec![id] });
+    assert_eq!(stage.answer(&call), Some(Ok(())));
+    stage.pass(60_000);
+    stage.elect(MONEY);
+    stage.pass(50);
+    let asked = asked_to_watch(&mut stage, id);
+    stage.respond(&asked, Response::Statuses(vec![Ok(Status::Unknown)]));
+    assert_eq!(stage.told(), [(feed, id, Status::Unknown)]);
+}
+
+#[test]
+fn an_unknown_read_before_the_save_is_not_told_to_whoever_has_the_acknowledgement() {
+    let mut stage = Stage::new();
+    let (feed, id) = (stage.open_feed(5), id_of(&payment(1)));
+    stage.call(WaitForOutcome { id, timeout_ms: None });
+    let early = asked_to_watch(&mut stage, id);
+    save(&mut stage, PENDING);
+    stage.respond(&early, Response::Statuses(vec![Ok(Status::Unknown)]));
+    assert_eq!(stage.told(), []);
+    let again = asked_to_watch(&mut stage, id);
+    stage.respond(&again, Response::Statuses(vec![Ok(APPLIED)]));
+    assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+}
+
+#[test]
+fn a_wait_ends_with_the_outcome_or_else_with_a_fresh_status() {
+    let (mut stage, _, id) = watching();
+    let patient = stage.call(WaitForOutcome { id, timeout_ms: None });
+    let hasty = stage.call(WaitForOutcome { id, timeout_ms: Some(300) });
+    stage.pass(400);
+    let (asked, status) = (stage.asked(MONEY), Status::Pending(WaitingFor::Hold));
+    stage.respond(&asked, Response::Statuses(vec![Ok(status)]));
+    assert_eq!(stage.answer(&hasty), Some(Ok(Report { id, status })));
+
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    assert_eq!(stage.answer(&patient), Some(Ok(Report { id, status: APPLIED })));
+    stage.pass(40_000);
+    assert!(stage.all_asked(MONEY).is_empty());
+}
+
+#[test]
+fn a_subscription_belongs_to_its_connection_and_leaves_nothing_behind() {
+    let mut stage = Stage::new();
+    let (feed, ids) = (stage.open_feed(5), vec![id_of(&payment(1))]);
+    stage.call(WatchOutcomes { subscription: 5, ids: ids.clone() });
+    stage.origin = client(2, 1);
+    let stranger = stage.call(WatchOutcomes { subscription: 5, ids });
+    assert!(matches!(stage.answer(&stranger), Some(Err(ApiError::InvalidRequest(_)))));
+
+    assert_eq!(stage.watched(), 1);
+    stage.gateway.close_feed(feed);
+    stage.pass(1100);
+    assert_eq!(stage.watched(), 0);
+}
+
+#[test]
+fn a_wait_for_a_height_ends_when_it_is_sealed_or_after_a_while() {
+    let mut stage = Stage::new();
+    let [near, far] = [3, 9].map(|height| stage.call(WaitForHeight { ledger: MONEY, height }));
+    stage.pass(500);
+    assert_eq!(stage.answer(&near), None);
+    stage.seal(MONEY, 3);
+    stage.pass(100);
+    assert_eq!((stage.answer(&near), stage.answer(&far)), (Some(Ok(3)), None));
+    // No pulse ends it. A leader that is missing for over 2 s would, with an error.
+    stage.pass(3500);
+    assert_eq!(stage.answer(&far), None);
+    stage.kill_leader(MONEY);
+    stage.pass(1500);
+    assert_eq!(stage.answer(&far), Some(Ok(3)));
+}

@@ -1,0 +1,150 @@
+//! A gateway in front of a leader that takes its time.
+
+use std::{collections::VecDeque, mem, ops::Range};
+
+use sb_client::{
+    ApiError, Item,
+    api::{SendBundle, SendBundles},
+};
+use sb_group::{Request, Response};
+use sb_protocol::Refusal;
+
+use crate::stage::*;
+
+const TICK_MS: u64 = 10;
+const SECONDS: u64 = 5;
+
+/// A leader that refuses nothing: its queue is in a socket, or its log, where it does not look.
+struct Leader {
+    capacity_per_s: u64,
+    /// The least time that an answer takes.
+    latency_ms: u64,
+    /// For how long it does other work at the start of each second.
+    pause_ms: u64,
+}
+
+/// What came of the bundles that one client sent in one second.
+#[derive(Debug, Default, Clone)]
+struct Second {
+    saved: u64,
+    refused: u64,
+    longest_wait_ms: u64,
+    /// From sending until the first cut after the acknowledgement.
+    longest_until_cut_ms: u64,
+}
+
+/// Has each client send at its rate, from a standing start at the beginning of a slot.
+fn play(leader: &Leader, rates_per_s: &[u64]) -> Vec<Vec<Second>> {
+    let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
+    let mut seconds = vec![vec![Second::default(); SECONDS as usize]; rates_per_s.len()];
+    let (mut salts, mut outcomes) = (0.., Vec::new());
+    stage.pass(900);
+    for now_ms in (0..SECONDS * 1000 + 3000).step_by(TICK_MS as usize) {
+        for (index, rate) in rates_per_s.iter().enumerate().filter(|_| now_ms < SECONDS * 1000) {
+            stage.origin = client(index as u64, 1);
+            let bundles = salts.by_ref().take((rate * TICK_MS / 1000) as usize).map(payment);
+            calls.push((index, now_ms, stage.send(bundles, None)));
+        }
+        stage.pass(TICK_MS);
+        if now_ms % 1000 == 0 {
+            stage.notify(MONEY, mem::take(&mut outcomes));
+        }
+        queue.extend(stage.all_asked(MONEY).into_iter().map(|asked| (now_ms + leader.latency_ms, asked)));
+        if now_ms % 1000 >= leader.pause_ms && queue.front().is_some_and(|&(due_ms, _)| due_ms <= now_ms) {
+            work += (leader.capacity_per_s * TICK_MS / (1000 - leader.pause_ms)) as usize;
+            while let Some((_, asked)) =
+                queue.pop_front_if(|(due_ms, asked)| *due_ms <= now_ms && asked.bundles().len() <= work)
+            {
+                work -= asked.bundles().len();
+                let save = |bundle| {
+                    let id = id_of(bundle);
+                    outcomes.push((id, APPLIED));
+                    Ok((id, PENDING))
+                };
+                stage.respond(&asked, Response::Saved(asked.bundles().iter().map(save).collect()));
+            }
+        }
+        calls.retain(|(index, sent_ms, call)| {
+            !is_answered(
+                &mut stage,
+                call,
+                *sent_ms..now_ms + TICK_MS,
+                &mut seconds[*index][*sent_ms as usize / 1000],
+            )
+        });
+    }
+    assert!(calls.is_empty());
+    seconds
+}
+
+fn is_answered(
+    stage: &mut Stage,
+    call: &Ticket<SendBundles>,
+    span_ms: Range<u64>,
+    second: &mut Second,
+) -> bool {
+    let Some(items) = stage.answer(call) else { return false };
+    second.longest_wait_ms = second.longest_wait_ms.max(span_ms.end - span_ms.start);
+    for Item(item) in items.unwrap() {
+        match item {
+            Ok(_) => {
+                second.saved += 1;
+                let until_cut_ms = span_ms.end.next_multiple_of(1000) - span_ms.start;
+                second.longest_until_cut_ms = second.longest_until_cut_ms.max(until_cut_ms);
+            }
+            Err(ApiError::Refused(Refusal::Overloaded { .. })) => second.refused += 1,
+            Err(other) => panic!("{other}"),
+        }
+    }
+    true
+}
+
+#[test]
+fn at_twice_its_capacity_a_leader_is_kept_busy_and_every_answer_comes_in_time() {
+    let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 0 };
+    let seconds = &play(&leader, &[40_000])[0];
+    assert!(seconds.iter().all(|second| second.longest_until_cut_ms <= 1700), "{seconds:?}");
+    assert!(seconds[2..].iter().all(|second| second.longest_wait_ms <= 300), "{seconds:?}");
+    assert!(seconds.iter().map(|second| second.saved).sum::<u64>() >= 95_000, "{seconds:?}");
+}
+
+#[test]
+fn a_light_sender_keeps_its_place_beside_a_heavy_one() {
+    let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 0 };
+    let seconds = &play(&leader, &[40_000, 500])[1];
+    assert!(
+        seconds[2..].iter().all(|second| second.refused == 0 && second.longest_wait_ms <= 300),
+        "{seconds:?}"
+    );
+}
+
+#[test]
+fn a_sudden_crowd_that_a_leader_can_serve_is_not_refused() {
+    for (latency_ms, pause_ms) in [(100, 0), (20, 250)] {
+        let leader = Leader { capacity_per_s: 40_000, latency_ms, pause_ms };
+        let seconds = &play(&leader, &[30_000])[0];
+        assert!(
+            seconds.iter().all(|second| second.refused == 0 && second.longest_wait_ms <= 500),
+            "{seconds:?}"
+        );
+    }
+}
+
+#[test]
+fn a_stalled_leader_under_a_light_load_is_waited_for() {
+    let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 900 };
+    assert!(play(&leader, &[2_000])[0].iter().all(|second| second.refused == 0));
+}
+
+#[test]
+fn a_single_has_as_much_less_time_as_it_has_waited_for_the_gateways_thread() {
+    for (queued_ms, left_ms) in [(0, 1700), (600, 1100), (5000, 0)] {
+        let (mut one, mut many) = (Stage::new(), Stage::new());
+        one.queued_call(queued_ms, SendBundle { bundle: payment(0).into() });
+        many.queued_call(queued_ms, SendBundles { bundles: vec![payment(0).into()], notify: None });
+        for mut stage in [one, many] {
+            let Request::Save { within_ms, .. } = stage.asked(MONEY).request else { panic!("not a save") };
+            assert_eq!(within_ms, [left_ms]);
+        }
+    }
+}

@@ -1,0 +1,422 @@
+//! A gateway on a clock that tests move, with leaders that answer pings and nothing else.
+
+use std::{
+    collections::BTreeMap,
+    net::Ipv4Addr,
+    sync::{Arc, LazyLock},
+};
+
+use sb_client::{
+    ApiError, Item, Method, Notice, Report,
+    api::{Reply, SendBundles},
+};
+use sb_execution::Rulebook;
+use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, Origin, Output};
+use sb_group::{Message, Pulse, Request, Response, Stamp};
+use sb_host::{Bytes, Channel, Host, Job, Lane, Point, Process};
+use sb_protocol::{
+    Address, BuilderInfo, Bundle, BundleId, LedgerInfo, Name, Network, NodeId, PublicKey, Refusal, Salt,
+    Signature, SignedBundle, Status, Step, WaitingFor, action::kind, wire,
+};
+
+pub(crate) const MONEY: Name = Name::new("payments-0");
+pub(crate) const TICKETS: Name = Name::new("ticketing-0");
+pub(crate) const BUILDER: Name = Name::new("builder-0");
+pub(crate) const ALICE: Address = Address([1; 20]);
+pub(crate) const PENDING: Status = Status::Pending(WaitingFor::Slot);
+pub(crate) const APPLIED: Status = Status::Applied { at: 7 };
+
+pub(crate) fn network(builder_groups: usize) -> Network {
+    let (key, members) = (PublicKey::default(), vec![0, 1, 2]);
+    let ledger = |name, kind| LedgerInfo { name, kind, key, members: members.clone() };
+    let builder = |index| {
+        let name = Name::new(&format!("builder-{index}"));
+        BuilderInfo { name, key, members: members.clone(), from_expiry_s: 0 }
+    };
+    Network {
+        name: Name::new("test"),
+        revision: 1,
+        slot_ms: 1000,
+        delay_ms: 0,
+        max_lifetime_s: 600,
+        retention_s: None,
+        ledgers: vec![ledger(MONEY, kind::PAYMENTS), ledger(TICKETS, kind::TICKETING)],
+        builders: (0..builder_groups).map(builder).collect(),
+        gateways: vec![0],
+    }
+}
+
+/// A gateway does not check signatures, so any will do.
+pub(crate) fn signed(salt: u64, steps: Vec<Step>) -> SignedBundle {
+    let bundle = Bundle { network: Name::new("test"), steps, expires_at: 60, salt: Salt(salt.to_be_bytes()) };
+    SignedBundle { bundle, signatures: [Signature::default()].into() }
+}
+
+pub(crate) fn payment(salt: u64) -> SignedBundle {
+    signed(salt, vec![Step::transfer(MONEY, ALICE, Address([2; 20]), 120)])
+}
+
+pub(crate) fn purchase(salt: u64) -> SignedBundle {
+    let mut purchase = payment(salt);
+    purchase.bundle.steps.push(Step::buy_ticket(TICKETS, ALICE, Name::new("final"), 1, 1));
+    purchase
+}
+
+pub(crate) fn id_of(signed: &SignedBundle) -> BundleId {
+    static NETWORK: LazyLock<Network> = LazyLock::new(|| network(1));
+    signed.bundle.id(&NETWORK).unwrap()
+}
+
+pub(crate) fn client(connection: u64, host: u8) -> Origin {
+    Origin::new(connection, Ipv4Addr::new(10, 0, 0, host).into())
+}
+
+#[derive(Default)]
+struct World {
+    now_ms: u64,
+    sent: Vec<(NodeId, Bytes)>,
+    jobs: Vec<Job>,
+}
+
+impl Host for World {
+    fn uptime_ms(&self) -> u64 {
+        self.now_ms
+    }
+    fn wall_ms(&self) -> u64 {
+        self.now_ms
+    }
+    fn random(&mut self) -> u64 {
+        42
+    }
+    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
+        self.sent.push((to, message));
+    }
+    fn spawn(&mut self, _: Lane, job: Job) {
+        self.jobs.push(job);
+    }
+    fn reach(&mut self, _: Point) {}
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+struct Leader {
+    number: u16,
+    stamp: Stamp,
+    is_up: bool,
+    /// Whether it takes calls, but answers no ping.
+    is_held_up: bool,
+    /// The replicas that the gateway cannot reach.
+    cut_off: &'static [u16],
+    height: u64,
+    /// The revision of the network that its pulses name.
+    revision: u64,
+    inbox: Vec<Asked>,
+}
+
+/// A request that has reached a leader.
+pub(crate) struct Asked {
+    group: Name,
+    serial: u64,
+    /// The stamp of its answer, if that is not the one of the moment when it is delivered.
+    stamp: Option<Stamp>,
+    pub(crate) request: Request,
+}
+
+impl Asked {
+    pub(crate) fn answered_before_any_notice(self) -> Self {
+        Self { stamp: Some(Stamp::default()), ..self }
+    }
+
+    pub(crate) fn bundles(&self) -> &[SignedBundle] {
+        let Request::Save { bundles, .. } = &self.request else { panic!("not a save: {:?}", self.request) };
+        bundles
+    }
+}
+
+pub(crate) struct Stage {
+    pub(crate) gateway: Gateway,
+    /// Who makes the next calls.
+    pub(crate) origin: Origin,
+    world: World,
+    wake_ms: u64,
+    leaders: BTreeMap<Name, Leader>,
+    calls: u64,
+    answers: BTreeMap<CallId, Result<Reply, ApiError>>,
+    told: Vec<(FeedId, Report)>,
+    /// What subscriptions have heard that the gateway cannot tell.
+    pub(crate) untold: Vec<(FeedId, BundleId, ApiError)>,
+    /// Which replicas have been polled, and for what.
+    pub(crate) polled: Vec<(NodeId, Vec<BundleId>)>,
+}
+
+impl Stage {
+    pub(crate) fn new() -> Self {
+        Self::of(network(1))
+    }
+
+    /// A gateway that has found every leader.
+    pub(crate) fn of(network: Network) -> Self {
+        let leader = || Leader {
+            number: 0,
+            stamp: Stamp::default(),
+            is_up: true,
+            is_held_up: false,
+            cut_off: &[],
+            height: 0,
+            revision: network.revision,
+            inbox: Vec::new(),
+        };
+        let leaders = network.groups().map(|name| (name, leader())).collect();
+        let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
+        let mut world = World::default();
+        let gateway = Gateway::new(config, &mut world);
+        let (answers, told, untold, polled) = Default::default();
+        let mut stage = Self {
+            gateway,
+            origin: client(1, 1),
+            world,
+            wake_ms: 0,
+            leaders,
+            calls: 0,
+            answers,
+            told,
+            untold,
+            polled,
+        };
+        stage.pass(100);
+        stage
+    }
+
+    /// Moves the clock, waking the gateway only when it asked to be woken.
+    pub(crate) fn pass(&mut self, time_ms: u64) {
+        let until_ms = self.world.now_ms + time_ms;
+        while self.wake_ms <= until_ms {
+            self.world.now_ms = self.wake_ms;
+            self.settle();
+        }
+        self.world.now_ms = until_ms;
+    }
+
+    /// Lets as much time pass as a batch may wait.
+    pub(crate) fn pass_batch_gap(&mut self) {
+        self.pass(16);
+    }
+
+    pub(crate) fn call<M: Method>(&mut self, call: M) -> Ticket<M> {
+        self.queued_call(0, call)
+    }
+
+    /// A call that has waited `queued_ms` for the gateway's thread.
+    pub(crate) fn queued_call<M: Method>(&mut self, queued_ms: u64, call: M) -> Ticket<M> {
+        self.calls += 1;
+        self.gateway.queued_call(&mut self.world, (CallId(self.calls), queued_ms), self.origin, call.into());
+        self.settle();
+        Ticket(CallId(self.calls), M::output)
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        bundles: impl IntoIterator<Item = SignedBundle>,
+        notify: Option<u64>,
+    ) -> Ticket<SendBundles> {
+        self.call(SendBundles { bundles: bundles.into_iter().map(Into::into).collect(), notify })
+    }
+
+    /// The call's answer, if it has one yet.
+    pub(crate) fn answer<M: Method>(&mut self, ticket: &Ticket<M>) -> Option<Result<M::Output, ApiError>> {
+        Some(self.answers.remove(&ticket.0)?.map(ticket.1))
+    }
+
+    pub(crate) fn items(&mut self, ticket: &Ticket<SendBundles>) -> Vec<Result<BundleId, ApiError>> {
+        self.answer(ticket).expect("an answer").unwrap().into_iter().map(|Item(item)| item).collect()
+    }
+
+    pub(crate) fn open_feed(&mut self, subscription: u64) -> FeedId {
+        let feed = FeedId { connection: self.origin.connection, subscription };
+        self.gateway.open_feed(feed);
+        feed
+    }
+
+    /// What subscriptions have been told since the last time.
+    pub(crate) fn told(&mut self) -> Vec<(FeedId, BundleId, Status)> {
+        self.told.drain(..).map(|(feed, report)| (feed, report.id, report.status)).collect()
+    }
+
+    pub(crate) fn watched(&self) -> usize {
+        self.gateway.status(&self.world).watched
+    }
+
+    /// What the group's leader has been asked since the last time.
+    pub(crate) fn all_asked(&mut self, group: Name) -> Vec<Asked> {
+        std::mem::take(&mut self.leader(group).inbox)
+    }
+
+    pub(crate) fn asked(&mut self, group: Name) -> Asked {
+        let mut asked = self.all_asked(group);
+        assert_eq!(asked.len(), 1, "requests to {group}");
+        asked.remove(0)
+    }
+
+    pub(crate) fn respond(&mut self, asked: &Asked, response: Response) {
+        let stamp = asked.stamp.unwrap_or(self.leader(asked.group).stamp);
+        self.say(asked.group, &Message::Answer { serial: asked.serial, stamp, response });
+    }
+
+    /// Saves all the bundles of a request, or refuses them all.
+    pub(crate) fn judge(&mut self, asked: &Asked, verdict: &Result<Status, Refusal>) {
+        let judge = |bundle| verdict.clone().map(|status| (id_of(bundle), status));
+        self.respond(asked, Response::Saved(asked.bundles().iter().map(judge).collect()));
+    }
+
+    pub(crate) fn notify(&mut self, group: Name, outcomes: Vec<(BundleId, Status)>) {
+        let stamp = self.lose_notice(group);
+        self.say(group, &Message::Notice { stamp, outcomes });
+    }
+
+    pub(crate) fn answer_poll(&mut self, from: NodeId, outcomes: Vec<(BundleId, Status)>) {
+        let message = wire::encode(&Message::Polled { outcomes, mark: None });
+        self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+        self.settle();
+    }
+
+    pub(crate) fn lose_notice(&mut self, group: Name) -> Stamp {
+        self.leader(group).stamp.notices += 1;
+        self.leader(group).stamp
+    }
+
+    pub(crate) fn seal(&mut self, ledger: Name, height: u64) {
+        self.leader(ledger).height = height;
+    }
+
+    /// Has `group` say from now on that it has committed this `revision` of the network.
+    pub(crate) fn revise(&mut self, group: Name, revision: u64) {
+        self.leaders.get_mut(&group).unwrap().revision = revision;
+    }
+
+    pub(crate) fn kill_leader(&mut self, group: Name) {
+        self.leader(group).is_up = false;
+    }
+
+    pub(crate) fn hold_up_pongs(&mut self, group: Name, is_held_up: bool) {
+        self.leader(group).is_held_up = is_held_up;
+    }
+
+    pub(crate) fn cut_off(&mut self, group: Name, replicas: &'static [u16]) {
+        self.leader(group).cut_off = replicas;
+    }
+
+    /// Moves the clock without waking the gateway.
+    pub(crate) fn freeze_gateway(&mut self, time_ms: u64) {
+        self.world.now_ms += time_ms;
+        self.settle();
+    }
+
+    pub(crate) fn elect(&mut self, group: Name) {
+        let old = self.leader(group);
+        let stamp = Stamp { session: old.stamp.session + 1, ..Stamp::default() };
+        *old = Leader {
+            revision: old.revision,
+            number: (old.number + 1) % 3,
+            stamp,
+            is_up: true,
+            is_held_up: false,
+            cut_off: old.cut_off,
+            height: old.height,
+            inbox: Vec::new(),
+        };
+    }
+
+    /// The next replica answers for the present session, as only a lying group's would.
+    pub(crate) fn move_session(&mut self, group: Name) {
+        let Leader { number, stamp, .. } = self.leader(group);
+        let pong = Message::Pong {
+            term: 0,
+            stamp: *stamp,
+            forgotten: Vec::new(),
+            can_serve: true,
+            pulse: Pulse::default(),
+        };
+        *number = (*number + 1) % 3;
+        self.say(group, &pong);
+    }
+
+    fn leader(&mut self, group: Name) -> &mut Leader {
+        self.leaders.get_mut(&group).unwrap()
+    }
+
+    fn say(&mut self, group: Name, message: &Message) {
+        self.deliver(group, message);
+        self.settle();
+    }
+
+    fn deliver(&mut self, group: Name, message: &Message) {
+        let from = NodeId { group, number: self.leader(group).number };
+        self.gateway.receive(&mut self.world, from, Channel::Service, wire::encode(message).into());
+    }
+
+    /// Runs until nothing more happens in this millisecond.
+    fn settle(&mut self) {
+        loop {
+            self.wake_ms = self.gateway.advance(&mut self.world).unwrap();
+            assert!(self.wake_ms > self.world.now_ms, "the gateway would spin");
+            if self.world.sent.is_empty() && self.world.jobs.is_empty() {
+                break;
+            }
+            for job in std::mem::take(&mut self.world.jobs) {
+                self.gateway.complete(&mut self.world, job()).unwrap();
+            }
+            std::mem::take(&mut self.world.sent).into_iter().for_each(|(to, bytes)| self.arrive(to, &bytes));
+        }
+        for output in self.gateway.take_outputs() {
+            match output {
+                Output::Answer(call, answer) => assert!(self.answers.insert(call, answer).is_none()),
+                Output::Outcomes(feed, notices) => notices.into_iter().for_each(|notice| match notice {
+                    Notice::Report(report) => self.told.push((feed, report)),
+                    Notice::Untold { id, error } => self.untold.push((feed, id, error)),
+                }),
+            }
+        }
+    }
+
+    fn arrive(&mut self, NodeId { group, number }: NodeId, bytes: &[u8]) {
+        let leader = self.leader(group);
+        match wire::decode(bytes).unwrap() {
+            Message::Time(_) => {}
+            Message::Poll { ids, .. } => self.polled.push((NodeId { group, number }, ids)),
+            _ if leader.cut_off.contains(&number) => {}
+            Message::Ping { .. } if leader.number != number => {
+                let (from, message) = (NodeId { group, number }, wire::encode(&Message::NotLeading));
+                self.gateway.receive(&mut self.world, from, Channel::Service, message.into());
+            }
+            _ if !leader.is_up || leader.number != number => {}
+            Message::Call { serial, request, .. } => {
+                leader.inbox.push(Asked {
+                    group,
+                    serial,
+                    stamp: None,
+                    request: Arc::unwrap_or_clone(request),
+                });
+            }
+            Message::Ping { .. } if leader.is_held_up => {}
+            Message::Ping { .. } => {
+                let (stamp, pulse) = (
+                    leader.stamp,
+                    Pulse { height: leader.height, revision: leader.revision, ..Pulse::default() },
+                );
+                self.deliver(
+                    group,
+                    &Message::Pong {
+                        term: stamp.session,
+                        stamp,
+                        forgotten: Vec::new(),
+                        can_serve: true,
+                        pulse,
+                    },
+                );
+            }
+            other => panic!("a gateway does not send {other:?}"),
+        }
+    }
+}
+
+/// Names a call of `M`.
+pub(crate) struct Ticket<M: Method>(CallId, fn(Reply) -> M::Output);

@@ -1,0 +1,76 @@
+//! How full the next block's own section is. A single that is acknowledged must fit in it, or it
+//! would wait a second slot.
+
+use std::{mem, ops::Add};
+
+use hashbrown::HashSet;
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
+
+use super::Context;
+use crate::state::MAX_OWN_WEIGHT;
+
+#[derive(Clone, Copy, Default)]
+struct Singles {
+    count: usize,
+    /// An ordinary single has one step. To fill a block with those takes more signatures than a leader checks.
+    load: Load<1>,
+}
+
+impl Singles {
+    fn waiting(cx: &Context) -> Self {
+        let weights = cx.core().live_single_weights(cx.start_ms(cx.slot()));
+        Self { count: weights.clone().count(), load: weights.collect() }
+    }
+}
+
+impl Add for Singles {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { count: self.count + other.count, load: self.load + other.load }
+    }
+}
+
+/// The singles that have been taken in, by where they are.
+#[derive(Default)]
+pub(super) struct Admission {
+    /// In the log, ahead of any cut that is on its way.
+    logged: Singles,
+    /// In the log behind such a cut, and so for the block after it.
+    behind_cut: Singles,
+    /// Not yet in the log.
+    gathered: Singles,
+    /// Of those taken in since the last cut, which the chain may not know yet.
+    ids: HashSet<BundleId>,
+}
+
+impl Admission {
+    pub(super) fn new(cx: &Context) -> Self {
+        Self { logged: Singles::waiting(cx), ..Self::default() }
+    }
+
+    pub(super) fn fits(&self, single: &Bundle, max_singles: u32) -> bool {
+        let Singles { count, load } = self.logged + self.behind_cut + self.gathered;
+        count < max_singles as usize && load.has_room(single.weight(), MAX_OWN_WEIGHT)
+    }
+
+    pub(super) fn has(&self, id: &BundleId) -> bool {
+        self.ids.contains(id)
+    }
+
+    pub(super) fn take(&mut self, single: &CheckedBundle) {
+        self.ids.insert(single.id);
+        self.gathered.count += 1;
+        self.gathered.load.insert(single.bundle.weight());
+    }
+
+    pub(super) fn flush(&mut self, is_cutting: bool) {
+        let singles = if is_cutting { &mut self.behind_cut } else { &mut self.logged };
+        *singles = *singles + mem::take(&mut self.gathered);
+    }
+
+    pub(super) fn was_cut(&mut self, cx: &Context) {
+        self.ids.clear();
+        self.logged = Singles::waiting(cx) + mem::take(&mut self.behind_cut);
+    }
+}

@@ -1,0 +1,69 @@
+//! A ledger: one block a slot, with the last word on what is in it. No I/O.
+//!
+//! | step | when | what the log gets |
+//! | --- | --- | --- |
+//! | save | as singles come | the singles |
+//! | stage | as builders send bundles ahead | the bundles, whose signatures the leader has checked |
+//! | cut | at the slot's start | the height and the slot. Applying it runs the saved singles, which are then final, and leaves the *base* that builders read |
+//! | seal | when the offers are in, or the grace is over | the candidates' ids and the policy's verdicts. Applying it runs the parts, holds their effects, and signs the block and the votes |
+//! | settle | when a certificate has passed its check | the decisions. Applying them lands or drops the effects recorded at the seal |
+//!
+//! [`LedgerState`] is the replicated state that these change; [`LedgerLeader`] decides when.
+//!
+//! # What is persisted
+//!
+//! Counters and cells, in tables; headers, own sections, settled linked sections and the
+//! [`Evidence`] of their certificates, on shelves; and
+//! in each checkpoint's head the saved singles, staged bundles, open parts and last votes.
+
+mod leader;
+mod policy;
+mod state;
+
+use std::{io, sync::Arc};
+
+pub use leader::{LedgerLeader, LedgerSettings};
+pub use policy::{BlockSize, Order, Policy, StandardPolicy};
+use sb_execution::Rulebook;
+use sb_group::{Configuration, SealCheck, Server};
+use sb_host::{Disk, Fatal, Host};
+use sb_protocol::{Genesis, GroupKey};
+use sb_replica::ReplicaConfig;
+pub use state::{
+    BadCertificate, Candidate, Delivery, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState, LostParts,
+    Retired,
+};
+
+/// One replica of a ledger.
+pub type Ledger = Server<LedgerLeader>;
+
+/// Gives the opening state. It is asked once, when the ledger is founded.
+pub type GenesisSource = Box<dyn Fn() -> io::Result<Genesis> + Send + Sync>;
+
+/// All that a ledger's replica needs to know.
+pub struct LedgerConfig {
+    /// Which replica it is.
+    pub replica: ReplicaConfig,
+    /// The node's own copy of the network file.
+    pub file: Configuration,
+    /// Which revisions in its log are the operator's.
+    pub seal_check: SealCheck,
+    /// The ledger's key.
+    pub key: GroupKey,
+    /// Must have the rules of this ledger's kind.
+    pub rulebook: Rulebook,
+    /// What it lets into its blocks while it leads.
+    pub policy: Box<dyn Policy>,
+    /// The opening state.
+    pub genesis: GenesisSource,
+}
+
+/// Starts a ledger's replica on `disk`.
+pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Ledger, Fatal> {
+    let LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis } = config;
+    let (ledger, network) = (replica.id.group, &file.network);
+    let rules = rulebook.of(network, ledger).cloned();
+    let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
+    let setup = LedgerSetup { network: network.name, ledger, slot_ms: network.slot_ms, key, rules, genesis };
+    Server::new(host, disk, (replica, file, seal_check), (setup, LedgerSettings { rulebook, policy }))
+}

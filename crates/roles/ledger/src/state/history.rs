@@ -1,0 +1,272 @@
+//! Finished blocks, on disk.
+//!
+//! A block is fixed in three moments, and each piece is shelved at its own: the own section at the
+//! cut, the header at the seal, and the linked sections when the last part is settled.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use sb_group::SealedSection;
+use sb_group::{Cache, FIRST_FREE_STREAM, Trouble};
+use sb_protocol::{
+    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkAt, LinkedSection, Name, PartProof,
+    SignedHeader, Tree, wire,
+};
+use sb_store::{Found, RecordLog, RecordLogReader, Store, StoreError, StreamId};
+use serde::de::DeserializeOwned;
+
+use super::evidence::{Shelved, unapplied};
+
+/// A key of a restored part's certificate is the height at which it was delivered, and so many bits that count within that.
+const RESTORED_BITS: u32 = 20;
+
+/// Each record log goes by height.
+pub(crate) struct History {
+    headers: RecordLog,
+    own: RecordLog,
+    linked: RecordLog,
+    evidence: RecordLog,
+    /// The certificates by which lost parts were restored, each with the key of its builder group's last before it, or 0.
+    restored: RecordLog,
+    opened: Opened,
+}
+
+/// The sections of the blocks that receipts were last asked of, by height and by whether they are the own.
+type Opened = Cache<(u64, bool), Vec<Section>>;
+
+/// A section, ready to prove what it holds.
+struct Section {
+    ids: Vec<BundleId>,
+    tree: Tree,
+    bundles: Vec<Arc<CheckedBundle>>,
+    /// The ids of `bundles`, which are those of `ids` that were not void. They are quicker to search.
+    landed: Vec<BundleId>,
+}
+
+impl Section {
+    fn new(ids: Vec<BundleId>, bundles: Vec<Arc<CheckedBundle>>) -> Self {
+        Self { tree: Tree::new(&ids), ids, landed: ids_of(&bundles), bundles }
+    }
+}
+
+fn ids_of(bundles: &[Arc<CheckedBundle>]) -> Vec<BundleId> {
+    bundles.iter().map(|bundle| bundle.id).collect()
+}
+
+impl History {
+    pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
+        let mut record_log =
+            |number: u8| RecordLog::open(store, StreamId(FIRST_FREE_STREAM + 8 + 4 * number));
+        Ok(Self {
+            headers: record_log(0)?,
+            own: record_log(1)?,
+            linked: record_log(2)?,
+            evidence: record_log(3)?,
+            restored: record_log(4)?,
+            opened: Opened::default(),
+        })
+    }
+
+    pub(crate) fn put_own(&mut self, store: &mut Store, height: u64, singles: &[Arc<CheckedBundle>]) {
+        self.own.put(store, height, wire::encode(singles).into());
+    }
+
+    pub(crate) fn put_header(&mut self, store: &mut Store, seal: &SignedHeader) {
+        self.headers.put(store, seal.header.height, wire::encode(seal).into());
+    }
+
+    pub(crate) fn put_linked(
+        &mut self,
+        store: &mut Store,
+        height: u64,
+        sections: &[LinkedSection],
+        evidence: &[Shelved],
+    ) {
+        self.evidence.put(store, height, wire::encode(evidence).into());
+        self.linked.put(store, height, wire::encode(sections).into());
+    }
+
+    /// Returns its key, which is above the `last` of any builder group.
+    pub(crate) fn put_restored(
+        &mut self,
+        store: &mut Store,
+        (height, last): (u64, u64),
+        record: (Certificate, u64),
+    ) -> u64 {
+        let key = (height << RESTORED_BITS).max(last + 1);
+        self.restored.put(store, key, wire::encode(&record).into());
+        key
+    }
+
+    /// Drops the blocks below `height`.
+    pub(crate) fn prune_below(&mut self, store: &mut Store, height: u64) {
+        for record_log in [&mut self.headers, &mut self.own, &mut self.linked, &mut self.evidence] {
+            record_log.prune_below(store, height);
+        }
+        self.restored.prune_below(store, height << RESTORED_BITS);
+    }
+
+    pub(crate) fn reader(&self, store: &Store) -> HistoryReader {
+        let [headers, own, linked, evidence, restored] =
+            [&self.headers, &self.own, &self.linked, &self.evidence, &self.restored]
+                .map(|record_log| record_log.reader(store));
+        HistoryReader { headers, own, linked, evidence, restored, opened: self.opened.clone() }
+    }
+}
+
+/// Why the history gives no answer.
+pub(crate) enum Miss {
+    Trouble(Trouble),
+    Store(StoreError),
+}
+
+impl From<StoreError> for Miss {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// The history as of one moment, to be read in a job.
+pub(crate) struct HistoryReader {
+    headers: RecordLogReader,
+    own: RecordLogReader,
+    linked: RecordLogReader,
+    evidence: RecordLogReader,
+    restored: RecordLogReader,
+    opened: Opened,
+}
+
+impl HistoryReader {
+    pub(crate) fn header(&self, height: u64) -> Result<SignedHeader, Miss> {
+        decoded(&self.headers, height)
+    }
+
+    /// The encoding of a whole [`sb_protocol::Block`], which is that of its three fields in a row.
+    pub(crate) fn block(&self, height: u64) -> Result<Bytes, Miss> {
+        let seal = self.header(height)?;
+        let own = record(&self.own, seal.header.height)?;
+        Ok([wire::encode(&seal).into(), own, self.linked(&seal)?].concat().into())
+    }
+
+    fn linked(&self, seal: &SignedHeader) -> Result<Bytes, Miss> {
+        if seal.header.links.is_empty() {
+            return Ok(wire::encode::<[LinkedSection]>(&[]).into());
+        }
+        record(&self.linked, seal.header.height).map_err(|miss| match miss {
+            Miss::Trouble(Trouble::NotFound) => Miss::Trouble(Trouble::InDoubt),
+            miss => miss,
+        })
+    }
+
+    /// The last certificate that `ledger` settled on the link of `group` at `height`, or the one that it has
+    /// `disowned`, without its votes.
+    pub(crate) fn certificate(
+        &self,
+        (height, group): (u64, Name),
+        ledger: Name,
+        disowned: bool,
+    ) -> Result<Certificate, Miss> {
+        let shelved: Vec<Shelved> = decoded(&self.evidence, height)?;
+        let seal = self.header(height)?;
+        let sections = self.sections(&seal, false)?;
+        let shelved = shelved.into_iter().find(|shelved| shelved.group == group);
+        let section = seal.header.links.iter().position(|it| it.group == group).map(|place| &sections[place]);
+        let (shelved, section) = shelved.zip(section).ok_or(Miss::Trouble(Trouble::NotFound))?;
+        let (link, _) = seal.header.link_of(group).expect("its section was found");
+        let evidence = if disowned { shelved.disowned } else { Some(shelved.evidence) };
+        let accepted = shelved.places.into_iter().zip(section.ids.iter().copied());
+        Ok(evidence.ok_or(Miss::Trouble(Trouble::NotFound))?.certificate(link, ledger, accepted))
+    }
+
+    /// The section of `link`, whose block is finished.
+    pub(crate) fn settled_section(&self, link: LinkAt, ledger: Name) -> Result<SealedSection, Miss> {
+        let certificate = self.certificate((link.height, link.group), ledger, false)?;
+        let unapplied = unapplied(&certificate, self.landed(link)?.into_iter());
+        Ok(SealedSection::new(link, Some(certificate), unapplied, Vec::new()))
+    }
+
+    /// A certificate by which parts were restored, and the key of its builder group's last before it.
+    pub(crate) fn restored(&self, key: u64) -> Result<Option<(Certificate, u64)>, StoreError> {
+        Ok(match self.restored.get(key)? {
+            Found::Present(record) => Some(decode(&record)),
+            Found::Absent | Found::Pruned => None,
+        })
+    }
+
+    /// The height of the last cut before the delivery of the certificate with this `key`.
+    pub(crate) fn delivered_at(key: u64) -> u64 {
+        key >> RESTORED_BITS
+    }
+
+    /// The singles and the restored parts that have landed in the block at `height`.
+    pub(crate) fn own_ids(&self, height: u64) -> Result<Vec<BundleId>, Miss> {
+        Ok(ids_of(&decoded::<Vec<_>>(&self.own, height)?))
+    }
+
+    /// The parts that have landed by `link`, whose block is finished.
+    pub(crate) fn landed(&self, link: LinkAt) -> Result<Vec<BundleId>, Miss> {
+        let seal = self.header(link.height)?;
+        let place = seal.header.links.iter().position(|it| it.group == link.group);
+        let place = place.filter(|_| seal.header.link_of(link.group).is_some_and(|it| it.0 == link));
+        let place = place.ok_or(Miss::Trouble(Trouble::NotFound))?;
+        Ok(self.sections(&seal, false)?[place].landed.clone())
+    }
+
+    /// The body of the bundle `id`, and the proof that it is in the block at `height`.
+    pub(crate) fn prove(&self, id: BundleId, height: u64) -> Result<(Bundle, PartProof), Miss> {
+        let block = self.header(height)?;
+        let is_linked = |sections: &Arc<Vec<Section>>| sections.iter().any(|it| it.landed.contains(&id));
+        let linked = id.single_on().is_none().then(|| self.sections(&block, false)).transpose()?;
+        // A restored part is in the own section.
+        let sections = linked.filter(is_linked).map_or_else(|| self.sections(&block, true), Ok)?;
+        let place = |ids: &[BundleId]| ids.iter().position(|&other| other == id);
+        let found = sections.iter().find_map(|section| {
+            let bundle = section.bundles[place(&section.landed)?].bundle.clone();
+            Some((bundle, section.tree.proof(place(&section.ids)?)))
+        });
+        let (bundle, proof) = found.expect("an applied bundle is in its block");
+        Ok((bundle, PartProof { block, proof }))
+    }
+
+    /// The bundles of several parts that have landed in the block at `height`.
+    pub(crate) fn bundles(&self, height: u64) -> Result<BTreeMap<BundleId, Arc<CheckedBundle>>, Miss> {
+        let seal = self.header(height)?;
+        let (own, linked) = (self.sections(&seal, true)?, self.sections(&seal, false)?);
+        let all = own.iter().chain(&*linked).flat_map(|section| &section.bundles);
+        Ok(all.filter(|it| it.id.single_on().is_none()).map(|it| (it.id, it.clone())).collect())
+    }
+
+    /// A block's own section, or else its linked ones.
+    fn sections(&self, seal: &SignedHeader, is_own: bool) -> Result<Arc<Vec<Section>>, Miss> {
+        let key = (seal.header.height, is_own);
+        if let Some(sections) = self.opened.get(&key) {
+            return Ok(sections);
+        }
+        let sections = if is_own {
+            let own: Vec<Arc<CheckedBundle>> = decoded(&self.own, seal.header.height)?;
+            vec![Section::new(ids_of(&own), own)]
+        } else {
+            let linked: Vec<LinkedSection> = decode(&self.linked(seal)?);
+            linked.into_iter().map(|section| Section::new(section.accepted(), section.committed)).collect()
+        };
+        let bundles = sections.iter().flat_map(|section| &section.bundles);
+        let bytes = bundles.map(|checked| checked.bundle.weight() * BYTES_PER_WEIGHT).sum();
+        Ok(self.opened.insert(key, sections, bytes))
+    }
+}
+
+fn record(record_log: &RecordLogReader, key: u64) -> Result<Bytes, Miss> {
+    match record_log.get(key)? {
+        Found::Present(record) => Ok(record),
+        Found::Absent => Err(Miss::Trouble(Trouble::NotFound)),
+        Found::Pruned => Err(Miss::Trouble(Trouble::Pruned)),
+    }
+}
+
+fn decoded<T: DeserializeOwned>(record_log: &RecordLogReader, key: u64) -> Result<T, Miss> {
+    Ok(decode(&record(record_log, key)?))
+}
+
+fn decode<T: DeserializeOwned>(record: &[u8]) -> T {
+    wire::decode(record).expect("a record that passed its checksum")
+}

@@ -1,0 +1,157 @@
+//! A ledger's counters and cells, and the holds on them.
+
+use bytes::Bytes;
+use sb_execution::{
+    CellView, Effect, Effects, Holds, Key, Opening, Range, State,
+    kinds::Marketplace,
+    size::{COUNTER_BYTES, SizedState, cap_bytes, cell_bytes},
+};
+use sb_group::FIRST_FREE_STREAM;
+use sb_protocol::{Hash, Hasher, sabotage::Bug};
+use sb_store::{Store, StoreError, StreamId, Table};
+
+use super::LedgerState;
+
+/// The settled values, as [`State`] without any holds. What is empty is not stored.
+pub(crate) struct Values {
+    counters: Table<u64>,
+    cells: Table<Bytes>,
+    /// The size of all the cells.
+    cells_bytes: u64,
+    /// Each key written since [`Values::fold_writes`], followed by its new value.
+    writes: Vec<u8>,
+}
+
+impl Values {
+    pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
+        let counters = Table::open(store, StreamId(FIRST_FREE_STREAM))?;
+        let cells = Table::open(store, StreamId(FIRST_FREE_STREAM + 4))?;
+        Ok(Self { counters, cells_bytes: size_of_all(&cells), cells, writes: Vec::new() })
+    }
+
+    pub(crate) fn load(&mut self, store: &mut Store, Opening { counters, cells }: Opening) {
+        self.counters
+            .load(store, counters.filter(|&(_, value)| value > 0).map(|(key, value)| (key.0, value)));
+        let cells = cells.into_iter().filter(|(_, value)| !value.is_empty());
+        self.cells.load(store, cells.map(|(key, value)| (key.0, value)));
+        self.cells_bytes = size_of_all(&self.cells);
+    }
+
+    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.counters.warm(keys.filter(|key| !key.is_cell()).map(|key| &key.0));
+    }
+
+    /// Lands effects that were admitted under the holds.
+    pub(crate) fn apply(&mut self, store: &mut Store, effects: &Effects) {
+        let mut empty_listings = Vec::new();
+        for (key, effect) in effects {
+            match effect {
+                Effect::Read => {}
+                &Effect::Add(delta) => {
+                    let value = self.counter(key).low.checked_add_signed(delta).unwrap_or_else(|| {
+                        assert!(Bug::any_planted(Bug::ALL), "an admitted debit is covered");
+                        0
+                    });
+                    if value == 0 {
+                        self.counters.remove(store, &key.0);
+                        empty_listings.extend(Marketplace::listing_of(key));
+                    } else {
+                        self.counters.set(store, key.0, value);
+                    }
+                    self.note_write(key, value, &[]);
+                }
+                Effect::Write(value) => self.write(store, key, value),
+            }
+        }
+        empty_listings.iter().for_each(|listing| self.write(store, listing, &Bytes::new()));
+    }
+
+    fn write(&mut self, store: &mut Store, key: &Key, value: &Bytes) {
+        let old = match value.is_empty() {
+            true => self.cells.remove(store, &key.0),
+            false => self.cells.set(store, key.0, value.clone()),
+        };
+        self.cells_bytes = self.cells_bytes + cell_bytes(value) - cell_bytes(&old.unwrap_or_default());
+        self.note_write(key, value.len() as u64, value);
+    }
+
+    fn note_write(&mut self, key: &Key, number: u64, bytes: &[u8]) {
+        self.writes.extend_from_slice(&key.0);
+        self.writes.extend_from_slice(&number.to_be_bytes());
+        self.writes.extend_from_slice(bytes);
+    }
+
+    /// Extends `digest` to cover the writes made since the last call.
+    pub(crate) fn fold_writes(&mut self, digest: &mut Hash) {
+        if !self.writes.is_empty() {
+            *digest = Hasher::new("effects").bytes(&digest.0).bytes(&self.writes).finish();
+            self.writes.clear();
+        }
+    }
+
+    pub(crate) fn tidy(&mut self, store: &mut Store) {
+        self.counters.tidy(store);
+        self.cells.tidy(store);
+    }
+}
+
+fn size_of_all(cells: &Table<Bytes>) -> u64 {
+    cells.iter().map(|(_, value)| cell_bytes(value)).sum()
+}
+
+impl State for Values {
+    fn counter(&self, key: &Key) -> Range {
+        let value = self.counters.get(&key.0).copied().unwrap_or(0);
+        Range { low: value, high: value }
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        CellView { value: self.cells.get(&key.0).cloned().unwrap_or_default(), ..CellView::default() }
+    }
+}
+
+impl LedgerState {
+    /// The size of the settled state.
+    pub fn state_bytes(&self) -> u64 {
+        self.state.settled_bytes()
+    }
+
+    /// The cap on that.
+    pub fn state_cap_bytes(&self) -> u64 {
+        cap_bytes(&self.state.values).low
+    }
+
+    pub(crate) fn keys_stored(&self) -> usize {
+        self.state.values.counters.len() + self.state.values.cells.len()
+    }
+}
+
+/// The settled values under the open parts' holds.
+pub(crate) struct HeldState {
+    pub(crate) values: Values,
+    pub(crate) holds: Holds,
+}
+
+impl State for HeldState {
+    fn counter(&self, key: &Key) -> Range {
+        self.holds.over_counter(key, self.values.counter(key))
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        self.holds.over_cell(key, self.values.cell(key))
+    }
+}
+
+impl SizedState for HeldState {
+    fn settled(&self) -> &dyn State {
+        &self.values
+    }
+
+    fn settled_bytes(&self) -> u64 {
+        self.values.counters.len() as u64 * COUNTER_BYTES + self.values.cells_bytes
+    }
+
+    fn holds(&self) -> &Holds {
+        &self.holds
+    }
+}

@@ -1,0 +1,224 @@
+//! A ledger of three replicas, of which one runs another rule.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
+use sb_group::{Message, Request, Response, SealCheck, WitnessMessage};
+use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
+use sb_protocol::{
+    Bundle, BundleId, Genesis, Name, NodeId, Payment, Salt, SignedBundle, Status, Step, action::kind, wire,
+};
+use sb_replica::{ReplicaConfig, Standing};
+
+use crate::cast::*;
+
+/// Money whose transfers succeed, and move nothing.
+struct Lenient;
+
+impl Rules for Lenient {
+    fn check(&self, step: &Step) -> Result<(), BadStep> {
+        Money::Currency.check(step)
+    }
+
+    fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
+        Money::Currency.keys(step, payment)
+    }
+
+    fn execute(&self, _: &Step, _: Option<Payment>, _: &[Key], _: &mut Access) -> Result<(), Halt> {
+        Ok(())
+    }
+
+    fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
+        Money::Currency.opening(genesis, ledger)
+    }
+}
+
+#[derive(Default)]
+struct Machine {
+    uptime_ms: u64,
+    draws: u64,
+    jobs: Vec<Job>,
+    sent: Vec<(NodeId, Channel, Bytes)>,
+}
+
+impl Host for Machine {
+    fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    fn wall_ms(&self) -> u64 {
+        START_MS + self.uptime_ms
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
+        self.sent.push((to, channel, message));
+    }
+
+    fn spawn(&mut self, _: Lane, job: Job) {
+        self.jobs.push(job);
+    }
+
+    fn reach(&mut self, _: Point) {}
+
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+fn replica(number: u16) -> NodeId {
+    NodeId { group: CASH, number }
+}
+
+fn start(number: u16, odd: u16) -> (Ledger, Machine) {
+    let mut network = network();
+    network.ledgers[0].members = vec![0, 1, 2];
+    let standard = Rulebook::standard();
+    let config = LedgerConfig {
+        replica: ReplicaConfig::tiny(replica(number), vec![0, 1, 2], NETWORK),
+        file: Arc::new(network).into(),
+        seal_check: SealCheck::accept_all(),
+        key: key_of(CASH),
+        rulebook: if number == odd { standard.with(kind::PAYMENTS, Lenient) } else { standard },
+        policy: Box::new(StandardPolicy::default()),
+        genesis: Box::new(|| Ok(genesis())),
+    };
+    let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+    sb_replica::found(&*disk, &config.replica).unwrap();
+    (sb_ledger::start(config, disk, &mut machine).unwrap(), machine)
+}
+
+/// Runs the ledger for 5 s. Each millisecond, every replica gets what `speak` makes of the uptime and of all
+/// that has been heard from each so far. Returns that, and how the `odd` one stands.
+fn run(
+    odd: u16,
+    mut speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
+) -> (Vec<(u16, Message)>, Standing) {
+    let (mut nodes, mut heard) = ([0, 1, 2].map(|number| start(number, odd)), Vec::new());
+    for uptime_ms in 0..5000 {
+        let spoken = speak(uptime_ms, &heard);
+        for number in 0..3 {
+            let (ledger, machine) = &mut nodes[usize::from(number)];
+            machine.uptime_ms = uptime_ms;
+            for (from, message) in &spoken {
+                ledger.receive(machine, *from, Channel::Service, wire::encode(message).into());
+            }
+            mem::take(&mut machine.jobs).into_iter().for_each(|job| ledger.complete(machine, job()).unwrap());
+            ledger.advance(machine).unwrap();
+            for (to, channel, message) in mem::take(&mut machine.sent) {
+                if to.group == CASH {
+                    let (ledger, machine) = &mut nodes[usize::from(to.number)];
+                    ledger.receive(machine, replica(number), channel, message);
+                    continue;
+                }
+                match wire::decode(&message).unwrap() {
+                    Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. }) => {
+                        let oath = wire::encode(&Message::WitnessMessage(WitnessMessage::Swear {
+                            nonce,
+                            held: None,
+                            has_been_led: true,
+                        }));
+                        let (ledger, machine) = &mut nodes[usize::from(number)];
+                        ledger.receive(machine, to, channel, oath.into());
+                    }
+                    message => heard.push((number, message)),
+                }
+            }
+        }
+    }
+    (heard, nodes[usize::from(odd)].0.status().replica.standing)
+}
+
+fn call(serial: u64, request: Request) -> Message {
+    Message::Call { serial, request: request.into(), mark: None }
+}
+
+fn bundle_of(steps: Vec<Step>) -> (BundleId, SignedBundle) {
+    let expires_at = (START_MS / 1000) as u32 + 20;
+    let bundle = Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() };
+    (bundle.id(&network()).unwrap(), ALICE.sign(bundle))
+}
+
+struct Heard {
+    /// The last outcome that each replica gave to a poll.
+    polled: Vec<(u16, Status)>,
+    /// All that leaders have said of the status, in answers and in notices.
+    statuses: Vec<Status>,
+    odd_one: Standing,
+}
+
+/// What a gateway hears of an overdraft which replica `odd` lets through.
+fn outcomes_of_an_overdraft(odd: u16) -> Heard {
+    let (id, overdraft) = bundle_of(pay(&ALICE, 777));
+    let save = Request::Save { bundles: vec![overdraft], watch: true, within_ms: Vec::new() };
+    let (heard, odd_one) = run(odd, |uptime_ms, _| {
+        let poll = Message::Poll { ids: vec![id], marks: Vec::new() };
+        let first = if uptime_ms == 2500 { call(1, save.clone()) } else { poll };
+        let ask = call(2 + uptime_ms, Request::Status { ids: vec![id], watch: false });
+        vec![(gateway(), first), (gateway(), ask)]
+    });
+    let (mut polled, mut statuses) = (BTreeMap::new(), Vec::new());
+    for (number, message) in heard {
+        match message {
+            Message::Polled { outcomes, .. } => polled.extend([(number, outcomes[0].1)]),
+            Message::Notice { outcomes, .. } => statuses.push(outcomes[0].1),
+            Message::Answer { response: Response::Statuses(all), .. } => statuses.extend(all[0]),
+            _ => {}
+        }
+    }
+    Heard { polled: Vec::from_iter(polled), statuses, odd_one }
+}
+
+#[test]
+fn a_follower_with_another_rule_never_tells_its_outcome() {
+    let heard = outcomes_of_an_overdraft(2);
+    assert!(matches!(heard.polled[..], [(0, Status::Failed(_)), (1, Status::Failed(_))]));
+    assert_eq!(heard.odd_one, Standing::Diverged);
+}
+
+#[test]
+fn a_leader_with_another_rule_never_tells_its_outcome() {
+    let heard = outcomes_of_an_overdraft(0);
+    assert_eq!(heard.odd_one, Standing::Diverged);
+    let is_applied = |status: &Status| matches!(status, Status::Applied { .. });
+    assert!(!heard.statuses.iter().any(is_applied), "the overdraft is reported as applied");
+    assert!(matches!(heard.statuses.last(), Some(Status::Failed(_))));
+}
+
+/// Who votes on Alice's purchase of so many `seats`, and with how many vetoes, when the leader is the odd one.
+fn votes_on(seats: u64) -> Vec<(u16, usize)> {
+    let (id, purchase) = bundle_of(checkout(&ALICE, seats));
+    let (heard, odd_one) = run(0, |uptime_ms, heard| {
+        let base = heard.iter().find_map(|(_, message)| match message {
+            Message::Answer { response: Response::Base { base, .. }, .. } => Some(*base),
+            _ => None,
+        });
+        let request = match (uptime_ms, base) {
+            (2500, _) => Request::Stage { bundles: vec![purchase.clone()], forget: Vec::new() },
+            (3000, _) => Request::Read { slot: START_MS / 1000 + 3, keys: Vec::new(), extra_ms: 0 },
+            (3100 | 4900, Some(base)) => Request::Offer { number: 1, base, parts: vec![id], chained: 0 },
+            _ => return Vec::new(),
+        };
+        vec![(NodeId { group: network().home(&id).unwrap(), number: 0 }, call(uptime_ms, request))]
+    });
+    assert_eq!(odd_one, Standing::Diverged);
+    let vote = |(number, message)| match message {
+        Message::Answer { response: Response::Vote(vote), .. } => Some((number, vote.vetoes.len())),
+        _ => None,
+    };
+    heard.into_iter().filter_map(vote).collect()
+}
+
+#[test]
+fn a_leader_with_another_rule_never_votes_for_what_its_followers_veto() {
+    assert!(matches!(votes_on(9)[..], [(1 | 2, 1)]));
+}
+
+/// Its block is the same as theirs, but it would show the money as free to spend.
+#[test]
+fn a_leader_that_holds_less_than_its_followers_stops_before_it_votes() {
+    assert!(matches!(votes_on(1)[..], [(1 | 2, 0)]));
+}

@@ -1,0 +1,211 @@
+//! One ledger's process, on a disk in memory and a clock that the test moves.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use sb_execution::Rulebook;
+use sb_group::{Message, Response, SealCheck, SignedMark, WitnessMessage};
+use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
+use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
+use sb_protocol::{Name, Network, NodeId, wire};
+use sb_replica::ReplicaConfig;
+
+use crate::cast::{START_MS, genesis, key_of};
+
+/// How long a job of up to 64 signatures takes on one core.
+const CHECK_MS: u64 = 4;
+
+/// The lanes that have jobs. They take turns, as threads of one priority do.
+type Turns = VecDeque<(Lane, VecDeque<Job>)>;
+
+#[derive(Default)]
+struct Machine {
+    uptime_ms: u64,
+    clock_ahead_ms: i64,
+    draws: u64,
+    jobs: VecDeque<Job>,
+    /// Reads from disk that are held up, if they are.
+    held_reads: Option<Vec<Job>>,
+    /// If one core checks all signatures: the jobs that wait for it, and when it is next free.
+    checks: Option<(Turns, u64)>,
+    answers: BTreeMap<u64, Response>,
+    /// How many notices the stamp of the last answer counted.
+    notices_stamped: u64,
+    /// The mark that its witnesses hold, and their answers that are on the way.
+    mark: Option<SignedMark>,
+    oaths: VecDeque<(NodeId, WitnessMessage)>,
+}
+
+impl Host for Machine {
+    fn uptime_ms(&self) -> u64 {
+        self.uptime_ms
+    }
+
+    fn wall_ms(&self) -> u64 {
+        (START_MS + self.uptime_ms).saturating_add_signed(self.clock_ahead_ms)
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn send(&mut self, to: NodeId, _: Channel, message: Bytes) {
+        match wire::decode(&message) {
+            Ok(Message::Answer { serial, stamp, response }) => {
+                self.notices_stamped = stamp.notices;
+                self.answers.insert(serial, response);
+            }
+            Ok(Message::WitnessMessage(WitnessMessage::Keep { signed, .. })) => self.mark = Some(signed),
+            Ok(Message::WitnessMessage(WitnessMessage::Ask { nonce: Some(nonce), .. })) => self
+                .oaths
+                .push_back((to, WitnessMessage::Swear { nonce, held: self.mark, has_been_led: true })),
+            _ => {}
+        }
+    }
+
+    fn spawn(&mut self, lane: Lane, job: Job) {
+        if let (Some((turns, free_ms)), Lane::Compute | Lane::Singles) = (&mut self.checks, lane) {
+            if turns.is_empty() {
+                *free_ms = self.uptime_ms;
+            }
+            return match turns.iter_mut().find(|(own, _)| *own == lane) {
+                Some((_, waiting)) => waiting.push_back(job),
+                None => turns.push_back((lane, [job].into())),
+            };
+        }
+        match self.held_reads.as_mut().filter(|_| lane == Lane::Read) {
+            Some(held) => held.push(job),
+            None => self.jobs.push_back(job),
+        }
+    }
+
+    fn reach(&mut self, _: Point) {}
+
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+pub(crate) struct Node {
+    pub(crate) ledger: Ledger,
+    replica: ReplicaConfig,
+    rulebook: Rulebook,
+    disk: Arc<MemoryDisk>,
+    machine: Machine,
+}
+
+impl Node {
+    pub(crate) fn found(network: &Arc<Network>, name: Name) -> Self {
+        Self::found_with(network, name, Rulebook::standard())
+    }
+
+    pub(crate) fn found_with(network: &Arc<Network>, name: Name, rulebook: Rulebook) -> Self {
+        let replica = ReplicaConfig::tiny(NodeId { group: name, number: 0 }, vec![0], network.name);
+        let (disk, mut machine) = (Arc::new(MemoryDisk::new()), Machine::default());
+        sb_replica::found(&*disk, &replica).unwrap();
+        Self {
+            ledger: start(network, &replica, &rulebook, &disk, &mut machine),
+            replica,
+            rulebook,
+            disk,
+            machine,
+        }
+    }
+
+    pub(crate) fn lose_power(&mut self, network: &Arc<Network>) {
+        self.disk.power_loss(&mut || self.machine.random());
+        self.ledger = start(network, &self.replica, &self.rulebook, &self.disk, &mut self.machine);
+    }
+
+    pub(crate) fn set_clock_back(&mut self, by_ms: u64) {
+        self.move_clock(-(by_ms as i64));
+    }
+
+    pub(crate) fn move_clock(&mut self, by_ms: i64) {
+        self.machine.clock_ahead_ms += by_ms;
+    }
+
+    pub(crate) fn receive(&mut self, from: NodeId, message: &Message) {
+        self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(message).into());
+        self.run_at(self.machine.uptime_ms);
+    }
+
+    #[allow(dead_code, reason = "only the tests of a costly builder send what is no message")]
+    pub(crate) fn receive_bytes(&mut self, from: NodeId, bytes: Vec<u8>) {
+        self.ledger.receive(&mut self.machine, from, Channel::Service, bytes.into());
+    }
+
+    /// Takes `messages` in one turn, so that none is applied before the last has come.
+    pub(crate) fn receive_at_once(&mut self, from: NodeId, messages: impl Iterator<Item = Message>) {
+        for message in messages {
+            self.ledger.receive(&mut self.machine, from, Channel::Service, wire::encode(&message).into());
+        }
+        self.run_at(self.machine.uptime_ms);
+    }
+
+    /// Does all that is due at `uptime_ms`. Jobs take no time.
+    pub(crate) fn run_at(&mut self, uptime_ms: u64) {
+        self.try_run_at(uptime_ms).unwrap();
+    }
+
+    pub(crate) fn try_run_at(&mut self, uptime_ms: u64) -> Result<(), Fatal> {
+        self.machine.uptime_ms = uptime_ms;
+        while let Some((turns, free_ms)) = &mut self.machine.checks
+            && let Some((lane, mut waiting)) = turns.pop_front_if(|_| *free_ms + CHECK_MS <= uptime_ms)
+        {
+            *free_ms += CHECK_MS;
+            self.machine.jobs.extend(waiting.pop_front());
+            turns.extend((!waiting.is_empty()).then_some((lane, waiting)));
+        }
+        while let Some((witness, oath)) = self.machine.oaths.pop_front() {
+            let oath = wire::encode(&Message::WitnessMessage(oath)).into();
+            self.ledger.receive(&mut self.machine, witness, Channel::Service, oath);
+        }
+        self.ledger.advance(&mut self.machine)?;
+        while let Some(job) = self.machine.jobs.pop_front() {
+            self.ledger.complete(&mut self.machine, job())?;
+            self.ledger.advance(&mut self.machine)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_on_one_core(&mut self) {
+        self.machine.checks = Some(Default::default());
+    }
+
+    pub(crate) fn hold_reads(&mut self) {
+        self.machine.held_reads = Some(Vec::new());
+    }
+
+    pub(crate) fn release_reads(&mut self) {
+        self.machine.jobs.extend(self.machine.held_reads.take().into_iter().flatten());
+    }
+
+    pub(crate) fn notices_stamped(&self) -> u64 {
+        self.machine.notices_stamped
+    }
+
+    pub(crate) fn answer(&self, serial: u64) -> Option<Response> {
+        self.machine.answers.get(&serial).cloned()
+    }
+}
+
+fn start(
+    network: &Arc<Network>,
+    replica: &ReplicaConfig,
+    rulebook: &Rulebook,
+    disk: &Arc<MemoryDisk>,
+    host: &mut Machine,
+) -> Ledger {
+    let config = LedgerConfig {
+        replica: replica.clone(),
+        file: network.clone().into(),
+        seal_check: SealCheck::accept_all(),
+        key: key_of(replica.id.group),
+        rulebook: rulebook.clone(),
+        policy: Box::new(StandardPolicy::default()),
+        genesis: Box::new(|| Ok(genesis())),
+    };
+    sb_ledger::start(config, disk.clone(), host).unwrap()
+}

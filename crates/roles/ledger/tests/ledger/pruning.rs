@@ -1,0 +1,119 @@
+//! What is older than the retention reads as pruned, never as unknown, and never runs again.
+
+use sb_execution::Rulebook;
+use sb_group::{Request, Response, Trouble};
+use sb_protocol::{Decision::*, Network, PartStatus, Refusal, Status, Veto};
+
+use crate::{cast::*, net::Net};
+
+/// Long enough for a bundle that lives 20 s to be pruned.
+const LONG_MS: u64 = (20 + RETENTION_S as u64 + 5) * 1000;
+
+#[test]
+fn a_pruned_single() {
+    let mut net = Net::start();
+    let single = net.sign(&ALICE, pay(&ALICE, 10));
+    net.save(&single).unwrap();
+    let height = net.next_block();
+
+    // It has expired, and only the disk knows of it.
+    net.wait_ms(LONG_MS / 2);
+    assert_eq!(net.save(&single), Ok(Status::Applied { at: height }));
+    assert_eq!(net.block(CASH, height).unwrap().own[0].id, single.id);
+
+    net.wait_ms(LONG_MS / 2);
+    for _ in ["before", "after a restart"] {
+        assert_eq!((net.status(&single), net.save(&single)), (Status::Pruned, Err(Refusal::Expired)));
+        assert_eq!(net.block(CASH, height), Err(Trouble::Pruned));
+        net.next_slot();
+        assert_eq!(net.owns(&ALICE), (90, 0));
+        net.restart(CASH);
+    }
+}
+
+#[test]
+fn a_pruned_bundle() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.land(&sale);
+    net.wait_ms(LONG_MS + 900);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+
+    let again = net.link(&[&sale]);
+    assert_eq!([again.vetoes(CASH), again.vetoes(TICKETS)], [[(0, Veto::NotNow)]; 2]);
+    net.decide(&again, &[Committed]);
+    assert_eq!(net.owns(&ALICE), (70, 1));
+}
+
+#[test]
+fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let link = net.link(&[&sale]);
+    net.wait_ms(LONG_MS);
+    assert_eq!(net.part(CASH, &sale), Err(Trouble::InDoubt));
+
+    net.next_slot();
+    net.decide(&link, &[Committed]);
+    assert_eq!(net.owns(&ALICE), (70, 1));
+    assert_eq!(net.block(CASH, link.at(CASH).height).unwrap().linked[0].accepted(), [sale.id]);
+    net.wait_ms(u64::from(RETENTION_S) * 1000 - 2000);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Included { height: link.at(CASH).height }));
+    let proof = net.ask(gateway(), CASH, Request::PartProof(sale.id));
+    assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
+    net.wait_ms(4000);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+}
+
+#[test]
+fn an_answer_that_waited_for_the_disk_shows_that_a_notice_has_overtaken_it() {
+    let mut net = Net::start();
+    let old = net.sign(&ALICE, pay(&ALICE, 1));
+    net.wait_ms(LONG_MS);
+    let new = net.sign(&ALICE, pay(&ALICE, 2));
+
+    net.node(CASH).hold_reads();
+    let bundles = vec![old.to_signed(), new.to_signed()];
+    let asked = net.send(gateway(), CASH, Request::Save { bundles, watch: true, within_ms: Vec::new() });
+    net.wait_ms(2000);
+    net.node(CASH).release_reads();
+    let Response::Saved(verdicts) = net.await_answer(asked) else { panic!("not an answer to a save") };
+    assert!(matches!(verdicts[..], [Err(Refusal::Expired), Ok((_, Status::Pending(_)))]));
+    assert_eq!(net.node(CASH).notices_stamped(), 0);
+
+    assert!(net.status(&new).is_final());
+    assert_eq!(net.node(CASH).notices_stamped(), 1);
+}
+
+// Known issue: a ledger that is down for a day must not stop the others' pruning for good.
+#[test]
+#[should_panic(expected = "nothing shows that it was committed")]
+fn a_link_from_before_the_retention_can_be_shown_though_it_is_not_released_for_over_a_day() {
+    let slow = Network { slot_ms: 60_000, ..network() };
+    let mut net = Net::start_on(Network { retention_s: None, ..slow.clone() }, &Rulebook::standard());
+    net.wait_ms(59_000);
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let link = net.link(&[&sale]);
+    net.settle(CASH, link.certificate(CASH, &[Committed])).unwrap();
+    assert_eq!(link.vetoes(CASH), [], "the test needs a payment");
+    net.network = Network { revision: 2, ..slow }.into();
+    net.restart(CASH);
+
+    let height = link.at(CASH).height;
+    let mut is_shown_after = |minutes| {
+        net.hurry_to(CASH, height + minutes);
+        net.wait_ms(3000);
+        let section =
+            Request::SectionBefore { height: height + 1, numbers: 0..u64::MAX, retired: Vec::new() };
+        // The first call only has the ledger note who asks.
+        net.ask(BUILDER, CASH, section.clone());
+        net.wait_ms(100);
+        match net.ask(BUILDER, CASH, section) {
+            Response::Section(_) => true,
+            Response::Forgotten { .. } => false,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(is_shown_after(23 * 60), "its block stays for a day");
+    assert!(is_shown_after(25 * 60), "nothing shows that it was committed");
+}

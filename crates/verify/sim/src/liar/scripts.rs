@@ -1,0 +1,281 @@
+//! Lies that take knowledge of the protocol, or several steps, and that chance would seldom tell.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use sb_execution::{
+    View,
+    kinds::{Event, Programme, Terms},
+};
+use sb_group::{Message, Request, Response};
+use sb_host::Bytes;
+use sb_protocol::{
+    Base, BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, Share, Status, Veto, Vote, root,
+    wire,
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{field::Field, forger::Forger};
+use crate::{dice::Dice, plan::group_key};
+
+type Parts = Vec<(BundleId, Decision)>;
+
+pub(super) struct Scripts {
+    group: Name,
+    /// The last bundle that each gateway heard to be saved by another group.
+    foreign: BTreeMap<NodeId, (BundleId, Status)>,
+    notices_skipped: u64,
+    /// The ledgers of each bundle that was staged at the liar.
+    ledgers: BTreeMap<BundleId, Vec<Name>>,
+    /// The offers that it was made, by caller and serial.
+    offers: BTreeMap<(NodeId, u64), (LinkAt, Vec<BundleId>)>,
+    /// The candidates that it has offered, and the instalments that it has sent, by slot.
+    unfinished: BTreeMap<u64, Vec<Parts>>,
+}
+
+impl Scripts {
+    pub(super) fn new(group: Name) -> Self {
+        let (foreign, ledgers, offers, unfinished) = Default::default();
+        Self { group, foreign, notices_skipped: 0, ledgers, offers, unfinished }
+    }
+
+    /// Notes what an honest node sends.
+    pub(super) fn overhear(&mut self, network: &Network, (from, to): (NodeId, NodeId), message: &Message) {
+        match message {
+            Message::Answer { response: Response::Saved(verdicts), .. } => {
+                self.foreign.extend(verdicts.iter().flatten().map(|&saved| (to, saved)));
+            }
+            Message::Call { serial, request, .. } if to.group == self.group => match &**request {
+                Request::Stage { bundles, .. } => self.ledgers.extend(
+                    bundles
+                        .iter()
+                        .filter_map(|it| Some((it.bundle.id(network)?, it.bundle.ledgers().to_vec()))),
+                ),
+                Request::Offer { number, base, parts, .. } => {
+                    let link = LinkAt::on(base, from.group, *number);
+                    self.offers.insert((from, *serial), (link, parts.clone()));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Notes what the liar has sent in the end.
+    pub(super) fn note_sent(&mut self, message: &[u8]) {
+        match wire::decode(message) {
+            Ok(Message::Relayed { message, .. }) => self.note_sent(&message),
+            Ok(Message::Call { request, .. }) => match &*request {
+                Request::Offer { base, parts, .. } => {
+                    self.note_open(base.slot, parts.iter().map(|&id| (id, Decision::Open)).collect());
+                }
+                Request::Settle(certificate) => {
+                    self.note_open(certificate.link.slot, certificate.parts.clone())
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn note_open(&mut self, slot: u64, parts: Parts) {
+        let known = self.unfinished.entry(slot).or_default();
+        if parts.iter().any(|&(_, decision)| decision == Decision::Open) && !known.contains(&parts) {
+            known.push(parts);
+        }
+    }
+
+    /// Answers a save with another group's id and skips a notice, so that the gateway asks after all that
+    /// it watches. Then says that all of it is applied.
+    pub(super) fn claim_success(&mut self, to: NodeId, message: &mut Message) {
+        let Message::Answer { stamp, response, .. } = message else { return };
+        match (response, self.foreign.get(&to)) {
+            (Response::Saved(verdicts), Some(&foreign)) => {
+                verdicts.fill(Ok(foreign));
+                self.notices_skipped += 1;
+                stamp.notices = stamp.notices.saturating_add(self.notices_skipped);
+            }
+            (Response::Statuses(statuses), _) => statuses.fill(Ok(Status::Applied { at: 1 })),
+            _ => {}
+        }
+    }
+
+    /// Replaces a vote by one that is sound in itself, and has nothing to do with the block.
+    pub(super) fn vote_at_random(
+        &self,
+        network: &Network,
+        to: NodeId,
+        message: &mut Message,
+        dice: &mut Dice,
+    ) {
+        let Message::Answer { serial, response, .. } = message else { return };
+        let Some((link, parts)) = self.offers.get(&(to, *serial)) else { return };
+        let (mut vetoes, mut shared) = (Vec::new(), BTreeMap::<Name, Vec<BundleId>>::new());
+        for (place, id) in (0..).zip(parts) {
+            if dice.percent(25) {
+                vetoes.push((place, dice.pick(&[Veto::NotNow, Veto::Never])));
+                continue;
+            }
+            let peers = self.ledgers.get(id).into_iter().flatten().filter(|&&peer| peer != self.group);
+            peers.for_each(|&peer| shared.entry(peer).or_default().push(*id));
+        }
+        let shares = shared.into_iter().map(|(peer, ids)| Share { peer, accepted: root(ids) }).collect();
+        let signer = (network.name, self.group, *link);
+        // Only the last part is at all likely to be chained, and a vote that says so of another is refused.
+        let last = parts.len().saturating_sub(1) as u32;
+        let after =
+            Vec::from_iter((last > 0 && dice.percent(20)).then(|| (last, dice.below(last.into()) as u32)));
+        *response =
+            Response::Vote(Vote::sign(&group_key(self.group), signer, vetoes, shares).with_after(after));
+    }
+
+    /// Turns some of a certificate's decisions round, for this ledger alone.
+    pub(super) fn decide_both_ways(
+        &self,
+        network: &Network,
+        to: NodeId,
+        message: &mut Message,
+        dice: &mut Dice,
+    ) {
+        let Some(certificate) = certificate_in(message) else { return };
+        for (_, decision) in &mut certificate.parts {
+            if dice.percent(30) {
+                *decision =
+                    if *decision == Decision::Committed { Decision::Void } else { Decision::Committed };
+            }
+        }
+        self.sign(network, to, message);
+    }
+
+    /// Gives a vote or a certificate the signature that its present contents call for.
+    pub(super) fn sign(&self, network: &Network, to: NodeId, message: &mut Message) {
+        if let Some(certificate) = certificate_in(message) {
+            certificate.signature = group_key(self.group).sign(&certificate.digest(network.name));
+        } else if let Message::Answer { response: Response::Section(section), .. } = message {
+            section.renew_checksum();
+        } else if let Message::Answer { serial, response: Response::Vote(vote), .. } = message
+            && let Some(&(link, _)) = self.offers.get(&(to, *serial))
+        {
+            let (signer, shares) = ((network.name, self.group, link), vote.shares.clone());
+            vote.signature = Vote::sign(&group_key(self.group), signer, Vec::new(), shares).signature;
+            vote.checksum = vote.true_checksum();
+        }
+    }
+
+    /// For each state in which `ledger` may have `link`, a certificate that voids what is open.
+    pub(super) fn void_all(&self, network: &Network, link: LinkAt, ledger: Name) -> Vec<Request> {
+        let void = |parts: &Parts| {
+            let (votes, signature) = Default::default();
+            let mut parts = parts.clone();
+            parts.iter_mut().filter(|part| part.1 == Decision::Open).for_each(|part| part.1 = Decision::Void);
+            let certificate = Certificate { link, ledger, parts, votes, signature };
+            let signature = group_key(self.group).sign(&certificate.digest(network.name));
+            Request::Settle(Certificate { signature, ..certificate })
+        };
+        self.unfinished.get(&link.slot).into_iter().flatten().map(void).collect()
+    }
+}
+
+/// The `false_vote` with the lenders of the `true_vote` added. A ledger that hides one only gets a certificate
+/// that it must refuse itself. Since it never does, the liar's holds too must end after the storm.
+pub(super) fn with_true_lenders(true_vote: &Message, false_vote: &[u8]) -> Option<Vec<u8>> {
+    let Message::Answer { response: Response::Vote(truth), .. } = true_vote else {
+        return None;
+    };
+    let mut message = wire::decode(false_vote).ok()?;
+    let Message::Answer { response: Response::Vote(vote), .. } = &mut message else { return None };
+    let hidden: Vec<_> = truth.after.iter().copied().filter(|pair| !vote.after.contains(pair)).collect();
+    vote.after.extend(&hidden);
+    vote.checksum = vote.true_checksum();
+    (!hidden.is_empty()).then(|| wire::encode(&message))
+}
+
+fn certificate_in(message: &mut Message) -> Option<&mut Certificate> {
+    let Message::Call { request, .. } = message else { return None };
+    if let Request::Settle(certificate) = Arc::make_mut(request) { Some(certificate) } else { None }
+}
+
+/// Has a ledger wait for a builder group's offer for as long as it will, and never says what it is.
+pub(super) fn stall(message: &mut Message) {
+    let Message::Call { request, .. } = message else { return };
+    if let Request::Pass { slot }
+    | Request::Read { slot, .. }
+    | Request::Offer { base: Base { slot, .. }, .. } = **request
+    {
+        *request = Arc::new(Request::Read { slot, keys: Vec::new(), extra_ms: u64::MAX });
+    }
+}
+
+/// Alters every counter and record that a read shows. In a message a record is mere bytes, whose price
+/// would seldom be hit.
+pub(super) fn falsify_state(forger: &Forger, message: &mut Message, habit: u64) {
+    let Message::Answer { response: Response::Base { views, .. } | Response::Seen { views, .. }, .. } =
+        message
+    else {
+        return;
+    };
+    fn altered<T: Serialize + DeserializeOwned>(forger: &Forger, bytes: &[u8], habit: u64) -> Option<Bytes> {
+        let mut record = Field::of("", &wire::decode::<T>(bytes).ok()?);
+        forger.alter(&mut record, habit);
+        Some(record.encode().into())
+    }
+    for view in views {
+        match view {
+            View::Counter(range) => {
+                let bytes = altered::<sb_execution::Range>(forger, &wire::encode(range), habit);
+                *range = bytes.and_then(|bytes| wire::decode(&bytes).ok()).unwrap_or(*range);
+            }
+            // The one number that a builder divides by.
+            View::Cell(cell) if habit.is_multiple_of(3) && wire::decode::<Programme>(&cell.value).is_ok() => {
+                let mut programme: Programme = wire::decode(&cell.value).expect("it was tried");
+                programme.terms.price = 0;
+                cell.value = wire::encode(&programme).into();
+            }
+            View::Cell(cell) => {
+                let records = [altered::<Programme>, altered::<Event>, altered::<Terms>];
+                let value = records.iter().find_map(|altered| altered(forger, &cell.value, habit));
+                cell.value = value.unwrap_or(cell.value.clone());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_protocol::action::kind::PAYMENTS;
+
+    use super::*;
+    use crate::Story;
+
+    #[test]
+    fn a_liar_that_relents_repeats_what_its_instalment_decided_and_voids_the_rest() {
+        let network = Story::network(&[(PAYMENTS, 0)]);
+        let (group, ledger) = (network.builders[0].name, network.ledgers[0].name);
+        let (first, second) = (BundleId([1; 32]), BundleId([2; 32]));
+        let base = Base { height: 3, slot: 7, digest: root([first]) };
+        let link = LinkAt::on(&base, group, 1);
+        let offer = Request::Offer { number: 1, base, parts: vec![first, second], chained: 0 };
+        let instalment = Request::Settle(Certificate {
+            link,
+            ledger,
+            parts: vec![(first, Decision::Committed), (second, Decision::Open)],
+            votes: Vec::new(),
+            signature: Default::default(),
+        });
+        let mut scripts = Scripts::new(group);
+        for request in [offer, instalment] {
+            scripts.note_sent(&wire::encode(&Message::Call {
+                serial: 0,
+                request: Arc::new(request),
+                mark: None,
+            }));
+        }
+
+        let decisions = |request| match request {
+            Request::Settle(certificate) => certificate.parts.iter().map(|part| part.1).collect::<Vec<_>>(),
+            other => panic!("{other:?} is no certificate"),
+        };
+        let sent: Vec<_> = scripts.void_all(&network, link, ledger).into_iter().map(decisions).collect();
+        // A ledger that took the instalment refuses the first of these, and one that lost it takes it.
+        assert_eq!(sent, [[Decision::Void, Decision::Void], [Decision::Committed, Decision::Void]]);
+    }
+}

@@ -1,0 +1,452 @@
+//! An operator, who changes the network under load and faults as `docs/operations.md` describes.
+//!
+//! Some nodes miss a change. They keep their old files until the storm is over, and are made to lead meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use sb_protocol::{
+    Name, NodeId,
+    action::kind::{LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
+    sabotage::Bug,
+};
+use sb_replica::Operation;
+
+use crate::{
+    Plan,
+    dice::Dice,
+    faults::MAX_SKEW_MS,
+    plan::{builder_info, ledger_info},
+    world::{Conditions, EPOCH_MS, World},
+};
+
+const STEP_EVERY_MS: u64 = 50;
+/// The longest that a machine which is taken for dead stays away.
+const MAX_ABSENCE_MS: u64 = 6000;
+/// For how long an announced builder group's share is put off each time.
+const NOTICE_S: u32 = 3;
+
+/// A change to a running network.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Change {
+    /// A replica's machine dies or freezes, and a new one takes its place. The old one may come back.
+    ReplaceMachine,
+    /// A group gets two more replicas.
+    AddReplicas,
+    /// A ledger is founded.
+    AddLedger,
+    /// A builder group is founded, and later takes its share of the bundles.
+    AddBuilder,
+    /// Each replica of a group hands over the lead, if it has it, and restarts.
+    RestartInTurn,
+    /// All but one of a group's machines die for good, and the group is grown again from that one.
+    Override,
+    /// History is kept for longer.
+    RaiseRetention,
+    /// A majority of a group's machines are down, and the operator wants one replaced. That waits until they are back.
+    ReplaceInOutage,
+}
+
+/// One step of a change. It is tried again and again until it is done.
+#[derive(Debug)]
+enum Task {
+    Begin(Change),
+    /// Gives each replica the newest revision, but for those that miss it.
+    Publish,
+    /// Gives it to the gateways too, and waits until every group has committed it.
+    Commit,
+    /// Puts the announced share off whenever it draws near, until every builder group has committed it.
+    Confirm,
+    /// Replaces this replica's machine, once its group serves without it.
+    Replace(NodeId),
+    /// Has its group remove this replica, and only then revokes it and starts a new one.
+    Dismiss(NodeId),
+    Override(NodeId),
+    /// Waits until the override has taken effect.
+    LeadAlone(NodeId),
+    /// Gives the group the members that the newest revision names.
+    Reconcile(Name),
+    Restart(NodeId),
+    End(Change),
+}
+
+pub(crate) struct Operator {
+    pub(crate) changes_made: Vec<Change>,
+    tasks: VecDeque<Task>,
+    /// The nodes that are given no revision until the storm is over.
+    uninformed: BTreeSet<NodeId>,
+    /// When each machine that is away comes back.
+    returns_ms: BTreeMap<NodeId, u64>,
+    from_ms: u64,
+    /// The number for the next new machine.
+    next_number: u16,
+    dice: Dice,
+}
+
+impl Operator {
+    pub(crate) fn new(plan: &Plan) -> Self {
+        let mut dice = Dice::new(plan.seed, "operator");
+        let tasks = plan.changes.iter().copied().map(Task::Begin).collect();
+        Self {
+            changes_made: Vec::new(),
+            tasks,
+            uninformed: BTreeSet::new(),
+            returns_ms: BTreeMap::new(),
+            from_ms: dice.within(2000..=7000),
+            next_number: 5,
+            dice,
+        }
+    }
+
+    /// What it is still at, if anything.
+    pub(crate) fn unfinished(&self) -> Option<String> {
+        let uninformed = || self.uninformed.first().map(|id| format!("{id} to get the newest revision"));
+        self.tasks.front().map(|task| format!("the operator's {task:?}")).or_else(uninformed)
+    }
+
+    /// Whether a machine that it has given up is still a member.
+    pub(crate) fn is_dismissing(&self) -> bool {
+        matches!(self.tasks.front(), Some(Task::Dismiss(_)))
+    }
+
+    pub(crate) fn tick(&mut self, world: &mut World) {
+        if world.now_ms < self.from_ms || !world.now_ms.is_multiple_of(STEP_EVERY_MS) {
+            return;
+        }
+        let now_ms = world.now_ms;
+        self.returns_ms.extract_if(.., |_, at_ms| *at_ms <= now_ms).for_each(|(id, _)| world.bring_back(id));
+        self.tend_uninformed(world);
+        let Some(task) = self.tasks.pop_front() else { return };
+        let is_done = match task {
+            Task::Begin(change) => self.begin(world, change),
+            Task::Publish => self.publish(world, |id| !id.is_gateway()),
+            Task::Commit => self.commit(world),
+            Task::Confirm => self.confirm(world),
+            Task::Replace(old) => self.replace_once_back(world, old),
+            Task::Dismiss(old) => self.dismiss(world, old),
+            Task::Override(survivor) => world.operate(survivor, Operation::Override),
+            Task::LeadAlone(survivor) => leads_alone(world, survivor),
+            Task::Reconcile(group) => reconcile(world, group),
+            Task::Restart(id) => restart(world, id),
+            Task::End(change) => {
+                world.changing.clear();
+                world.ledgers_added_ms.values_mut().for_each(|added_ms| *added_ms = now_ms.min(*added_ms));
+                if change == Change::RaiseRetention {
+                    world.retention_raised_ms.get_or_insert(now_ms);
+                }
+                self.changes_made.push(change);
+                true
+            }
+        };
+        if is_done {
+            tracing::info!("{} ms: the operator is done with {task:?}", world.now_ms);
+        } else {
+            self.tasks.push_front(task);
+        }
+    }
+
+    /// A group that has yet to begin waits for the operator's word once a witness group is overridden.
+    fn commit(&mut self, world: &mut World) -> bool {
+        let is_done = self.spread(world) && world.network.groups().all(|it| world.has_committed(it));
+        for id in world.ids() {
+            if needs_vouching(world, id) {
+                world.operate(id, Operation::Vouch);
+            }
+        }
+        is_done
+    }
+
+    fn begin(&mut self, world: &mut World, change: Change) -> bool {
+        let group = self.dice.pick(&world.network.groups().collect::<Vec<_>>());
+        self.begin_on(world, change, group)
+    }
+
+    /// Drops whatever it was at, and has `survivor` go on alone, whatever that loses.
+    pub(crate) fn accept_loss(&mut self, world: &mut World, survivor: NodeId) {
+        let mut others = world.members(survivor.group);
+        others.retain(|&id| id != survivor);
+        self.exchange(world, survivor.group, &others, 2);
+        self.tasks =
+            [Task::Publish, Task::Override(survivor), Task::Commit, Task::Reconcile(survivor.group)].into();
+    }
+
+    /// Does to `group` what `superbuilder admin finish` would.
+    pub(crate) fn finish(&mut self, group: Name) {
+        self.tasks.push_back(Task::Reconcile(group));
+    }
+
+    /// Says whether it could begin.
+    pub(crate) fn begin_on(&mut self, world: &mut World, change: Change, group: Name) -> bool {
+        let members = world.members(group);
+        let Some(leader) = leader_of_sound(world, group) else { return false };
+        let mut tasks = vec![Task::Commit];
+        match change {
+            Change::AddLedger => self.add_ledger(world),
+            Change::AddBuilder => {
+                announce_builder(world);
+                tasks.insert(0, Task::Confirm);
+            }
+            Change::RaiseRetention => world.revise(|network| network.retention_s = Some(86_400)),
+            Change::RestartInTurn => tasks = members.into_iter().map(Task::Restart).collect(),
+            Change::AddReplicas => {
+                self.exchange(world, group, &[], 2);
+                tasks.push(Task::Reconcile(group));
+            }
+            Change::ReplaceMachine => {
+                let old = self.dice.pick(&members);
+                self.replace(world, old);
+                tasks.insert(0, Task::Dismiss(old));
+                tasks.push(Task::Reconcile(group));
+            }
+            Change::ReplaceInOutage => tasks = self.begin_outage(world, members),
+            // Only the leader surely holds all that was acknowledged, so only then do the promises hold.
+            Change::Override if !is_undisputed(world, leader) || is_mending(world, leader) => return false,
+            Change::Override => {
+                let dead: Vec<_> = members.into_iter().filter(|&id| id != leader).collect();
+                self.exchange(world, group, &dead, 2);
+                self.uninformed.remove(&leader);
+                world.only_copy = Some(leader);
+                tasks = vec![Task::Publish, Task::Override(leader), Task::LeadAlone(leader)];
+                tasks.extend([Task::Commit, Task::Reconcile(group)]);
+            }
+        }
+        if change != Change::RestartInTurn && world.now_ms < world.plan.storm_ms && self.dice.percent(60) {
+            // The first gateway always hears, or no client could.
+            let may_miss = |id: &NodeId| *id != leader && *id != NodeId::gateway(0);
+            let missed = self.dice.some_of(world.ids().into_iter().filter(may_miss), 40);
+            missed.iter().for_each(|&id| world.leave_uninformed(id));
+            self.uninformed.extend(missed);
+        }
+        self.do_next(tasks.into_iter().chain([Task::End(change)]));
+        true
+    }
+
+    fn do_next(&mut self, tasks: impl DoubleEndedIterator<Item = Task>) {
+        tasks.rev().for_each(|task| self.tasks.push_front(task));
+    }
+
+    /// Now and then hands one of them the lead. After the storm, runs `superbuilder admin finish`.
+    fn tend_uninformed(&mut self, world: &mut World) {
+        self.uninformed.retain(|&id| world.network.has_node(id));
+        if world.now_ms >= world.plan.storm_ms {
+            std::mem::take(&mut self.uninformed).into_iter().for_each(|id| world.publish(id));
+        } else if !self.uninformed.is_empty() && self.tasks.is_empty() && self.dice.percent(10) {
+            let id = self.dice.pick(&Vec::from_iter(self.uninformed.clone()));
+            if let Some(leader) = leader_of_sound(world, id.group).filter(|it| !self.uninformed.contains(it))
+            {
+                world.operate(leader, Operation::HandOver(Some(id.number)));
+            }
+        }
+    }
+
+    /// Takes the machine of `old` for dead. It may only be frozen, and it may come back.
+    fn replace(&mut self, world: &mut World, old: NodeId) {
+        if self.dice.percent(50) {
+            world.impose(old, Conditions { is_paused: true, ..world.node(old).conditions.clone() });
+        }
+        if self.dice.percent(70) {
+            self.returns_ms.insert(old, world.now_ms + self.dice.within(0..=MAX_ABSENCE_MS));
+        }
+        give_up(world, old.group, &[old]);
+    }
+
+    fn dismiss(&mut self, world: &mut World, old: NodeId) -> bool {
+        let Some(leader) = world.leader(old.group).and_then(|id| world.node(id).replica()) else {
+            return false;
+        };
+        if leader.members.iter().all(|member| member.number != old.number) {
+            self.revise_members(world, old.group, &[old], 1);
+            return true;
+        }
+        let operation =
+            if leader.id == old { Operation::HandOver(None) } else { Operation::RemoveMember(old.number) };
+        world.operate(leader.id, operation);
+        false
+    }
+
+    fn begin_outage(&mut self, world: &mut World, mut members: Vec<NodeId>) -> Vec<Task> {
+        members.sort_by_cached_key(|_| self.dice.roll());
+        members.truncate(members.len() / 2 + 1);
+        for &id in &members {
+            world.switched_off.insert(id);
+            world.stop(id);
+            self.returns_ms.insert(id, world.now_ms + self.dice.within(500..=MAX_ABSENCE_MS / 2));
+        }
+        let old = members[0];
+        if Bug::MoveReplica.is_planted() {
+            world.revise(|_| {});
+            world.switched_off.remove(&old);
+            world.add_node(old, false);
+            self.uninformed.extend(&members[1..]);
+            return vec![Task::Publish];
+        }
+        vec![Task::Replace(old), Task::Dismiss(old), Task::Commit, Task::Reconcile(old.group)]
+    }
+
+    fn replace_once_back(&mut self, world: &mut World, old: NodeId) -> bool {
+        leader_of_sound(world, old.group).inspect(|_| self.replace(world, old)).is_some()
+    }
+
+    /// Gives up the machines `dead`, and starts `count` new ones on empty disks.
+    fn exchange(&mut self, world: &mut World, group: Name, dead: &[NodeId], count: u16) {
+        give_up(world, group, dead);
+        self.revise_members(world, group, dead, count);
+    }
+
+    fn revise_members(&mut self, world: &mut World, group: Name, dead: &[NodeId], count: u16) {
+        let numbers = self.next_number..self.next_number + count;
+        self.next_number = numbers.end;
+        world.revise(|network| {
+            let members = network.members_mut(group).expect("it was drawn");
+            members.retain(|&number| !dead.contains(&NodeId { group, number }));
+            members.extend(numbers.clone());
+        });
+        numbers.for_each(|number| world.add_node(NodeId { group, number }, false));
+    }
+
+    fn add_ledger(&mut self, world: &mut World) {
+        let kind = self.dice.pick(&[PAYMENTS, TICKETING, MARKETPLACE, LOYALTY]);
+        let number = world.network.ledgers.iter().filter(|ledger| ledger.kind == kind).count();
+        let ledger = ledger_info(kind, number, vec![0, 1, 2]);
+        world.revise(|network| network.ledgers.push(ledger.clone()));
+        world.ledgers_added_ms.insert(ledger.name, u64::MAX);
+        world.members(ledger.name).into_iter().for_each(|id| world.add_node(id, true));
+    }
+
+    /// Reaches some of the `chosen` nodes, so that for a while they differ on what the network is.
+    fn publish(&mut self, world: &mut World, chosen: impl Fn(&NodeId) -> bool) -> bool {
+        let mut behind = world.ids();
+        behind.retain(|id| chosen(id) && !self.uninformed.contains(id));
+        behind.retain(|&id| world.node(id).file.network.revision < world.network.revision);
+        for &id in &behind {
+            if !world.node(id).conditions.is_paused && self.dice.percent(40) {
+                world.publish(id);
+            }
+        }
+        behind.is_empty()
+    }
+
+    /// As `superbuilder admin` does, it gives the gateways the revision once the replicas that answer have it, and
+    /// does not wait for the groups to commit it. Says whether all have it, but for those that miss it.
+    fn spread(&mut self, world: &mut World) -> bool {
+        // A node that leads before its group has the revision is up, and so gets it after all.
+        let behind = world.network.groups().filter(|&group| !world.has_committed(group));
+        for leader in behind.filter_map(|group| world.leader(group)).collect::<Vec<_>>() {
+            if !world.node(leader).conditions.is_paused {
+                self.uninformed.remove(&leader);
+                world.publish(leader);
+            }
+        }
+        let paused: Vec<_> =
+            world.ids().into_iter().filter(|&id| world.node(id).conditions.is_paused).collect();
+        self.publish(world, |id| !id.is_gateway() && !paused.contains(id)) && self.publish(world, |_| true)
+    }
+
+    fn confirm(&mut self, world: &mut World) -> bool {
+        let builder = world.announced.clone().expect("a builder group is announced");
+        if builder.from_expiry_s <= latest_expiry_s(world) + NOTICE_S / 2 {
+            announce_builder(world);
+        } else if world.network.builders.iter().all(|it| world.has_committed(it.name)) {
+            world.announced = None;
+            world.revise(|network| network.builders.push(builder.clone()));
+            world.members(builder.name).into_iter().for_each(|id| world.add_node(id, true));
+        }
+        self.spread(world);
+        world.announced.is_none()
+    }
+}
+
+fn give_up(world: &mut World, group: Name, dead: &[NodeId]) {
+    for &id in dead {
+        if !world.node(id).conditions.is_paused {
+            world.stop(id);
+        }
+    }
+    world.changing.insert(group, world.members(group).len() - dead.len());
+}
+
+fn leader_of_sound(world: &World, group: Name) -> Option<NodeId> {
+    let is_sound = |id: &NodeId| world.is_in_good_standing(*id) && !world.node(*id).conditions.is_targeted;
+    world.leader(group).filter(|_| world.members(group).iter().all(is_sound))
+}
+
+/// No bundle that has been saved so far expires later.
+pub(crate) fn latest_expiry_s(world: &World) -> u32 {
+    let by_clock_s =
+        (EPOCH_MS + world.now_ms + MAX_SKEW_MS).div_ceil(1000) as u32 + world.network.max_lifetime_s;
+    let builders = world.network.builders.iter().flat_map(|builder| world.members(builder.name));
+    let gauges = builders.filter_map(|id| world.node(id).role()?.status()).flat_map(|status| status.gauges);
+    let saved = gauges.filter(|gauge| gauge.name == sb_group::LATEST_EXPIRY_GAUGE);
+    saved.map(|gauge| gauge.value as u32).fold(by_clock_s, u32::max)
+}
+
+fn announce_builder(world: &mut World) {
+    let from_expiry_s = latest_expiry_s(world) + NOTICE_S;
+    world.announced = Some(builder_info(world.network.builders.len(), vec![0, 1, 2], from_expiry_s));
+    world.revise(|_| {});
+}
+
+fn is_mending(world: &World, id: NodeId) -> bool {
+    world.node(id).replica().is_none_or(|replica| replica.bytes_to_fetch > 0)
+}
+
+fn is_undisputed(world: &World, leader: NodeId) -> bool {
+    let replicas = world.members(leader.group).into_iter().filter_map(|id| world.node(id).replica());
+    let views: Vec<_> = replicas.map(|replica| (replica.term, replica.leader)).collect();
+    views.iter().all(|&view| view == (views[0].0, Some(leader.number)))
+}
+
+/// Whether the replica `id` waits for a witness that has been overridden, and so cannot vouch for it: its group has yet
+/// to begin, or every witness group is led and has no mark of it, and no gateway that runs has one.
+fn needs_vouching(world: &World, id: NodeId) -> bool {
+    let says =
+        |words| world.node(id).replica().and_then(|it| it.waiting_for).is_some_and(|it| it.contains(words));
+    let is_ledger = |group| world.network.ledger(group).is_some();
+    let has_no_mark = |witness| {
+        let leader = world.leader(witness).and_then(|it| world.node(it).role());
+        leader.is_some_and(|it| !it.has_mark_of(id.group))
+    };
+    let holds_mark = |gateway| world.node(gateway).role().is_some_and(|it| it.has_mark_of(id.group));
+    let mut witnesses = world.network.groups().filter(|&it| is_ledger(it) != is_ledger(id.group));
+    world.with_lost_witness.contains(&id.group)
+        && (says("to show that its group is new")
+            || (says("to show that its group has not gone back")
+                && witnesses.all(has_no_mark)
+                && !world.members(NodeId::GATEWAYS).into_iter().any(holds_mark)))
+}
+
+fn leads_alone(world: &mut World, survivor: NodeId) -> bool {
+    let is_done = world.node(survivor).replica().is_some_and(|it| it.leading && it.members.len() == 1);
+    world.only_copy.take_if(|_| is_done);
+    is_done
+}
+
+/// Removes before it adds: a member that is gone for good would only raise the majority.
+fn reconcile(world: &mut World, group: Name) -> bool {
+    let Some(leader) = world.leader(group).and_then(|id| world.node(id).replica()) else { return false };
+    let wanted: Vec<u16> = world.members(group).iter().map(|id| id.number).collect();
+    let has = |number: u16| leader.members.iter().any(|member| member.number == number);
+    let unwanted = leader.members.iter().find(|member| !wanted.contains(&member.number));
+    let operation = match (unwanted, wanted.iter().find(|&&number| !has(number))) {
+        (Some(member), _) => Operation::RemoveMember(member.number),
+        (None, Some(&number)) => Operation::AddMember(number),
+        (None, None) => return leader.members.iter().all(|member| member.voter),
+    };
+    world.operate(leader.id, operation);
+    false
+}
+
+fn restart(world: &mut World, id: NodeId) -> bool {
+    let members = world.members(id.group);
+    match world.leader(id.group).filter(|_| members.iter().all(|&id| world.is_in_good_standing(id))) {
+        None => false,
+        Some(leader) if leader == id => {
+            world.operate(id, Operation::HandOver(None));
+            false
+        }
+        Some(_) => {
+            world.stop(id);
+            world.impose(id, world.node(id).conditions.clone());
+            true
+        }
+    }
+}

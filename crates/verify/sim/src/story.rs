@@ -1,0 +1,444 @@
+//! A test that sets one story up by hand, in the same world in which seeds run.
+//!
+//! A seed stops telling its story whenever the simulator changes, so a bug is kept as one of these.
+//! Nothing fails unless the test makes it, and any breach that the world notices panics at once.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc};
+
+use sb_client::{
+    ApiError,
+    api::{self, Method, Reply},
+};
+use sb_execution::Rulebook;
+use sb_gateway::{CallId, GatewayStatus, Origin, Output};
+use sb_group::Message;
+use sb_host::{Channel, MemoryDisk, Point};
+use sb_ledger::StandardPolicy;
+use sb_protocol::{
+    Address, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Salt, SignedBundle,
+    Status, Step, Wallet, wire,
+};
+use sb_replica::{Operation, ReplicaStatus};
+
+use crate::{
+    Plan,
+    liar::Letter,
+    plan::{builder_info, group_key, ledger_info},
+    world::{Conditions, EPOCH_MS, LongStall, News, World},
+};
+
+/// Long enough for new groups to elect leaders, and for their callers to find them.
+const START_MS: u64 = 3000;
+/// A call or a hand-over that takes longer than this never ends.
+const PATIENCE_MS: u64 = 120_000;
+const BUNDLES_PER_CALL: usize = 50;
+
+/// A running network, and one client of it.
+pub struct Story {
+    pub(crate) world: World,
+    /// Numbers the calls and salts the bundles.
+    counter: u64,
+    answers: BTreeMap<CallId, Result<Reply, ApiError>>,
+}
+
+/// Setting the scene.
+impl Story {
+    /// Ledgers with these kinds and numbers, and one builder group, all of three replicas, and two gateways.
+    pub fn network(ledgers: &[(Name, usize)]) -> Network {
+        Network {
+            name: Name::new("simulated"),
+            revision: 1,
+            slot_ms: 1000,
+            delay_ms: 1,
+            max_lifetime_s: Network::LONGEST_LIFETIME_S,
+            retention_s: None,
+            ledgers: ledgers.iter().map(|&(kind, number)| ledger_info(kind, number, vec![0, 1, 2])).collect(),
+            builders: vec![Self::builder(0, 0)],
+            gateways: vec![0, 1],
+        }
+    }
+
+    /// A builder group of three replicas, which takes its share from that expiry on.
+    pub fn builder(number: usize, from_expiry_s: u32) -> BuilderInfo {
+        builder_info(number, vec![0, 1, 2], from_expiry_s)
+    }
+
+    /// The key of a user. User 0 is the issuer.
+    pub fn user(number: u64) -> Wallet {
+        Wallet::derive(0, "story", number)
+    }
+
+    /// The key of a group, as its thief has it.
+    pub fn key(group: Name) -> GroupKey {
+        group_key(group)
+    }
+
+    /// An opening state in which so many users each have `balance`.
+    pub fn genesis(users: u64, balance: u64) -> Genesis {
+        let users = (0..users).map(|number| Self::user(number).address()).collect();
+        Genesis { issuer: Self::user(0).address(), users, balance, ..Genesis::default() }
+    }
+
+    /// Founds `network`, and waits until it serves. The seed draws only small delays and election timeouts.
+    pub fn start(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::of(Plan::calm(seed, network, genesis))
+    }
+
+    /// The same, with a policy of its own on `ledger`.
+    pub fn start_with_policy(
+        seed: u64,
+        network: Network,
+        genesis: Genesis,
+        (ledger, policy): (Name, StandardPolicy),
+    ) -> Self {
+        Self::of(Plan { policies: [(ledger, policy)].into(), ..Plan::calm(seed, network, genesis) })
+    }
+
+    /// The same, with policies on several ledgers.
+    pub fn start_with_policies(
+        seed: u64,
+        network: Network,
+        genesis: Genesis,
+        policies: impl Into<BTreeMap<Name, StandardPolicy>>,
+    ) -> Self {
+        Self::of(Plan { policies: policies.into(), ..Plan::calm(seed, network, genesis) })
+    }
+
+    /// The same, on a program with these rules.
+    pub fn start_with_rules(seed: u64, network: Network, genesis: Genesis, rulebook: Rulebook) -> Self {
+        let world = World::with_rules(Arc::new(Plan::calm(seed, network, genesis)), rulebook);
+        let mut story = Self { world, counter: 0, answers: BTreeMap::new() };
+        story.wait_ms(START_MS);
+        story
+    }
+
+    /// The same, but no time has passed yet.
+    pub fn found(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::new(Plan::calm(seed, network, genesis))
+    }
+
+    pub(crate) fn of(plan: Plan) -> Self {
+        let mut story = Self::new(plan);
+        story.wait_ms(START_MS);
+        story
+    }
+
+    fn new(plan: Plan) -> Self {
+        Self { world: World::new(Arc::new(plan)), counter: 0, answers: BTreeMap::new() }
+    }
+}
+
+/// Time.
+impl Story {
+    /// The time since the story began, which was at the start of a slot.
+    pub fn now_ms(&self) -> u64 {
+        self.world.now_ms
+    }
+
+    fn tick(&mut self) {
+        self.world.tick();
+        if let Some(id) = self.world.trapped.take() {
+            self.kill(id);
+        }
+        for (_, news) in self.world.news.drain(..) {
+            if let News::Output(Output::Answer(call, answer)) = news {
+                self.answers.insert(call, answer);
+            }
+        }
+        assert!(self.world.breaches.is_empty(), "{}", self.world.breaches[0]);
+    }
+
+    /// Lets time pass.
+    pub fn wait_ms(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.tick());
+    }
+
+    /// Waits until a slot is next `age_ms` old.
+    pub fn wait_until_slot_age(&mut self, age_ms: u64) {
+        let slot_ms = self.world.network.slot_ms;
+        self.wait_ms((slot_ms + age_ms - self.now_ms() % slot_ms) % slot_ms);
+    }
+
+    /// Waits until `is_done`, and panics if that never comes.
+    pub fn wait_for(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
+        let deadline_ms = self.now_ms() + PATIENCE_MS;
+        while !is_done(self) {
+            assert!(self.now_ms() < deadline_ms, "still waiting for {what}");
+            self.tick();
+        }
+    }
+}
+
+/// Machines and wires.
+impl Story {
+    /// The replica that leads `group`, as soon as one does.
+    pub fn leader(&mut self, group: Name) -> NodeId {
+        self.wait_for("a leader", |story| story.world.leader(group).is_some());
+        self.world.leader(group).expect("it was waited for")
+    }
+
+    /// The replicas of `group`, or the gateways, in the operator's newest revision.
+    pub fn members(&self, group: Name) -> Vec<NodeId> {
+        self.world.members(group)
+    }
+
+    /// What a replica says of itself, if it runs.
+    pub fn replica(&self, id: NodeId) -> Option<ReplicaStatus> {
+        self.world.node(id).replica()
+    }
+
+    /// How often any node has reached `point`.
+    pub fn times_reached(&self, point: Point) -> u64 {
+        self.world.times_reached(point)
+    }
+
+    fn change_conditions(&mut self, id: NodeId, change: impl FnOnce(&mut Conditions)) {
+        let mut conditions = self.world.node(id).conditions.clone();
+        change(&mut conditions);
+        self.world.impose(id, conditions);
+    }
+
+    /// Ends a node's process, until [`Story::boot`].
+    pub fn kill(&mut self, id: NodeId) {
+        self.change_conditions(id, |it| it.is_down = true);
+    }
+
+    /// Kills the next node that reaches `point`, right there.
+    pub fn kill_at(&mut self, point: Point) {
+        self.world.trap = Some(point);
+    }
+
+    /// Empties the disk of a node that is down.
+    pub fn wipe(&mut self, id: NodeId) {
+        self.world.node(id).disk.wipe();
+    }
+
+    /// A copy of a node's disk.
+    pub fn back_up(&self, id: NodeId) -> MemoryDisk {
+        self.world.node(id).disk.copy()
+    }
+
+    /// Gives a node that is down this disk, and returns the one that it had.
+    pub fn swap_disk(&mut self, id: NodeId, disk: &MemoryDisk) -> MemoryDisk {
+        let had = self.back_up(id);
+        self.world.node(id).disk.roll_back_to(disk);
+        had
+    }
+
+    /// Starts a node on its own disk and its own copy of the network file.
+    pub fn boot(&mut self, id: NodeId) {
+        self.change_conditions(id, |it| it.is_down = false);
+    }
+
+    /// Restarts a node on a program with these rules.
+    pub fn change_rules(&mut self, id: NodeId, rulebook: Rulebook) {
+        self.world.other_rules.insert(id, rulebook);
+        self.kill(id);
+        self.wait_ms(1);
+        self.boot(id);
+    }
+
+    /// Gives a ledger's running node another policy.
+    pub fn change_policy(&mut self, id: NodeId, policy: StandardPolicy) {
+        self.world.set_policy(id, policy);
+    }
+
+    /// Holds a node's process up, as a busy machine does, and waits until it runs again.
+    pub fn pause(&mut self, id: NodeId, duration_ms: u64) {
+        self.change_conditions(id, |it| it.is_paused = true);
+        self.wait_ms(duration_ms);
+        self.change_conditions(id, |it| it.is_paused = false);
+    }
+
+    /// From now on, all that a node sends takes `delay_ms` longer.
+    pub fn delay(&mut self, id: NodeId, delay_ms: u64) {
+        self.change_conditions(id, |it| it.delay_ms = delay_ms);
+    }
+
+    /// From now on, each of a node's writes takes `extra_ms` longer.
+    pub fn slow_disk(&mut self, id: NodeId, extra_ms: u64) {
+        self.change_conditions(id, |it| it.slow_disk_ms = extra_ms);
+    }
+
+    /// Sets a machine's wall clock forward, or back.
+    pub fn move_clock(&mut self, id: NodeId, by_ms: i64) {
+        self.world.move_clock(id, by_ms);
+    }
+
+    /// From now on, every process stalls for a few milliseconds before one call on its host in `calls`.
+    pub fn stall_one_in(&mut self, calls: u64) {
+        self.world.short_stalls_one_in = Some(calls);
+    }
+
+    /// Freezes a process before one call on its host in `one_in`, until `duration_ms` from now.
+    pub fn stall_for(&mut self, id: NodeId, one_in: u64, duration_ms: u64) {
+        let stall = LongStall { one_in, until_ms: self.now_ms() + duration_ms };
+        self.change_conditions(id, |it| it.stall = Some(stall));
+    }
+
+    /// From now on, loses what `loses` picks by the time, the sender, the receiver and the message. It is
+    /// shown no message for Raft's own traffic. It replaces the last such rule.
+    pub fn lose(&mut self, loses: impl FnMut(u64, NodeId, NodeId, Option<&Message>) -> bool + 'static) {
+        self.world.loses = Some(Box::new(loses));
+    }
+
+    /// From now on, each message takes what `delays_ms` says of its sender and its receiver, and not the usual delay.
+    pub fn delay_by(&mut self, delays_ms: impl Fn(NodeId, NodeId) -> u64 + 'static) {
+        self.world.delays_ms = Some(Box::new(delays_ms));
+    }
+
+    /// Sends a `message` in the name of a running node, as a thief of its machine could.
+    pub fn forge(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(message).into() });
+    }
+
+    /// From now on, loses nothing.
+    pub fn heal(&mut self) {
+        self.world.loses = None;
+    }
+
+    /// Gives a replica an operator's command, and says whether it took it.
+    pub fn operate(&mut self, id: NodeId, operation: Operation) -> bool {
+        self.world.operate(id, operation)
+    }
+
+    /// Has the leader of its group pass the lead to `id`, and waits until it has it.
+    pub fn make_leader(&mut self, id: NodeId) {
+        let leader = self.leader(id.group);
+        assert!(leader == id || self.operate(leader, Operation::HandOver(Some(id.number))));
+        self.wait_for("the hand-over", |story| story.world.leader(id.group) == Some(id));
+    }
+}
+
+/// The operator.
+impl Story {
+    /// Makes the next revision, starts its new nodes, and gives it to every node that runs. Those that are
+    /// down miss it. The replicas of a new group found it.
+    pub fn revise(&mut self, change: impl FnOnce(&mut Network)) {
+        self.revise_without(&[], change);
+    }
+
+    /// The same, but the operator cannot reach the nodes `missed`.
+    pub fn revise_without(&mut self, missed: &[NodeId], change: impl FnOnce(&mut Network)) {
+        let before = self.world.network.clone();
+        self.world.revise(change);
+        for id in self.world.ids() {
+            if !before.has_node(id) {
+                self.world.add_node(id, !id.is_gateway() && before.members(id.group).is_none());
+            } else if self.world.node(id).role().is_some() && !missed.contains(&id) {
+                self.world.publish(id);
+            }
+        }
+    }
+
+    /// The expiry after which the operator would let a new builder group's share begin.
+    pub fn latest_expiry_s(&self) -> u32 {
+        crate::operator::latest_expiry_s(&self.world)
+    }
+
+    /// Tells the builder groups of one that is to come, or that none is after all, and waits until they have committed that.
+    pub fn announce(&mut self, builder: Option<BuilderInfo>) {
+        self.world.announced = builder;
+        self.world.revise(|_| {});
+        let groups: Vec<_> = self.world.network.builders.iter().map(|it| it.name).collect();
+        for id in groups.iter().flat_map(|&group| self.members(group)).collect::<Vec<_>>() {
+            self.publish(id);
+        }
+        self.wait_for("the commits", |story| groups.iter().all(|&group| story.world.has_committed(group)));
+    }
+
+    /// Gives a node the newest revision.
+    pub fn publish(&mut self, id: NodeId) {
+        self.world.publish(id);
+    }
+
+    /// Whether the leader of `group` decides by the operator's newest revision.
+    pub fn has_committed(&self, group: Name) -> bool {
+        self.world.has_committed(group)
+    }
+
+    /// What a gateway says of itself.
+    pub fn gateway(&mut self, number: u16) -> GatewayStatus {
+        self.world.gateway_status(number).expect("it runs")
+    }
+}
+
+/// The client.
+impl Story {
+    /// Makes a call, whose answer [`Story::answer`] waits for.
+    pub fn begin(&mut self, gateway: u16, call: impl Method) -> CallId {
+        self.counter += 1;
+        let origin = Origin::new(self.counter, Ipv4Addr::LOCALHOST.into());
+        self.world.call(gateway, CallId(self.counter), origin, call.into());
+        CallId(self.counter)
+    }
+
+    /// Waits for the answer to a call of the method `M`.
+    pub fn answer<M: Method>(&mut self, call: CallId) -> Result<M::Output, ApiError> {
+        self.wait_for("an answer", |story| story.answers.contains_key(&call));
+        self.answers.remove(&call).expect("it was waited for").map(M::output)
+    }
+
+    /// The answer to a call of the method `M`, if it has come.
+    pub fn answer_so_far<M: Method>(&mut self, call: CallId) -> Option<Result<M::Output, ApiError>> {
+        Some(self.answers.remove(&call)?.map(M::output))
+    }
+
+    /// Makes a call, and waits for its answer.
+    pub fn ask<M: Method>(&mut self, gateway: u16, call: M) -> Result<M::Output, ApiError> {
+        let call = self.begin(gateway, call);
+        self.answer::<M>(call)
+    }
+
+    /// A new bundle, which expires `lifetime_s` from the true time.
+    pub fn sign(&mut self, wallet: &Wallet, lifetime_s: u32, steps: Vec<Step>) -> SignedBundle {
+        self.counter += 1;
+        let expires_at = ((EPOCH_MS + self.now_ms()) / 1000) as u32 + lifetime_s;
+        let (network, salt) = (self.world.network.name, Salt(self.counter.to_be_bytes()));
+        wallet.sign(Bundle { network, steps, expires_at, salt })
+    }
+
+    /// Sends a bundle through gateway 0.
+    pub fn send(&mut self, bundle: &SignedBundle) -> Result<BundleId, ApiError> {
+        self.ask(0, api::SendBundle { bundle: bundle.clone().into() })
+    }
+
+    /// Sends bundles at one moment, and returns the ids of those that were acknowledged.
+    pub fn send_all(&mut self, bundles: &[SignedBundle]) -> Vec<BundleId> {
+        let calls = bundles.chunks(BUNDLES_PER_CALL).map(|chunk| {
+            let bundles = chunk.iter().cloned().map(Into::into).collect();
+            self.begin(0, api::SendBundles { bundles, notify: None })
+        });
+        let calls: Vec<_> = calls.collect();
+        let answers = calls.into_iter().filter_map(|call| self.answer::<api::SendBundles>(call).ok());
+        answers.flatten().filter_map(|item| item.0.ok()).collect()
+    }
+
+    /// A bundle's status now.
+    pub fn status(&mut self, id: BundleId) -> Status {
+        self.ask(0, api::GetStatus { id }).expect("its home answers").status
+    }
+
+    /// How many of `ids` are `applied`, are `pending`, or have failed for each reason.
+    pub fn tally(&mut self, ids: &[BundleId]) -> BTreeMap<&'static str, usize> {
+        let mut tally = BTreeMap::new();
+        for chunk in ids.chunks(api::MAX_ITEMS) {
+            for item in self.ask(0, api::GetStatuses { ids: chunk.to_vec() }).expect("the gateway answers") {
+                let name = match item.0.expect("its home answers").status {
+                    Status::Applied { .. } => "applied",
+                    Status::Failed(failure) => failure.reason.name(),
+                    Status::Pending(_) => "pending",
+                    Status::Unknown | Status::Never => "unknown",
+                    Status::Pruned => "pruned",
+                };
+                *tally.entry(name).or_default() += 1;
+            }
+        }
+        tally
+    }
+
+    /// An account's balance now.
+    pub fn balance(&mut self, ledger: Name, account: Address) -> Result<u64, ApiError> {
+        self.ask(0, api::GetBalance { ledger, account }).map(|reading| reading.value)
+    }
+}

@@ -1,0 +1,411 @@
+//! The machines and the wires between them, on one simulated clock.
+
+mod backups;
+mod control;
+mod node;
+mod role;
+mod stalls;
+mod turn;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+pub use backups::{Backup, ResumedClocks};
+pub(crate) use node::{Conditions, Node};
+pub(crate) use role::Role;
+use sb_client::api::Request;
+use sb_gateway::{CallId, FeedId, Origin, Output};
+use sb_group::Message;
+use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
+use sb_protocol::{BuilderInfo, Name, Network, NodeId, wire};
+pub(crate) use stalls::LongStall;
+
+use self::{
+    node::Running,
+    stalls::Stalls,
+    turn::{Effects, Outbox, Turn},
+};
+use crate::{
+    Breach, Check, Plan,
+    dice::Dice,
+    liar::{Letter, Liar},
+};
+
+/// The true time since 1970 at which every run begins.
+pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
+/// With more events than this in one millisecond, nodes are keeping each other busy for ever.
+const MAX_EVENTS_PER_MS: usize = 200_000;
+
+/// What can reach a process.
+enum Input {
+    Wake,
+    /// The end of a turn that has stalled.
+    Resume,
+    Message(NodeId, Channel, Bytes),
+    HangUp(NodeId),
+    Job(u64),
+    Call(CallId, Origin, Box<Request>),
+}
+
+/// An input for one life of one node.
+struct Event {
+    place: usize,
+    life: u64,
+    input: Input,
+}
+
+/// What clients hear from a gateway.
+#[allow(clippy::large_enum_variant, reason = "nearly all are outputs")]
+pub(crate) enum News {
+    Output(Output),
+    /// Its process has ended, and with it every call and subscription.
+    HungUp,
+}
+
+/// Picks the messages to lose, by the time, the sender, the receiver, and the message unless it is Raft's.
+type Loses = Box<dyn FnMut(u64, NodeId, NodeId, Option<&Message>) -> bool>;
+
+pub(crate) struct World {
+    pub(crate) plan: Arc<Plan>,
+    /// The time since [`EPOCH_MS`].
+    pub(crate) now_ms: u64,
+    /// The operator's newest revision.
+    pub(crate) network: Arc<Network>,
+    /// A builder group that this revision only announces.
+    pub(crate) announced: Option<BuilderInfo>,
+    /// When every group had committed a longer retention than the plan's.
+    pub(crate) retention_raised_ms: Option<u64>,
+    /// When every group had committed each ledger that was added, or `u64::MAX` until then.
+    pub(crate) ledgers_added_ms: BTreeMap<Name, u64>,
+    /// Machines that stay down whatever the faults do.
+    pub(crate) switched_off: BTreeSet<NodeId>,
+    /// For clients, by gateway.
+    pub(crate) news: Vec<(u16, News)>,
+    /// The next node to reach this point dies there, and is put in `trapped`.
+    pub(crate) trap: Option<Point>,
+    rulebook: sb_execution::Rulebook,
+    /// The nodes whose program has other rules than the standard ones.
+    pub(crate) other_rules: BTreeMap<NodeId, sb_execution::Rulebook>,
+    pub(crate) trapped: Option<NodeId>,
+    /// The replica that is being overridden, until it leads alone. What its group has acknowledged may
+    /// be in its memory and nowhere else, so it is not stopped.
+    pub(crate) only_copy: Option<NodeId>,
+    /// The groups whose members are changing, each with the fewest voters that it may have meanwhile.
+    pub(crate) changing: BTreeMap<Name, usize>,
+    /// Each group that was overridden, and when.
+    pub(crate) overrides: Vec<(Name, u64)>,
+    /// The groups that the network had when one of their witness groups was overridden.
+    pub(crate) with_lost_witness: BTreeSet<Name>,
+    pub(crate) liar: Option<Liar>,
+    pub(crate) loses: Option<Loses>,
+    /// How long a message takes in a story, by its sender and its receiver.
+    pub(crate) delays_ms: Option<Box<dyn Fn(NodeId, NodeId) -> u64>>,
+    /// Every process stalls briefly before one call on its host in so many.
+    pub(crate) short_stalls_one_in: Option<u64>,
+    pub(crate) reached: BTreeMap<Point, u64>,
+    pub(crate) breaches: Vec<Breach>,
+    /// Each time that a machine's wall clock was set, and by how much.
+    pub(crate) clock_moves: BTreeMap<NodeId, Vec<(u64, i64)>>,
+    /// Covers every message delivered: when, to whom, and its bytes.
+    pub(crate) trace: crc32fast::Hasher,
+    nodes: Vec<Node>,
+    places: BTreeMap<NodeId, usize>,
+    queue: BTreeMap<u64, VecDeque<Event>>,
+    jobs_spawned: u64,
+    effects: Effects,
+    dice: Dice,
+    stall_dice: Dice,
+}
+
+impl World {
+    /// Founds and starts the plan's network.
+    pub(crate) fn new(plan: Arc<Plan>) -> Self {
+        Self::with_rules(plan, sb_execution::Rulebook::standard())
+    }
+
+    /// The same, on a program with these rules.
+    pub(crate) fn with_rules(plan: Arc<Plan>, rulebook: sb_execution::Rulebook) -> Self {
+        let mut world = Self {
+            now_ms: 0,
+            network: plan.network.clone(),
+            announced: None,
+            retention_raised_ms: None,
+            ledgers_added_ms: BTreeMap::new(),
+            switched_off: BTreeSet::new(),
+            news: Vec::new(),
+            trap: None,
+            rulebook,
+            other_rules: BTreeMap::new(),
+            trapped: None,
+            only_copy: None,
+            changing: BTreeMap::new(),
+            overrides: Vec::new(),
+            with_lost_witness: BTreeSet::new(),
+            liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
+            loses: None,
+            delays_ms: None,
+            short_stalls_one_in: plan.short_stalls_one_in,
+            reached: BTreeMap::new(),
+            breaches: Vec::new(),
+            clock_moves: BTreeMap::new(),
+            trace: crc32fast::Hasher::new(),
+            nodes: Vec::new(),
+            places: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            jobs_spawned: 0,
+            effects: Effects::default(),
+            dice: Dice::new(plan.seed, "world"),
+            stall_dice: Dice::new(plan.seed, "stalls"),
+            plan,
+        };
+        world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
+        for number in role::archives() {
+            world.add_node(NodeId { group: sb_replica::ARCHIVES, number }, false);
+        }
+        world
+    }
+
+    /// Lets one millisecond pass.
+    pub(crate) fn tick(&mut self) {
+        self.now_ms += 1;
+        let mut events = 0;
+        while let Some(mut due) = self.queue.first_entry().filter(|due| *due.key() <= self.now_ms) {
+            let Some(event) = due.get_mut().pop_front() else {
+                due.remove();
+                continue;
+            };
+            self.deliver(event);
+            events += 1;
+            assert!(events < MAX_EVENTS_PER_MS, "the nodes never come to rest at {} ms", self.now_ms);
+        }
+    }
+
+    pub(crate) fn breach(&mut self, check: Check, detail: String) {
+        let breach = Breach { check, detail: format!("at {} ms, {detail}", self.now_ms) };
+        tracing::error!("{breach}");
+        self.breaches.push(breach);
+    }
+
+    fn schedule(&mut self, at_ms: u64, place: usize, input: Input) {
+        let event = Event { place, life: self.nodes[place].life, input };
+        self.queue.entry(at_ms).or_default().push_back(event);
+    }
+
+    /// Has the process advanced at `at_ms` or sooner. All that comes in one millisecond may share it.
+    fn wake(&mut self, place: usize, at_ms: u64) {
+        if let Some(running) = self.nodes[place].running.as_mut().filter(|running| at_ms < running.wake_ms) {
+            running.wake_ms = at_ms;
+            self.schedule(at_ms, place, Input::Wake);
+        }
+    }
+
+    fn deliver(&mut self, Event { place, life, input }: Event) {
+        let node = &mut self.nodes[place];
+        let is_let_in = !matches!(input, Input::Message(from, ..) if !node.knows(from));
+        let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_let_in) else { return };
+        match input {
+            Input::Wake if running.wake_ms > self.now_ms => return,
+            Input::Resume => return self.resume(place),
+            input if node.conditions.is_paused || running.busy.is_some() => {
+                return running.deferred.push(input);
+            }
+            Input::Wake => return self.advance(place),
+            Input::Message(from, channel, message) => {
+                tracing::trace!("{} ms: {from} to {}: {}", self.now_ms, node.id, describe(channel, &message));
+                self.trace.update(&(self.now_ms << 8 | place as u64).to_le_bytes());
+                self.trace.update(&message);
+                self.turn(place, |role, host| {
+                    role.process().receive(host, from, channel, message);
+                    Ok(())
+                });
+            }
+            Input::HangUp(peer) => {
+                self.turn(place, |role, host| {
+                    role.process().hung_up(host, peer);
+                    Ok(())
+                });
+            }
+            Input::Job(number) => {
+                let (_, job) = running.jobs.remove(&number).expect("a job runs once");
+                let done = job();
+                self.turn(place, |role, host| role.process().complete(host, done));
+            }
+            Input::Call(call, origin, request) => {
+                self.turn(place, |role, host| {
+                    let Role::Gateway(gateway) = role else { unreachable!("clients call gateways") };
+                    gateway.open_feed(FeedId { connection: origin.connection, subscription: 0 });
+                    gateway.call(host, call, origin, *request);
+                    Ok(())
+                });
+            }
+        }
+        self.wake(place, self.now_ms);
+    }
+
+    fn advance(&mut self, place: usize) {
+        let Some(uptime_ms) = self.turn(place, |role, host| role.process().advance(host)) else { return };
+        self.answer_clients(place);
+        let running = self.nodes[place].running.as_mut().expect("it has survived its turn");
+        running.wake_ms = u64::MAX;
+        let wait_ms = uptime_ms.saturating_sub(self.now_ms.wrapping_sub(running.booted_ms));
+        self.wake(place, self.now_ms.saturating_add(wait_ms.max(1)));
+    }
+
+    fn answer_clients(&mut self, place: usize) {
+        let node = &mut self.nodes[place];
+        if let Some(Running { role: Role::Gateway(gateway), busy: None, .. }) = &mut node.running {
+            self.news.extend(gateway.take_outputs().into_iter().map(|it| (node.id.number, News::Output(it))));
+        }
+    }
+
+    /// Ends a turn that has stalled.
+    fn resume(&mut self, place: usize) {
+        let busy = self.nodes[place].running.as_mut().and_then(|running| running.busy.take());
+        self.carry_out(place, &mut busy.expect("a stall ends once").1);
+        self.answer_clients(place);
+        self.release_deferred(place);
+    }
+
+    /// Queues what a process has had to wait for, ahead of all else, so that each lane's jobs keep their order.
+    fn release_deferred(&mut self, place: usize) {
+        let node = &mut self.nodes[place];
+        if let Some(running) = node.running.as_mut().filter(|_| !node.conditions.is_paused) {
+            let (life, due) = (node.life, self.queue.entry(self.now_ms).or_default());
+            running.deferred.drain(..).rev().for_each(|input| due.push_front(Event { place, life, input }));
+        }
+    }
+
+    /// Calls into a running process, and carries out what it did. `None` if it did not survive.
+    fn turn<T>(
+        &mut self,
+        place: usize,
+        act: impl FnOnce(&mut Role, &mut dyn Host) -> Result<T, Fatal>,
+    ) -> Option<T> {
+        let mut running = self.nodes[place].running.take()?;
+        let result = self.host(place, running.booted_ms).take(|host| act(&mut running.role, host));
+        self.nodes[place].running = Some(running);
+        self.conclude(place, result)
+    }
+
+    fn host(&mut self, place: usize, booted_ms: u64) -> Turn<'_> {
+        let node = &self.nodes[place];
+        Turn {
+            uptime_ms: self.now_ms.wrapping_sub(booted_ms),
+            wall_ms: (EPOCH_MS + self.now_ms)
+                .saturating_add_signed(node.clock_error_ms + node.conditions.skew_ms),
+            stalls: Stalls::new(
+                self.now_ms,
+                self.short_stalls_one_in,
+                &node.conditions,
+                &mut self.stall_dice,
+            ),
+            dice: &mut self.dice,
+            disk: &node.disk,
+            trap: self.trap.filter(|_| self.only_copy != Some(node.id) && !node.conditions.is_disk_failing),
+            effects: &mut self.effects,
+        }
+    }
+
+    fn conclude<T>(&mut self, place: usize, result: Result<T, Fatal>) -> Option<T> {
+        let (id, mut effects) = (self.nodes[place].id, mem::take(&mut self.effects));
+        for point in effects.points.drain(..) {
+            tracing::debug!("{} ms: {id} {}", self.now_ms, point.name());
+            *self.reached.entry(point).or_default() += 1;
+        }
+        self.carry_out(place, &mut effects.before_stall);
+        let (until_ms, outbox) = (self.now_ms + effects.stalled_ms, mem::take(&mut effects.after_stall));
+        if let Some(running) = self.nodes[place].running.as_mut().filter(|_| until_ms > self.now_ms) {
+            tracing::trace!("{} ms: {id} stalls until {until_ms} ms", self.now_ms);
+            running.busy = Some((until_ms, outbox));
+            self.schedule(until_ms, place, Input::Resume);
+        }
+        let sprung = effects.sprung.take();
+        self.effects = effects;
+        match (sprung, result) {
+            (None, Ok(value)) => return Some(value),
+            (Some(disk), _) => {
+                self.nodes[place].disk.roll_back_to(&disk);
+                (self.trap, self.trapped) = (None, Some(id));
+            }
+            (None, Err(Fatal::Disk(_))) if self.nodes[place].conditions.is_disk_failing => {}
+            (None, Err(fatal)) => self.breach(Check::NodeStopped, format!("{id}: {fatal}")),
+        }
+        self.stop(id);
+        None
+    }
+
+    fn carry_out(&mut self, place: usize, outbox: &mut Outbox) {
+        let id = self.nodes[place].id;
+        outbox
+            .messages
+            .drain(..)
+            .for_each(|(to, channel, bytes)| self.send(place, Letter { from: id, to, channel, bytes }));
+        for (lane, job) in outbox.jobs.drain(..) {
+            let node = &mut self.nodes[place];
+            if let Some(running) = &mut node.running {
+                self.jobs_spawned += 1;
+                running.jobs.insert(self.jobs_spawned, (lane, job));
+                let at_ms = node.finish_ms(lane, self.now_ms, self.plan.disk_ms, &mut self.dice);
+                self.schedule(at_ms, place, Input::Job(self.jobs_spawned));
+            }
+        }
+    }
+
+    /// Takes what a process sends.
+    fn send(&mut self, place: usize, letter: Letter) {
+        let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
+        if length > MAX_MESSAGE_BYTES {
+            return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
+        }
+        let letter = match &mut self.liar {
+            Some(liar) => liar.intercept(self.now_ms, &self.network, letter),
+            None => Some(letter),
+        };
+        letter.into_iter().for_each(|it| self.transmit(place, to, channel, it.bytes));
+    }
+
+    /// Sends a letter that the liar has kept or made, if its sender runs.
+    pub(crate) fn post(&mut self, Letter { from, to, channel, bytes }: Letter) {
+        if self.node(from).running.is_some() && bytes.len() <= MAX_MESSAGE_BYTES {
+            self.transmit(self.places[&from], to, channel, bytes);
+        }
+    }
+
+    /// As over a connection, nothing that is sent before a node starts reaches it.
+    fn transmit(&mut self, from: usize, to: NodeId, channel: Channel, message: Bytes) {
+        let Node { id, ref conditions, .. } = self.nodes[from];
+        let network = self.nodes[from].routed_by();
+        let is_reached = self.nodes[from].knows(to) && !conditions.cut_from.contains(&to);
+        let Some(&place) = self.places.get(&to).filter(|_| is_reached) else { return };
+        let place = match self.nodes[place].predecessor {
+            Some((earlier, replaced_in)) if network.revision < replaced_in => earlier,
+            _ => place,
+        };
+        if let Some(loses) = &mut self.loses {
+            let decoded = wire::decode(&message).ok().filter(|_| channel == Channel::Service);
+            if loses(self.now_ms, id, to, decoded.as_ref()) {
+                return;
+            }
+        }
+        let &Conditions { loss_percent, repeat_percent, delay_ms, jitter_ms, .. } = conditions;
+        let inward_loss_percent = self.nodes[place].conditions.inward_loss_percent;
+        let way_ms = self.delays_ms.as_ref().map_or(self.network.delay_ms, |delays_ms| delays_ms(id, to));
+        for _ in 0..=u8::from(self.dice.percent(repeat_percent)) {
+            if !self.dice.percent(loss_percent) && !self.dice.percent(inward_loss_percent) {
+                let chance_ms = self.dice.below(2) + self.dice.mostly_small(jitter_ms);
+                let at_ms = self.now_ms + way_ms + delay_ms + chance_ms;
+                self.schedule(at_ms, place, Input::Message(id, channel, message.clone()));
+            }
+        }
+    }
+}
+
+fn describe(channel: Channel, message: &[u8]) -> String {
+    match wire::decode::<Message>(message) {
+        Ok(message) if channel == Channel::Service => format!("{message:?}").chars().take(300).collect(),
+        _ => format!("{} bytes of replication", message.len()),
+    }
+}

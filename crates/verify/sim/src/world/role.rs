@@ -1,0 +1,155 @@
+//! The production process that a node runs.
+
+use std::sync::Arc;
+
+use sb_builder::{Builder, BuilderConfig};
+use sb_execution::Rulebook;
+use sb_gateway::{Gateway, GatewayConfig};
+use sb_group::{Configuration, RoleState, SealCheck, ServerStatus};
+use sb_host::{Fatal, Host, MemoryDisk, Process};
+use sb_ledger::{Ledger, LedgerConfig};
+use sb_protocol::{Network, NodeId, wire};
+use sb_replica::{Operation, OperationError, ReplicaConfig};
+
+use crate::plan::{Plan, group_key};
+
+pub(crate) enum Role {
+    Ledger(Box<Ledger>),
+    Builder(Box<Builder>),
+    Gateway(Box<Gateway>),
+    Archive(Box<sb_replica::Archive>),
+}
+
+/// SPIKE. `ARCHIVES=3` puts so many archives into every world.
+pub(super) fn archives() -> Vec<u16> {
+    (0..std::env::var("ARCHIVES").map_or(0, |count| count.parse().expect("a number"))).collect()
+}
+
+pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
+    let members = network.members(id.group).expect("a group of the network").to_vec();
+    let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
+    let is_added = plan.network.members(id.group).is_none();
+    ReplicaConfig { is_added, archives: archives(), ..sizes(id, members, network.name) }
+}
+
+impl Role {
+    pub(super) fn start(
+        host: &mut dyn Host,
+        (plan, rulebook): (&Plan, Rulebook),
+        (id, file): (NodeId, Configuration),
+        disk: Arc<MemoryDisk>,
+    ) -> Result<Self, Fatal> {
+        if id.group == sb_replica::ARCHIVES {
+            let peers = archives().into_iter().filter(|&it| it != id.number).collect();
+            return Ok(Self::Archive(sb_replica::Archive::new(disk, peers)?.into()));
+        }
+        if id.is_gateway() {
+            let config = GatewayConfig { number: id.number, network: file.network, rulebook };
+            return Ok(Self::Gateway(Gateway::new(config, host).into()));
+        }
+        let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
+        let seal_check = SealCheck::accept_all();
+        if file.network.builder(id.group).is_some() {
+            let config = BuilderConfig { replica, file, seal_check, key, rulebook };
+            return Ok(Self::Builder(sb_builder::start(config, disk, host)?.into()));
+        }
+        let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());
+        let genesis = Box::new(move || Ok((*genesis).clone()));
+        let config = LedgerConfig { replica, file, seal_check, key, rulebook, policy, genesis };
+        Ok(Self::Ledger(sb_ledger::start(config, disk, host)?.into()))
+    }
+
+    pub(super) fn process(&mut self) -> &mut dyn Process {
+        match self {
+            Self::Ledger(ledger) => &mut **ledger,
+            Self::Builder(builder) => &mut **builder,
+            Self::Gateway(gateway) => &mut **gateway,
+            Self::Archive(archive) => &mut **archive,
+        }
+    }
+
+    pub(super) fn configure(&mut self, file: Configuration) {
+        match self {
+            Self::Ledger(ledger) => ledger.configure(file),
+            Self::Builder(builder) => builder.configure(file),
+            Self::Gateway(gateway) => gateway.set_network(file.network),
+            Self::Archive(_) => {}
+        }
+    }
+
+    /// The newest revision that a replica knows, from its file or from its log.
+    pub(super) fn newest(&self) -> Option<&Configuration> {
+        match self {
+            Self::Ledger(ledger) => Some(ledger.newest()),
+            Self::Builder(builder) => Some(builder.newest()),
+            Self::Gateway(_) | Self::Archive(_) => None,
+        }
+    }
+
+    /// Whether a replica lets `peer` in on another's word.
+    pub(super) fn has_heard_of(&self, peer: NodeId) -> bool {
+        let member_hint = match self {
+            Self::Ledger(ledger) => ledger.member_hint(),
+            Self::Builder(builder) => builder.member_hint(),
+            Self::Gateway(_) | Self::Archive(_) => None,
+        };
+        member_hint.is_some_and(|member_hint| member_hint.newcomers.contains(&peer))
+    }
+
+    pub(super) fn operate(
+        &mut self,
+        host: &mut dyn Host,
+        operation: Operation,
+    ) -> Result<(), OperationError> {
+        match self {
+            Self::Ledger(ledger) => ledger.operate(host, operation),
+            Self::Builder(builder) => builder.operate(host, operation),
+            Self::Gateway(_) | Self::Archive(_) => Err(OperationError::NotLeading),
+        }
+    }
+
+    pub(crate) fn status(&self) -> Option<ServerStatus> {
+        match self {
+            Self::Ledger(ledger) => Some(ledger.status()),
+            Self::Builder(builder) => Some(builder.status()),
+            Self::Gateway(_) | Self::Archive(_) => None,
+        }
+    }
+
+    /// A checksum of a replica's state, once it is loaded. A ledger's covers every write it has made.
+    pub(crate) fn checksum(&self) -> Option<u32> {
+        let head = match self {
+            Self::Ledger(ledger) => wire::encode(&ledger.core()?.head()),
+            Self::Builder(builder) => wire::encode(&builder.core()?.head()),
+            Self::Gateway(_) | Self::Archive(_) => return None,
+        };
+        Some(crc32fast::hash(&head))
+    }
+
+    /// Whether it is a ledger that takes no new work yet, since an override.
+    pub(crate) fn is_recovering(&self) -> bool {
+        matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::LedgerState::is_recovering))
+    }
+
+    /// Whether it is a builder group that has restarted, and has yet to hear from `ledger`.
+    pub(crate) fn has_not_cleared(&self, ledger: sb_protocol::Name) -> bool {
+        matches!(self, Self::Builder(builder) if builder.core().is_some_and(|it| it.uncleared().any(|it| it == ledger)))
+    }
+
+    /// Whether it is a replica that has logged a mark of `group`, or a gateway that holds one.
+    pub(crate) fn has_mark_of(&self, group: sb_protocol::Name) -> bool {
+        match self {
+            Self::Ledger(ledger) => ledger.has_mark_of(group),
+            Self::Builder(builder) => builder.has_mark_of(group),
+            Self::Gateway(gateway) => gateway.has_mark_of(group),
+            Self::Archive(_) => false,
+        }
+    }
+
+    pub(crate) fn keys_held(&self) -> usize {
+        match self {
+            Self::Ledger(ledger) => ledger.core().map_or(0, sb_ledger::LedgerState::keys_held),
+            Self::Builder(_) | Self::Gateway(_) | Self::Archive(_) => 0,
+        }
+    }
+}

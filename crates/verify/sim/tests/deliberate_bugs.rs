@@ -1,0 +1,96 @@
+//! Stories for the deliberate bugs that seeds seldom bring out. Each passes the check of the record, and
+//! `scripts/deliberate-bugs` requires that check to name the broken promise once the bug is planted.
+
+use sb_group::{Message, Request};
+use sb_host::Point;
+use sb_protocol::{Address, Name, Network, NodeId, Step, action::kind::PAYMENTS};
+use sb_sim::{Auditor, Story};
+
+const CASH: Name = Name::new("payments-0");
+const FEES: Name = Name::new("payments-1");
+const NEW: Name = Name::new("payments-2");
+const BUILDER: Name = Name::new("builder-0");
+const SHOP: Address = Address([7; 20]);
+
+fn assert_no_breach(auditor: Auditor, story: &mut Story) {
+    let said: String = auditor.check(story).iter().map(|breach| format!("\nstory: {breach}")).collect();
+    assert!(said.is_empty(), "{said}");
+}
+
+/// A builder replica misses a new ledger, and leads while that ledger lacks a certificate.
+#[test]
+fn release_by_own_file_never_half() {
+    let network = Network { retention_s: Some(30), ..Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]) };
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let (late, alice) = (NodeId { group: BUILDER, number: 1 }, Story::user(1));
+    let pay_on = |story: &mut Story, ledgers: [Name; 2]| {
+        story.sign(&alice, 300, ledgers.map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into())
+    };
+    story.kill(late);
+    story.revise(|network| network.ledgers.extend(Story::network(&[(PAYMENTS, 2)]).ledgers));
+    story.wait_ms(3000);
+    // Only the log can tell it of the revision, and not a peer that it asks as it starts.
+    story.lose(move |_, _, to, message| to == late && matches!(message, Some(Message::Newer(_))));
+    story.boot(late);
+    story.wait_ms(3000);
+
+    // The new ledger hears of no decision until the replica that missed it has the lead.
+    story.lose(|_, _, to, message| to.group == NEW && is_certificate(message));
+    let (decided, first) = (story.times_reached(Point::AfterDecide), pay_on(&mut story, [NEW, CASH]));
+    let id = auditor.send(&mut story, first);
+    story.wait_for("the decision", |story| story.times_reached(Point::AfterDecide) > decided);
+    story.make_leader(late);
+    story.heal();
+    auditor.ask_status(&mut story, id);
+
+    // A later link puts this one out of memory, and then the retention passes.
+    let later = pay_on(&mut story, [CASH, FEES]);
+    let later = auditor.send(&mut story, later);
+    for _ in 0..9 {
+        story.wait_ms(5000);
+        auditor.follow_chains(&mut story);
+    }
+    story.publish(late);
+    story.wait_ms(3000);
+    auditor.ask_status(&mut story, later);
+    assert_no_breach(auditor, &mut story);
+}
+
+/// Two builder replicas fail a bundle without the third. One of them dies, and the other comes back on an old disk.
+#[test]
+fn vote_on_old_disk_forward_only() {
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    let (mut story, mut auditor) = (Story::start(0, network, Story::genesis(2, 100)), Auditor::default());
+    let (leader, alice) = (story.leader(BUILDER), Story::user(1));
+    let [old, absent] = [1, 2].map(|on| NodeId { group: BUILDER, number: (leader.number + on) % 3 });
+    // No ledger is a witness, and the bundle can only expire.
+    let is_kept_apart =
+        |one: NodeId, other: NodeId| one.group == BUILDER && [CASH, FEES].contains(&other.group);
+    story.lose(move |_, from, to, _| is_kept_apart(from, to) || is_kept_apart(to, from));
+    let steps = [CASH, FEES].map(|it| Step::transfer(it, alice.address(), SHOP, 1)).into();
+    let bundle = story.sign(&alice, 30, steps);
+    let id = auditor.send(&mut story, bundle);
+    story.wait_ms(1000);
+    let backup = story.back_up_machine(old);
+    story.kill(absent);
+    story.wait_ms(32_000);
+    assert!(story.status(id).is_final());
+    auditor.ask_status(&mut story, id);
+
+    let gateways = story.members(NodeId::GATEWAYS);
+    [leader, old].iter().chain(&gateways).for_each(|&node| story.kill(node));
+    story.restore_machine(old, &backup);
+    [old, absent].iter().chain(&gateways).for_each(|&node| story.boot(node));
+    story.wait_ms(3000);
+    auditor.ask_status(&mut story, id);
+
+    story.boot(leader);
+    story.heal();
+    story.wait_ms(5000);
+    auditor.ask_status(&mut story, id);
+    assert_no_breach(auditor, &mut story);
+}
+
+fn is_certificate(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
+}

@@ -1,0 +1,1023 @@
+//! A builder group restarts while a ledger is down. It cannot tell whether its disks are backups, so it does nothing
+//! that could contradict what that ledger has settled. An ordinary failover pays nothing for that.
+
+use std::{cell::RefCell, rc::Rc};
+
+use sb_client::{
+    ApiError,
+    api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses, SendBundle, WaitForOutcome},
+};
+use sb_group::{Message, Response};
+use sb_host::MemoryDisk;
+use sb_protocol::{BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_replica::Operation;
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    is_certificate, is_offer, lost_links::override_on,
+};
+
+const GATEWAYS: Name = NodeId::GATEWAYS;
+
+pub(crate) fn start() -> Story {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
+    story.wait_until_slot_age(500);
+    story
+}
+
+/// The user with this number orders the seat with it, for 20 s.
+pub(crate) fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
+    let buyer = Story::user(number);
+    let purchase = story.sign(&buyer, 20, buy_seats(buyer.address(), money, number as u32, 1));
+    story.send(&purchase).unwrap()
+}
+
+pub(crate) fn kill(story: &mut Story, groups: &[Name]) {
+    groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.kill(id)));
+    story.wait_ms(100);
+}
+
+fn boot(story: &mut Story, groups: &[Name]) {
+    groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.boot(id)));
+}
+
+fn back_up(story: &Story) -> Vec<MemoryDisk> {
+    story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect()
+}
+
+/// The group and the gateways start again, while the ledgers `down` stay so.
+fn restart_on(story: &mut Story, disks: &[MemoryDisk], down: &[Name]) {
+    kill(story, &[&[BUILDER, GATEWAYS], down].concat());
+    story.members(BUILDER).into_iter().zip(disks).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    story.heal();
+    boot(story, &[BUILDER, GATEWAYS]);
+    story.wait_ms(5000);
+}
+
+pub(crate) fn is_vote(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+}
+
+/// Opens a link of a purchase with `CASH` and one with `FEES`. The vote of `TICKETS` is lost.
+pub(crate) fn open_a_link(story: &mut Story) -> [BundleId; 2] {
+    let ids = [order(story, 1, CASH), order(story, 2, FEES)];
+    story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    story.wait_until_slot_age(100);
+    ids
+}
+
+pub(crate) fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<bool, ApiError> {
+    story.ask(0, GetPart { ledger, id }).map(|it| matches!(it, PartStatus::Included { .. }))
+}
+
+/// The group hears of its loss from the `ledgers` that come back, and is overridden.
+pub(crate) fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
+    let survivor = story.leader(BUILDER);
+    boot(story, ledgers);
+    story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+}
+
+/// Only `CASH` hears what the group decides after the backups are taken.
+#[test]
+fn a_link_that_backups_have_open_ends_as_the_ledger_that_was_down_has_settled_it() {
+    for is_committed in [true, false] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let backups = back_up(&story);
+        story.lose(move |_, from, to, message| {
+            let is_news = !matches!(message, Some(Message::Ping { .. }))
+                && !matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_group::Request::Offer { .. }));
+            from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+                || !is_committed && from.group == TICKETS && is_vote(message)
+        });
+        story.wait_until_slot_age(750);
+        assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
+
+        restart_on(&mut story, &backups, &[CASH]);
+        story.wait_ms(30_000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
+        assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+        stop_and_override(&mut story, &[CASH]);
+        assert_eq!(
+            [CASH, TICKETS].map(|it| has_part(&mut story, it, id)),
+            [Ok(is_committed), Ok(is_committed)]
+        );
+        assert_eq!(matches!(story.status(id), Status::Applied { .. }), is_committed);
+    }
+}
+
+/// The backups end in a vote that only a deposed leader had logged. The next leader voided the purchase.
+#[test]
+fn a_commit_in_the_last_entries_of_backups_does_not_outweigh_what_a_ledger_has_settled() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    let deposed = story.leader(BUILDER);
+    story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+    story.wait_ms(180);
+    let backups = back_up(&story);
+    story.kill(deposed);
+    story.lose(|_, from, to, _| from.group == BUILDER && [TICKETS, FEES].contains(&to.group));
+    story.wait_ms(2000);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(false), "the story needs a void");
+
+    restart_on(&mut story, &backups, &[CASH]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
+    stop_and_override(&mut story, &[CASH]);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(false), Ok(false)]);
+    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+}
+
+#[test]
+fn an_override_after_a_power_cut_keeps_the_last_commit() {
+    let mut story = start();
+    let id = order(&mut story, 1, CASH);
+    story.wait_until_slot_age(200);
+    let disks = back_up(&story);
+    restart_on(&mut story, &disks, &[CASH]);
+    let survivor = story.leader(BUILDER);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+/// The backups have one purchase pending and lack the other.
+#[test]
+fn what_has_landed_since_the_backups_is_not_called_expired_or_unknown_while_its_ledgers_are_down() {
+    let mut story = start();
+    let saved = order(&mut story, 1, CASH);
+    story.wait_ms(50);
+    let backups = back_up(&story);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    let ids = [saved, order(&mut story, 2, CASH)];
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into(), "the story needs commits");
+
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[saved]), [("pending", 1)].into());
+    assert_eq!(story.ask(0, GetStatus { id: ids[1] }), Err(ApiError::InDoubt));
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+}
+
+#[test]
+fn after_a_power_cut_only_the_bundles_of_a_ledger_that_is_down_wait_for_it() {
+    let mut story = start();
+    let [id, other] = open_a_link(&mut story);
+    let disks = back_up(&story);
+    restart_on(&mut story, &disks, &[CASH]);
+    let new = order(&mut story, 3, FEES);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[other, new]), [("applied", 2)].into());
+    assert_eq!([other, new].map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
+
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+/// Promise 5, and the bound on a bundle's life.
+#[test]
+fn a_failover_leaves_nothing_held_for_a_ledger_that_is_down() {
+    for comes_back in [false, true] {
+        let mut story = start();
+        let ids = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+        story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
+        story.wait_until_slot_age(100);
+        let leader = story.leader(BUILDER);
+        story.kill(leader);
+        story.members(CASH).into_iter().for_each(|id| story.kill(id));
+        story.wait_ms(1);
+        if comes_back {
+            story.boot(leader);
+        }
+        story.wait_ms(1500);
+        assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(false), Ok(true)]);
+        story.wait_ms(21_000);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("expired", 1)].into());
+    }
+}
+
+fn power_cut(story: &mut Story, down: &[Name]) {
+    kill(story, &[BUILDER]);
+    let disks = back_up(story);
+    restart_on(story, &disks, down);
+}
+
+/// The user with this number pays on both `ledgers`, within 5 s.
+fn pay_twice(story: &mut Story, number: u64, ledgers: [Name; 2]) -> BundleId {
+    let payer = Story::user(number);
+    let payments =
+        story.sign(&payer, 5, ledgers.map(|it| Step::transfer(it, payer.address(), SHOP, 1)).into());
+    story.send(&payments).unwrap()
+}
+
+/// The backups end in a failure that only a deposed leader had logged. The buyer got money, and the next leader landed it.
+#[test]
+fn a_failure_in_the_last_entries_of_backups_is_not_told_of_a_bundle_that_has_landed() {
+    let mut story = start();
+    let purchase = story.sign(&Story::user(7), 20, buy_seats(Story::user(7).address(), CASH, 7, 1));
+    let (id, deposed) = (story.send(&purchase).unwrap(), story.leader(BUILDER));
+    story.wait_until_slot_age(990);
+    story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.kill(deposed);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group != BUILDER);
+    let (giver, buyer) = (Story::user(1), Story::user(7).address());
+    let gift = story.sign(&giver, 20, vec![Step::transfer(CASH, giver.address(), buyer, 1)]);
+    story.send(&gift).unwrap();
+    story.wait_ms(2000);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+    assert!(story.send(&purchase).is_err(), "whoever sends it again would be notified of the failure");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+#[test]
+fn what_lands_after_a_power_cut_keeps_its_status_while_two_other_ledgers_are_down() {
+    let network = Story::network(&[0, 1, 2, 3].map(|number| (PAYMENTS, number)));
+    let mut story = Story::start(0, network.clone(), Story::genesis(5, 100));
+    power_cut(&mut story, &[2, 3].map(|place| network.ledgers[place].name));
+    let id = pay_twice(&mut story, 1, [CASH, FEES]);
+    story.wait_ms(2000);
+    let status = story.status(id);
+    assert!(matches!(status, Status::Applied { .. }));
+    story.wait_ms(90_000);
+    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(status));
+    assert_eq!(story.ask(0, GetReceipt { id }).map(|it| it.verify(&network)), Ok(Ok(id)));
+}
+
+#[test]
+fn after_a_power_cut_a_link_without_the_ledger_that_is_down_has_its_certificates() {
+    let mut story = start();
+    let id = order(&mut story, 1, FEES);
+    story.wait_until_slot_age(200);
+    let Status::Applied { at: link } = story.status(id) else { panic!("the story needs a commit") };
+    power_cut(&mut story, &[CASH]);
+    assert_eq!(story.ask(0, GetCertificate { group: BUILDER, link, ledger: FEES }).err(), None);
+}
+
+/// `FEES` and `TICKETS` both keep the last link open for `CASH`. A later bundle of theirs misses its first link.
+#[test]
+fn after_a_power_cut_a_bundle_expires_though_its_ledgers_wait_for_another() {
+    let mut story = start();
+    pay_twice(&mut story, 2, [CASH, FEES]);
+    order(&mut story, 1, CASH);
+    story.lose(|_, _, _, message| is_certificate(message));
+    story.wait_until_slot_age(200);
+    power_cut(&mut story, &[CASH]);
+    let id = order(&mut story, 3, FEES);
+    story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+    story.wait_ms(21_000);
+    story.heal();
+    story.wait_ms(15_000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into());
+}
+
+/// The backups have the link open, and only `CASH` has settled it.
+fn settle_on_cash(story: &mut Story) -> (BundleId, Vec<MemoryDisk>) {
+    let [id, _] = open_a_link(story);
+    let backups = back_up(story);
+    story.lose(|_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(story, CASH, id), Ok(true), "the story needs a commit");
+    (id, backups)
+}
+
+#[test]
+fn a_ledger_that_is_down_for_many_leads_is_not_cleared_for_that() {
+    let mut story = start();
+    let (id, backups) = settle_on_cash(&mut story);
+    restart_on(&mut story, &backups, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    // The next leader asks again.
+    pass_the_lead(&mut story);
+    story.wait_ms(5000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    override_the_leader(&mut story);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+#[test]
+fn after_a_power_cut_a_ledger_that_is_down_for_many_leads_is_cleared() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    power_cut(&mut story, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    assert!([CASH, TICKETS].into_iter().all(|it| has_part(&mut story, it, id).is_ok()), "it is held");
+}
+
+fn pass_the_lead(story: &mut Story) {
+    let next = NodeId { number: (story.leader(BUILDER).number + 1) % 3, group: BUILDER };
+    story.make_leader(next);
+    story.wait_ms(100);
+}
+
+fn outlast_the_remembered_leads(story: &mut Story) {
+    (0..130).for_each(|_| pass_the_lead(story));
+}
+
+fn override_the_leader(story: &mut Story) {
+    let survivor = story.leader(BUILDER);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+}
+
+// Known issue: after a restart of its builder group, a bundle of the last link waits for a ledger that is down.
+#[test]
+#[should_panic(expected = "it is pending long after its expiry")]
+fn after_a_power_cut_a_bundle_of_the_open_link_expires_though_its_ledger_stays_down() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    power_cut(&mut story, &[CASH]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("expired", 1)].into(), "it is pending long after its expiry");
+}
+
+/// The certificate of the forgotten leader is slower than the restart.
+#[test]
+fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
+    let mut story = start();
+    let [id, _] = open_a_link(&mut story);
+    let backups = back_up(&story);
+    let late = Rc::new(RefCell::new(None));
+    let kept = late.clone();
+    story.lose(move |_, from, to, message| {
+        if to.group == CASH && is_certificate(message) {
+            kept.borrow_mut().get_or_insert((from, to, message.unwrap().clone()));
+        }
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        from.group == BUILDER && to.group != BUILDER && is_news
+    });
+    story.wait_until_slot_age(750);
+    kill(&mut story, &[BUILDER, GATEWAYS]);
+    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
+    boot(&mut story, &[BUILDER, GATEWAYS]);
+    story.wait_ms(3000);
+    story.heal();
+    let (from, to, certificate) = late.take().expect("the story needs a decision");
+    story.forge(from, to, &certificate);
+    story.wait_ms(3000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
+    assert_ne!(has_part(&mut story, CASH, id), Ok(true), "she has paid and has no seat");
+}
+
+/// The backups end in a commit that only a deposed leader had logged. No ledger hears of the leads after it, which void
+/// the purchase, until the last one's certificate comes. Its term is that of the leader which has resumed, or later.
+#[test]
+fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
+    for (later_leads, fails_over) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let deposed = story.leader(BUILDER);
+        story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
+        story.wait_ms(180);
+        let (backups, late) = (back_up(&story), Rc::new(RefCell::new(None)));
+        let kept = late.clone();
+        story.kill(deposed);
+        story.lose(move |_, from, to, message| {
+            if to.group == CASH && is_certificate(message) {
+                kept.replace(Some((from, message.unwrap().clone())));
+            }
+            from.group == BUILDER && to.group != BUILDER && !matches!(message, Some(Message::Ping { .. }))
+        });
+        story.wait_ms(2000);
+        for _ in 0..later_leads {
+            let leader = story.leader(BUILDER);
+            let other = story.members(BUILDER).into_iter().find(|it| ![leader, deposed].contains(it));
+            story.make_leader(other.unwrap());
+            story.wait_ms(1000);
+        }
+
+        kill(&mut story, &[BUILDER, GATEWAYS]);
+        story
+            .members(BUILDER)
+            .into_iter()
+            .zip(&backups)
+            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        let no_certificate =
+            |_, _, to: NodeId, message: Option<&Message>| to.group == CASH && is_certificate(message);
+        story.lose(no_certificate);
+        boot(&mut story, &[BUILDER, GATEWAYS]);
+        story.wait_ms(5000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(true), "the story needs a commit");
+        if fails_over {
+            let leader = story.leader(CASH);
+            story.kill(leader);
+            story.wait_ms(1000);
+        }
+        let ((from, certificate), to) = (late.take().expect("the story needs a void"), story.leader(CASH));
+        story.heal();
+        story.forge(from, to, &certificate);
+        story.lose(no_certificate);
+        story.wait_ms(100);
+        story.heal();
+        story.wait_ms(3000);
+        assert_ne!(has_part(&mut story, CASH, id), Ok(false), "she has a seat and has not paid");
+        override_on(&mut story, deposed);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+/// The leader is paused, its followers void its link, and they come back on disks of its own term.
+#[test]
+fn a_leader_that_wakes_beside_old_disks_resumes_too() {
+    for pause_ms in [1500, 1800, 2100, 2500, 3000, 6000] {
+        let mut story = start();
+        let [id, _] = open_a_link(&mut story);
+        let (backups, sleeper) = (back_up(&story), story.leader(BUILDER));
+        story.stall_for(sleeper, 1, pause_ms);
+        story.lose(move |_, from, to, _| {
+            from.group == BUILDER && [TICKETS, FEES].contains(&to.group) || to == sleeper
+        });
+        story.wait_ms(1200);
+        let settled = has_part(&mut story, CASH, id);
+        assert_eq!(settled, Ok(false), "the story needs a void");
+        let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != sleeper).collect();
+        others.iter().for_each(|&it| story.kill(it));
+        kill(&mut story, &[CASH, GATEWAYS]);
+        others.iter().for_each(|&it| drop(story.swap_disk(it, &backups[usize::from(it.number)])));
+        story.heal();
+        others.iter().for_each(|&it| story.boot(it));
+        boot(&mut story, &[GATEWAYS]);
+        story.wait_ms(12_000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
+    }
+}
+
+/// `TICKETS` loses its part and the group's marks with it, so it is cleared.
+#[test]
+fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link() {
+    let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
+    let (spare, mut story) = (Name::new("payments-2"), Story::start(0, network, genesis(5, 100)));
+    story.wait_until_slot_age(500);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(50);
+    let (backups, survivor) = (back_up(&story), story.leader(TICKETS));
+    let old = story.back_up(survivor);
+    story.lose(move |_, from, to, _| from.group == BUILDER && [FEES, spare].contains(&to.group));
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    // The group uses the forgotten link's number again.
+    pay_twice(&mut story, 2, [FEES, spare]);
+    story.swap_disk(survivor, &old);
+    story.boot(survivor);
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(30_000);
+    let told = story.tally(&[id]);
+    stop_and_override(&mut story, &[CASH]);
+    story.wait_ms(10_000);
+    assert_eq!(
+        ([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), told),
+        ([Ok(true), Ok(true)], [("pending", 1)].into())
+    );
+}
+
+/// The survivor's disk is put back to before its override, and is overridden again.
+#[test]
+fn a_second_override_of_one_backup_splits_nothing() {
+    let mut story = start();
+    let survivor = story.leader(BUILDER);
+    let override_on = |story: &mut Story| {
+        story.boot(survivor);
+        story.wait_ms(3000);
+        assert!(story.operate(survivor, Operation::Override));
+        story.wait_ms(5000);
+    };
+    kill(&mut story, &[BUILDER]);
+    let backup = story.back_up(survivor);
+    override_on(&mut story);
+    story.wait_until_slot_age(500);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(2000);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true));
+    kill(&mut story, &[BUILDER, CASH, GATEWAYS]);
+    story.swap_disk(survivor, &backup);
+    story.heal();
+    boot(&mut story, &[GATEWAYS]);
+    override_on(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(10_000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+#[test]
+fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_have_stepped_back() {
+    let mut story = start();
+    let nodes = [BUILDER, CASH, FEES, TICKETS, GATEWAYS].map(|group| story.members(group)).concat();
+    nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
+    story.wait_ms(40_000);
+    let backups = back_up(&story);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
+    story.wait_ms(40_000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+}
+
+/// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
+/// the group comes back. Those `uninformed` lack that revision then too.
+fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
+    let (backups, informed) = (back_up(&story), story.leader(BUILDER));
+    let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
+    others.extend(uninformed.iter().filter(|&&it| it != GATEWAYS).flat_map(|&it| story.members(it)));
+    let gateways = story.members(GATEWAYS).into_iter().filter(|_| uninformed.contains(&GATEWAYS));
+    let old_gateways: Vec<_> = gateways.map(|id| (id, story.back_up_machine(id))).collect();
+    story.revise_without(&others, |network| {
+        network.ledgers.push(Story::network(&THREE_LEDGERS).ledgers[1].clone())
+    });
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == TICKETS);
+    story.wait_ms(5000);
+    let id = pay_twice(&mut story, 1, [CASH, FEES]);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    kill(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
+    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    old_gateways.iter().for_each(|(id, backup)| story.restore_machine(*id, backup));
+    // The one replica with the newer file is not to lead.
+    story.wipe(informed);
+    story.heal();
+    boot(&mut story, &[BUILDER, GATEWAYS]);
+    story.wait_ms(5000);
+    (story, id)
+}
+
+#[track_caller]
+fn assert_not_unknown(story: &mut Story, id: BundleId) {
+    assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it has landed");
+}
+
+#[test]
+fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[]);
+    assert_not_unknown(&mut story, id);
+
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    stop_and_override(&mut story, &[CASH, FEES]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+#[test]
+fn what_has_landed_on_a_ledger_that_only_another_ledger_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[GATEWAYS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn no_call_denies_what_has_landed_on_a_ledger_that_no_running_group_knows() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+    let certificate = story.ask(0, GetCertificate { group: BUILDER, link: 1, ledger: CASH });
+    assert_eq!(certificate.err(), Some(ApiError::InDoubt));
+    let outcome = story.ask(0, WaitForOutcome { id, timeout_ms: Some(3000) });
+    assert_eq!(outcome.err(), Some(ApiError::InDoubt));
+    let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
+    assert_eq!(story.ask(0, Cancel { cancellation }).err(), Some(ApiError::OutcomeUnknown));
+}
+
+// Known issue: a builder group on backups does not ask a ledger that neither it, nor the gateway, nor any ledger that answers has heard of.
+#[test]
+#[should_panic(expected = "it has landed")]
+fn what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown() {
+    let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS, GATEWAYS]);
+    assert_not_unknown(&mut story, id);
+}
+
+#[test]
+fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_group_has_it() {
+    let mut story = start();
+    let builders = story.members(BUILDER);
+    let spare = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+    story.revise_without(&builders, |network| network.ledgers.push(spare));
+    let ids = open_a_link(&mut story);
+    power_cut(&mut story, &[]);
+    let new = order(&mut story, 3, FEES);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+
+    builders.into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
+    assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
+}
+
+/// The failure is doubted for so long that it has left memory, and the override makes the bundle pending again.
+#[test]
+fn a_doubted_failure_is_told_again_after_an_override_long_after_its_expiry() {
+    for down_ms in [0, 120_000] {
+        let mut story = start();
+        let id = pay_twice(&mut story, 7, [CASH, FEES]);
+        story.wait_until_slot_age(100);
+        let told = story.status(id);
+        assert!(matches!(told, Status::Failed { .. }), "the story needs a failure");
+        power_cut(&mut story, &[CASH, FEES]);
+        assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+        story.wait_ms(down_ms);
+        override_the_leader(&mut story);
+        boot(&mut story, &[CASH, FEES]);
+        story.wait_ms(10_000);
+        assert_eq!(story.status(id), told);
+        let new = order(&mut story, 1, CASH);
+        story.wait_ms(60_000);
+        assert_eq!(story.tally(&[new]), [("applied", 1)].into());
+        assert_eq!(story.status(id), told);
+    }
+}
+
+/// Both followers restart under their leader with a link open, and each ledger loses its leader around the question for its marks.
+#[test]
+fn nothing_stays_held_after_followers_restart_and_the_ledgers_fail_over() {
+    for after_ms in [0, 20, 50, 100, 200, 400, 700] {
+        let mut story = start();
+        let ids = open_a_link(&mut story);
+        let leader = story.leader(BUILDER);
+        let followers: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != leader).collect();
+        let ledgers_leaders = [CASH, FEES, TICKETS].map(|it| story.leader(it));
+        followers.iter().for_each(|&it| story.kill(it));
+        story.wait_ms(1);
+        followers.iter().for_each(|&it| story.boot(it));
+        story.lose(|_, _, _, message| {
+            matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+        });
+        story.wait_ms(after_ms);
+        ledgers_leaders.into_iter().for_each(|it| story.kill(it));
+        story.wait_ms(after_ms);
+        story.heal();
+        story.wait_ms(10_000);
+        assert_eq!(story.tally(&ids), [("applied", 2)].into(), "{after_ms} ms");
+        assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+/// A repeated offer of the forgotten leader leaves its marks waiting for the next command of `CASH`. That comes after
+/// the question for the marks, and then `CASH` fails over.
+#[test]
+fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_cleared() {
+    for age_ms in (0..1000).step_by(100) {
+        let mut story = start();
+        let calls = Rc::new(RefCell::new([None, None, None]));
+        let keep = |calls: &RefCell<[Option<_>; 3]>, from: NodeId, to: NodeId, message: Option<&Message>| {
+            let is_question = matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_group::Request::Marks));
+            let kind = [is_offer(message), is_certificate(message), is_question].iter().position(|it| *it);
+            if let Some(kind) = kind.filter(|_| to.group == CASH) {
+                calls.borrow_mut()[kind].get_or_insert((from, message.unwrap().clone()));
+            }
+        };
+        let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+        let kept = calls.clone();
+        story.lose(move |_, from, to, message| {
+            keep(&kept, from, to, message);
+            from.group == TICKETS && is_vote(message)
+        });
+        story.wait_until_slot_age(100);
+        let (backups, kept) = (back_up(&story), calls.clone());
+        story.lose(move |_, from, to, message| {
+            keep(&kept, from, to, message);
+            let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+            from.group == BUILDER && to.group != BUILDER && is_news
+        });
+        story.wait_until_slot_age(750);
+        kill(&mut story, &[BUILDER, GATEWAYS]);
+        story
+            .members(BUILDER)
+            .into_iter()
+            .zip(&backups)
+            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        let kept = calls.clone();
+        let only_pings = move |_, from: NodeId, to: NodeId, message: Option<&Message>| {
+            keep(&kept, from, to, message);
+            from.group == BUILDER && to.group == CASH && !matches!(message, Some(Message::Ping { .. }))
+        };
+        story.lose(only_pings.clone());
+        boot(&mut story, &[BUILDER, GATEWAYS]);
+        story.wait_ms(3000);
+        story.wait_until_slot_age(age_ms);
+        let [mut offer, certificate, question] =
+            calls.take().map(|it| it.expect("the story needs that call"));
+        // A copy of the very same call would be ignored.
+        if let Message::Call { serial, .. } = &mut offer.1 {
+            *serial += 1000;
+        }
+        let (payer, old) = (Story::user(3), story.leader(CASH));
+        let single = story.sign(&payer, 20, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
+        let single = story.send(&single).unwrap();
+        story.heal();
+        story.forge(offer.0, old, &offer.1);
+        story.lose(only_pings.clone());
+        story.wait_ms(10);
+        story.heal();
+        story.forge(question.0, old, &question.1);
+        story.lose(only_pings.clone());
+        while !story.status(single).is_final() {
+            story.wait_ms(10);
+        }
+        story.kill(old);
+        story.wait_ms(1000);
+        let new = story.leader(CASH);
+        story.heal();
+        story.forge(certificate.0, new, &certificate.1);
+        story.lose(only_pings);
+        story.wait_ms(50);
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
+        story.heal();
+        story.wait_ms(5000);
+        let [paid, seated] = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
+        assert_eq!(paid, seated, "she has paid and has no seat, at {age_ms} ms");
+    }
+}
+
+#[test]
+fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
+    let mut story = start();
+    let landed = order(&mut story, 1, CASH);
+    story.wait_ms(5000);
+    let buyer = Story::user(2);
+    let id = story
+        .sign(&buyer, 20, buy_seats(buyer.address(), CASH, 2, 1))
+        .bundle
+        .id(&Story::network(&THREE_LEDGERS))
+        .unwrap();
+    let disks = back_up(&story);
+    restart_on(&mut story, &disks, &[CASH, TICKETS]);
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    let items = story.ask(0, GetStatuses { ids: vec![id, landed] }).unwrap();
+    assert_eq!(items[0].0, Err(ApiError::InDoubt), "the gateway has missed nothing");
+}
+
+#[test]
+fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
+    for (after_ms, groups) in
+        [0, 50, 600].into_iter().flat_map(|it| [(it, &[BUILDER][..]), (it, &[BUILDER, CASH])])
+    {
+        let mut story = start();
+        kill(&mut story, &[BUILDER]);
+        boot(&mut story, &[BUILDER]);
+        story.leader(BUILDER);
+        story.wait_ms(after_ms);
+        let id = order(&mut story, 1, CASH);
+        for &group in groups {
+            let leader = story.leader(group);
+            story.kill(leader);
+        }
+        story.wait_ms(2500);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    }
+}
+
+/// The group restarts. `CASH` logs its question for the marks, but no answer gets through.
+fn restart_and_miss_the_marks_of_cash(story: &mut Story) {
+    kill(story, &[BUILDER]);
+    story.lose(|_, from, _, message| {
+        from.group == CASH
+            && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    });
+    boot(story, &[BUILDER]);
+    story.wait_ms(2000);
+}
+
+/// It may have heard later leads too, and the group may restart again meanwhile.
+#[test]
+fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certificates() {
+    for (later_leads, restarts_again) in [(0, false), (3, false), (3, true)] {
+        let mut story = start();
+        restart_and_miss_the_marks_of_cash(&mut story);
+        (0..later_leads).for_each(|_| pass_the_lead(&mut story));
+        kill(&mut story, &[CASH]);
+        story.heal();
+        outlast_the_remembered_leads(&mut story);
+        if restarts_again {
+            story.wait_ms(120_000);
+            power_cut(&mut story, &[]);
+        }
+        boot(&mut story, &[CASH]);
+        story.wait_ms(5000);
+        let id = order(&mut story, 1, CASH);
+        story.wait_ms(10_000);
+        let paid = has_part(&mut story, CASH, id);
+        override_the_leader(&mut story);
+        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+        assert_eq!(paid, Ok(true), "its part stays open");
+    }
+}
+
+/// Each replica loses its disk in turn, so the leads that the ledger has heard of reach them all in checkpoints.
+#[test]
+fn replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    (0..3).for_each(|_| pass_the_lead(&mut story));
+    kill(&mut story, &[CASH]);
+    story.heal();
+    for id in story.members(BUILDER) {
+        story.wait_ms(120_000);
+        story.kill(id);
+        story.wait_ms(100);
+        story.wipe(id);
+        story.boot(id);
+        story.wait_ms(5000);
+        (0..45).for_each(|_| pass_the_lead(&mut story));
+    }
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(5000);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+/// The backups are from the lead that has resumed, so the group keeps the end of that lead. `CASH` has seen more of it.
+#[test]
+fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
+    let mut story = start();
+    restart_and_miss_the_marks_of_cash(&mut story);
+    let is_marks = |message: Option<&Message>| {
+        matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
+    };
+    let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+    story.lose(move |_, from, _, message| is_marks(message) || from.group == TICKETS && is_vote(message));
+    story.wait_until_slot_age(100);
+    let backups = back_up(&story);
+    story.lose(move |_, from, to, message| {
+        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
+        is_marks(message) || from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
+    });
+    story.wait_until_slot_age(750);
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH]);
+    outlast_the_remembered_leads(&mut story);
+    boot(&mut story, &[CASH]);
+    story.wait_ms(5000);
+    pass_the_lead(&mut story);
+    story.wait_ms(5000);
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    override_the_leader(&mut story);
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+}
+
+/// The operator makes a change while the builder group is down, which then starts with its old network file.
+fn miss_a_revision() -> Story {
+    let mut story = start();
+    kill(&mut story, &[BUILDER]);
+    story.revise(|network| network.retention_s = Some(86_400));
+    story.wait_ms(1000);
+    boot(&mut story, &[BUILDER]);
+    story.wait_ms(3000);
+    story
+}
+
+fn order_with_no_money(story: &mut Story) -> BundleId {
+    let id = order(story, 100, CASH);
+    story.wait_ms(60_000);
+    id
+}
+
+// Known issue: a restarted builder group that has missed a revision fails no bundle.
+#[test]
+#[should_panic(expected = "it is still pending")]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    assert!(matches!(story.status(id), Status::Failed(_)), "it is still pending");
+}
+
+// Known issue: nor does it let one expire.
+#[test]
+#[should_panic(expected = "they are still pending")]
+fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    let ids = open_a_link(&mut story);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&ids), [("expired", 2)].into(), "they are still pending");
+}
+
+/// The backups say that the ledgers have shown their marks, which was before the purchase landed.
+#[test]
+fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
+    let mut story = miss_a_revision();
+    story.wait_until_slot_age(500);
+    story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
+    let id = order(&mut story, 1, CASH);
+    story.wait_ms(100);
+    let backups = back_up(&story);
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+    restart_on(&mut story, &backups, &[CASH, TICKETS]);
+    story.wait_ms(60_000);
+    assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has landed");
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+#[test]
+fn a_builder_group_that_was_down_during_a_change_fails_a_bundle_once_it_has_the_file() {
+    let mut story = miss_a_revision();
+    let id = order_with_no_money(&mut story);
+    story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
+    story.wait_ms(3000);
+    assert!(matches!(story.status(id), Status::Failed(_)));
+}
+
+/// The group is cut off, so no witness has a mark that its backups lack. The newer file has moved the id's home.
+#[test]
+fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one_has_landed() {
+    let mut network = Story::network(&CASH_AND_TICKETS);
+    let mut story = Story::start(0, network.clone(), genesis(5, 100));
+    story.lose(|_, from, to, _| (from.group == BUILDER) != (to.group == BUILDER));
+    story.wait_ms(3000);
+    let old = [story.members(BUILDER), vec![NodeId::gateway(1)]].concat();
+    let backups = Vec::from_iter(old.iter().map(|&id| story.back_up_machine(id)));
+    network.builders.push(Story::builder(1, 1));
+    story.revise(|it| it.builders.push(Story::builder(1, 1)));
+    story.wait_ms(3000);
+    kill(&mut story, &[BUILDER]);
+    story.heal();
+    story.wait_ms(3000);
+    let alice = Story::user(1);
+    let sign = || story.sign(&alice, 20, buy_seats(alice.address(), CASH, 1, 1));
+    let has_moved = |it: &SignedBundle| network.home(&it.bundle.id(&network).unwrap()) != Some(BUILDER);
+    let sale = std::iter::repeat_with(sign).find(has_moved).unwrap();
+    let id = story.send(&sale).unwrap();
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
+
+    story.kill(NodeId::gateway(1));
+    for (&id, backup) in old.iter().zip(&backups) {
+        story.restore_machine(id, backup);
+        story.boot(id);
+    }
+    story.wait_ms(3000);
+    _ = story.ask(1, SendBundle { bundle: sale.into() });
+    story.wait_ms(30_000);
+    let status = story.ask(1, GetStatus { id }).map(|it| it.status);
+    assert!(!matches!(status, Ok(Status::Failed(_))), "it has landed, and reads as {status:?}");
+    assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+}
+
+/// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
+#[test]
+fn a_ledger_that_is_added_while_another_is_awaited_takes_bundles_and_fails_them() {
+    for is_overridden in [false, true] {
+        let mut story = start();
+        order(&mut story, 1, FEES);
+        story.wait_ms(2000);
+        kill(&mut story, &[FEES]);
+        if is_overridden {
+            let survivor = story.leader(BUILDER);
+            override_on(&mut story, survivor);
+        } else {
+            kill(&mut story, &[BUILDER]);
+            boot(&mut story, &[BUILDER]);
+            story.wait_ms(3000);
+        }
+        let added = Story::network(&[(PAYMENTS, 2)]).ledgers.remove(0);
+        let name = added.name;
+        story.revise(|network| network.ledgers.push(added));
+        story.wait_ms(5000);
+        let ids = [2, 100].map(|number| order(&mut story, number, name));
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&ids), [("applied", 1), ("insufficient_funds", 1)].into());
+        let unknown = BundleId([7; 32]);
+        assert_ne!(story.ask(0, GetStatus { id: unknown }), Err(ApiError::InDoubt), "two are awaited");
+    }
+}

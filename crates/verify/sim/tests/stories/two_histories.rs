@@ -1,0 +1,357 @@
+//! A builder group that has gone on from old disks has given the same numbers to two series of links. An override
+//! keeps one series, and must learn from the ledgers what the other has done.
+//!
+//! `HISTORY_SEEDS=0..300` tells more of the random stories.
+
+use sb_client::api::{GetPart, GetReceipt, SendBundle};
+use sb_group::{Message, Response};
+use sb_host::MemoryDisk;
+use sb_protocol::{Address, BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_replica::{Operation, probe::Loss};
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    is_certificate, random_overrides::Dice,
+};
+
+/// The user with this number buys the seat with it, and hears that it is applied.
+fn buy(story: &mut Story, number: u64) -> BundleId {
+    let buyer = Story::user(number);
+    let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, number as u32, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    id
+}
+
+/// Returns the story and a backup of each builder replica, which has one link.
+fn start() -> (Story, Vec<MemoryDisk>) {
+    let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(12, 100));
+    buy(&mut story, 1);
+    let backups = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    (story, backups)
+}
+
+fn is_witness_message(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::WitnessMessage(_)))
+}
+
+/// Has the group go on from `backups`, unseen by its witnesses. Returns the disks that it had.
+fn go_back(story: &mut Story, backups: &[MemoryDisk]) -> Vec<MemoryDisk> {
+    go_back_unheard_by(story, backups, None)
+}
+
+/// The same, while no certificate reaches the `deaf` ledger.
+fn go_back_unheard_by(story: &mut Story, backups: &[MemoryDisk], deaf: Option<Name>) -> Vec<MemoryDisk> {
+    let members = story.members(BUILDER);
+    members.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(100);
+    story.lose(move |_, _, to, message| {
+        is_witness_message(message) || Some(to.group) == deaf && is_certificate(message)
+    });
+    let had = members.iter().zip(backups).map(|(&id, backup)| story.swap_disk(id, backup)).collect();
+    members.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(1000);
+    members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+    story.wait_ms(3000);
+    had
+}
+
+/// Lets the group hear that it has two histories, and stops all of it but the replica that it returns.
+fn stop(story: &mut Story) -> NodeId {
+    let survivor = story.leader(BUILDER);
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_for("the stop", |story| {
+        story.replica(survivor).unwrap().stoppage.is_some_and(|it| it.loss == Loss::Forked)
+    });
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.heal();
+    survivor
+}
+
+fn override_on(story: &mut Story, survivor: NodeId) {
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(5000);
+}
+
+fn assert_whole(story: &mut Story, id: BundleId) {
+    let has_part = |ledger| matches!(story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Included { .. }));
+    assert_eq!([CASH, TICKETS].map(has_part), [true; 2], "the payment and the ticket");
+    assert!(matches!(story.status(id), Status::Applied { .. }), "{:?}", story.status(id));
+    let receipt = story.ask(0, GetReceipt { id }).unwrap();
+    assert_eq!(receipt.verify(&Story::network(&CASH_AND_TICKETS)), Ok(id));
+}
+
+#[test]
+fn an_override_that_keeps_the_earlier_history_splits_no_bundle_of_the_later() {
+    let (mut story, backups) = start();
+    let mut ids: Vec<_> = (2..=6).map(|number| buy(&mut story, number)).collect();
+    let true_disks = go_back(&mut story, &backups);
+    ids.push(buy(&mut story, 7));
+    story.lose(|_, _, to, message| {
+        is_witness_message(message) || to.group == TICKETS && is_certificate(message)
+    });
+    ids.push(buy(&mut story, 8));
+
+    let survivor = stop(&mut story);
+    story.kill(survivor);
+    story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+    story.boot(survivor);
+    override_on(&mut story, survivor);
+    ids.into_iter().rev().for_each(|id| assert_whole(&mut story, id));
+}
+
+/// The lost link lies below later ones on both ledgers. Its number is below the group's last, or above it.
+#[test]
+fn an_override_that_keeps_the_later_history_splits_no_bundle_of_the_earlier() {
+    for (links_before, links_after) in [(0, 4), (2, 4), (4, 2)] {
+        let (mut story, backups) = start();
+        let mut buyers = 2..;
+        buyers.by_ref().take(links_before).for_each(|number| _ = buy(&mut story, number));
+        story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+        let mut ids = vec![buy(&mut story, buyers.next().unwrap())];
+        go_back(&mut story, &backups);
+        ids.extend(buyers.take(links_after).map(|number| buy(&mut story, number)));
+
+        let survivor = stop(&mut story);
+        override_on(&mut story, survivor);
+        ids.into_iter().for_each(|id| assert_whole(&mut story, id));
+    }
+}
+
+/// The backups have the purchase in an open link. It is then committed, and `TICKETS` does not hear of that.
+fn back_up_an_open_link() -> (Story, Vec<MemoryDisk>, BundleId) {
+    let (mut story, _) = start();
+    story.wait_until_slot_age(500);
+    story.lose(|_, _, _, message| {
+        matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+    });
+    let buyer = Story::user(2);
+    let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, 2, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_until_slot_age(100);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    buy(&mut story, 3);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    (story, backups, id)
+}
+
+#[test]
+fn a_link_that_old_disks_have_open_is_not_decided_a_second_time() {
+    let (mut story, backups, id) = back_up_an_open_link();
+    go_back(&mut story, &backups);
+    let survivor = stop(&mut story);
+    override_on(&mut story, survivor);
+    assert_whole(&mut story, id);
+}
+
+/// The second decision has reached no ledger by the time that the group stops.
+#[test]
+fn an_override_finishes_a_link_that_was_decided_twice_as_a_ledger_has_settled_it() {
+    for links_after in [0, 2] {
+        let (mut story, backups, id) = back_up_an_open_link();
+        go_back_unheard_by(&mut story, &backups, Some(TICKETS));
+        (4..4 + links_after).for_each(|number| _ = buy(&mut story, number));
+        let survivor = stop(&mut story);
+        override_on(&mut story, survivor);
+        assert_whole(&mut story, id);
+    }
+}
+
+/// The backups have the purchase pending. It is then committed, and only `CASH` settles it.
+fn back_up_a_pending_purchase(story: &mut Story, lifetime_s: u32) -> (Vec<MemoryDisk>, BundleId) {
+    story.wait_until_slot_age(500);
+    let buyer = Story::user(1);
+    let purchase = story.sign(&buyer, lifetime_s, buy_seats(buyer.address(), CASH, 1, 1));
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(100);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+    (backups, id)
+}
+
+fn three_ledgers(retention_s: Option<u32>) -> Story {
+    Story::start(0, Network { retention_s, ..Story::network(&THREE_LEDGERS) }, genesis(12, 100))
+}
+
+/// The user with this number pays on `CASH` and `FEES`, in a link of its own.
+fn pay_twice(story: &mut Story, number: u64) {
+    let payer = Story::user(number);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1));
+    let payments = story.sign(&payer, 10, steps.into());
+    let id = story.send(&payments).unwrap();
+    story.wait_ms(2000);
+    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+}
+
+/// The group goes on from `backups`, and never reaches `TICKETS`. It gives `CASH` some links `meanwhile`, and is overridden.
+fn override_without_tickets(story: &mut Story, backups: &[MemoryDisk], meanwhile: impl Fn(&mut Story)) {
+    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    go_back(story, backups);
+    meanwhile(story);
+    let survivor = story.leader(BUILDER);
+    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    story.heal();
+    story.wait_ms(3000);
+    assert!(story.operate(survivor, Operation::Override));
+    story.wait_ms(1000);
+}
+
+/// Starts `TICKETS` again, and says whether the first user has paid and has the seat.
+fn paid_and_seated(story: &mut Story, id: BundleId) -> [bool; 2] {
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(8000);
+    let ticket = story.ask(0, GetPart { ledger: TICKETS, id }).expect("no hold stays");
+    [story.balance(CASH, Story::user(1).address()) == Ok(99), matches!(ticket, PartStatus::Included { .. })]
+}
+
+/// `CASH` is searched back to the restart, and shows the purchase.
+#[test]
+fn a_bundle_of_the_earlier_history_is_not_called_overridden_before_all_its_ledgers_are_heard() {
+    let mut story = three_ledgers(None);
+    let (backups, id) = back_up_a_pending_purchase(&mut story, 60);
+    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 2));
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
+}
+
+/// `CASH` is searched back to a link that `FEES` has open, past a later one that only `TICKETS` has open.
+#[test]
+fn a_search_that_has_passed_a_link_before_any_ledger_showed_it_open_splits_nothing() {
+    let mut story = three_ledgers(None);
+    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    story.lose(|_, _, to, message| to.group != CASH && is_certificate(message));
+    pay_twice(&mut story, 2);
+    let id = buy(&mut story, 1);
+    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 3));
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
+}
+
+#[test]
+fn a_bundle_that_the_earlier_history_had_settled_everywhere_reads_as_applied() {
+    let (mut story, backups) = start();
+    let id = buy(&mut story, 2);
+    go_back(&mut story, &backups);
+    buy(&mut story, 3);
+    let survivor = stop(&mut story);
+    override_on(&mut story, survivor);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "it has landed");
+}
+
+#[test]
+fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole_retention() {
+    let mut story = three_ledgers(Some(15));
+    let (backups, _) = back_up_a_pending_purchase(&mut story, 10);
+    override_without_tickets(&mut story, &backups, |story| {
+        (0..30).for_each(|round| pay_twice(story, 2 + round % 10));
+    });
+    let paid = story.balance(CASH, Story::user(1).address()) == Ok(99);
+    assert!(paid, "the story needs a payment");
+    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    story.wait_ms(8000);
+    let buyer = Story::user(11);
+    let rival = story.sign(&buyer, 10, buy_seats(buyer.address(), CASH, 1, 1));
+    let rival = story.send(&rival).unwrap();
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[rival]), [("seat_taken", 1)].into(), "she has paid and has no seat");
+}
+
+#[test]
+fn a_link_of_the_earlier_history_stays_whole_though_the_clocks_have_stepped_back_since() {
+    let mut story = three_ledgers(None);
+    let nodes = [BUILDER, CASH, FEES, TICKETS, NodeId::GATEWAYS].map(|group| story.members(group)).concat();
+    nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
+    story.wait_ms(40_000);
+    let (backups, id) = back_up_a_pending_purchase(&mut story, 500);
+    nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
+    override_without_tickets(&mut story, &backups, |story| {
+        story.wait_ms(40_000);
+        (2..5).for_each(|number| pay_twice(story, number));
+    });
+    assert_eq!(paid_and_seated(&mut story, id), [true; 2], "she has paid and has no seat");
+}
+
+const LEDGERS: [Name; 4] = [CASH, FEES, Name::new("payments-2"), Name::new("payments-3")];
+
+/// A bundle pays 1 on each of its ledgers to an account of its own, which shows what has landed after any pruning.
+fn marker(number: usize) -> Address {
+    Story::user(1000 + number as u64).address()
+}
+
+/// Sends bundles for some seconds, while ledgers miss certificates. Half of the payers have only what others give them.
+fn send_at_random(story: &mut Story, dice: &mut Dice, sent: &mut Vec<SignedBundle>) {
+    let end_ms = story.now_ms() + 1000 + dice.below(6000);
+    let deaf = LEDGERS.map(|ledger| (ledger, end_ms + 1000 - dice.below(4000).min(end_ms)));
+    story.lose(move |now_ms, _, to, message| {
+        is_witness_message(message)
+            || is_certificate(message) && deaf.iter().any(|&(it, from_ms)| it == to.group && now_ms > from_ms)
+    });
+    while story.now_ms() < end_ms {
+        let [payer, payee] = [(); 2].map(|()| Story::user(1 + dice.below(8)));
+        let (from, first) = (payer.address(), dice.below(4) as usize);
+        let ledgers = [first, (first + 1 + dice.below(3) as usize) % 4].map(|place| LEDGERS[place]);
+        let mut steps = Vec::from(ledgers.map(|ledger| Step::transfer(ledger, from, marker(sent.len()), 1)));
+        let gifts = ledgers.map(|ledger| Step::transfer(ledger, from, payee.address(), 2));
+        steps.extend(gifts.into_iter().filter(|it| it.to != from));
+        sent.push(story.sign(&payer, 3 + dice.below(40) as u32, steps));
+        story.begin(0, SendBundle { bundle: sent[sent.len() - 1].clone().into() });
+        story.wait_ms(dice.below(100));
+    }
+}
+
+fn tell(seed: u64) {
+    let dice = &mut Dice(seed);
+    let mut network = Story::network(&[0, 1, 2, 3].map(|number| (PAYMENTS, number)));
+    network.retention_s = dice.pick(&[None, None, Some(3), Some(15), Some(50)]);
+    let mut story = Story::start(seed, network.clone(), Story::genesis(5, 1000));
+    let (members, mut sent) = (story.members(BUILDER), Vec::new());
+    send_at_random(&mut story, dice, &mut sent);
+    // In half of the stories a link is being decided.
+    let age_ms = dice.below(20);
+    story.wait_until_slot_age(if seed.is_multiple_of(2) { 900 } else { age_ms });
+    let backups: Vec<_> = members.iter().map(|&id| story.back_up(id)).collect();
+    send_at_random(&mut story, dice, &mut sent);
+    let true_disks = go_back(&mut story, &backups);
+    send_at_random(&mut story, dice, &mut sent);
+
+    members.iter().for_each(|&id| story.kill(id));
+    let (survivor, keeps_the_earlier) = (dice.pick(&members), dice.below(2) == 0);
+    if keeps_the_earlier {
+        story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+    }
+    story.boot(survivor);
+    let apart = LEDGERS.map(|ledger| (ledger, story.now_ms() + dice.below(2) * dice.below(30_000)));
+    story.lose(move |now_ms, from, to, _| {
+        from.group == BUILDER && apart.iter().any(|&(it, until_ms)| it == to.group && now_ms < until_ms)
+    });
+    override_on(&mut story, survivor);
+    if dice.below(2) == 0 {
+        story.kill(survivor);
+        story.wait_ms(dice.below(3000));
+        story.boot(survivor);
+    }
+    story.wait_ms(65_000);
+
+    for (number, signed) in sent.iter().enumerate() {
+        let ledgers = signed.bundle.ledgers().into_iter();
+        let paid = ledgers.map(|ledger| story.balance(ledger, marker(number)).expect("no hold stays"));
+        let (paid, status) = (paid.collect::<Vec<_>>(), story.status(signed.bundle.id(&network).unwrap()));
+        assert!(paid == [0, 0] || paid == [1, 1], "it is half applied: {paid:?}");
+        assert!(paid == [1, 1] || !matches!(status, Status::Applied { .. }), "it is called applied");
+    }
+}
+
+#[test]
+fn after_random_overrides_of_two_histories_each_bundle_is_whole() {
+    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..10".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+}
