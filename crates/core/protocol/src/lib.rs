@@ -8,6 +8,7 @@
 //! `docs/protocol.md` gives every hash and signature byte by byte.
 
 pub mod action;
+mod archives;
 mod block;
 mod bundle;
 pub mod eip712;
@@ -28,6 +29,7 @@ mod wallet;
 mod weight;
 pub mod wire;
 
+pub use archives::{ArchiveSet, ArchiveSets};
 pub use block::{Base, Block, Header, LinkedSection, SealedLink, SignedHeader};
 pub use bundle::{
     Bundle, BundleId, Cancellation, CheckedBundle, MAX_AMOUNT, MAX_PARTS, MAX_STEPS, Payment, Salt,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::{Network, sabotage::Bug};
+use sb_protocol::{ArchiveSets, Network, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -16,11 +16,29 @@ pub struct Configuration {
     pub network: Arc<Network>,
     /// Whether the last builder group is only announced, and so may still be put off or withdrawn.
     pub has_announcement: bool,
-    /// The whole file, in the host's encoding. A replica that missed it needs the addresses in it.
+    /// The whole file, as JSON. A replica that missed it needs the addresses and the archives in it.
     pub file: Bytes,
 }
 
+/// The part of a network file that the roles read. The rest is the host's.
+#[derive(Default, Serialize, Deserialize)]
+struct ArchivesInFile {
+    #[serde(default)]
+    archives: ArchiveSets,
+}
+
 impl Configuration {
+    /// For a host that needs no addresses.
+    pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
+        let file = serde_json::to_vec(&ArchivesInFile { archives }).expect("its keys are strings").into();
+        Self { network, has_announcement: false, file }
+    }
+
+    /// The archives that its file lists. This parses the file, so keep the result.
+    pub fn archives(&self) -> ArchiveSets {
+        serde_json::from_slice::<ArchivesInFile>(&self.file).unwrap_or_default().archives
+    }
+
     /// Whether it is the same revision as `logged`, or a later one in which every id and vote means the same.
     /// Addresses do not count, since hosts may reach each other by different ones.
     pub(crate) fn may_follow(&self, logged: &Self) -> bool {
