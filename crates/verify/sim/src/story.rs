@@ -15,8 +15,8 @@ use sb_group::Message;
 use sb_host::{Channel, MemoryDisk, Point};
 use sb_ledger::StandardPolicy;
 use sb_protocol::{
-    Address, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Salt, SignedBundle,
-    Status, Step, Wallet, wire,
+    Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Salt,
+    SignedBundle, Status, Step, Wallet, wire,
 };
 use sb_replica::{Operation, ReplicaStatus};
 
@@ -160,6 +160,7 @@ impl Story {
     }
 
     /// Waits until `is_done`, and panics if that never comes.
+    #[track_caller]
     pub fn wait_for(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
         let deadline_ms = self.now_ms() + PATIENCE_MS;
         while !is_done(self) {
@@ -180,6 +181,16 @@ impl Story {
     /// The replicas of `group`, or the gateways, in the operator's newest revision.
     pub fn members(&self, group: Name) -> Vec<NodeId> {
         self.world.members(group)
+    }
+
+    /// The archives in the operator's newest revision. Every story begins with three, which serve all groups.
+    pub fn archives(&self) -> Vec<NodeId> {
+        self.world.archive_ids()
+    }
+
+    /// Every node of that revision: the archives, the replicas and then the gateways.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        [self.archives(), self.world.ids()].concat()
     }
 
     /// What a replica says of itself, if it runs.
@@ -320,14 +331,48 @@ impl Story {
 
     /// The same, but the operator cannot reach the nodes `missed`.
     pub fn revise_without(&mut self, missed: &[NodeId], change: impl FnOnce(&mut Network)) {
-        let before = self.world.network.clone();
-        self.world.revise(change);
-        for id in self.world.ids() {
-            if !before.has_node(id) {
-                self.world.add_node(id, !id.is_gateway() && before.members(id.group).is_none());
+        self.roll_out(missed, |network, _| change(network));
+    }
+
+    /// The same, for a change of the archives. A new archive starts empty, unless its whole set is new.
+    pub fn revise_archives(&mut self, change: impl FnOnce(&mut ArchiveSets)) {
+        self.roll_out(&[], |_, archives| change(archives));
+    }
+
+    fn roll_out(&mut self, missed: &[NodeId], change: impl FnOnce(&mut Network, &mut ArchiveSets)) {
+        let before = self.nodes();
+        self.world.draft(change);
+        for id in self.nodes() {
+            if !before.contains(&id) {
+                self.world.add_node(id, before.iter().all(|it| it.group != id.group));
             } else if self.world.node(id).role().is_some() && !missed.contains(&id) {
                 self.world.publish(id);
             }
+        }
+    }
+
+    /// Does what `superbuilder admin override` does: has the replica `id` take its group's log from the archives,
+    /// waits until it leads alone, and then revokes the other replicas. Panics if that is refused, or never ends.
+    #[track_caller]
+    pub fn recover(&mut self, id: NodeId) {
+        self.begin_recovery(id);
+        self.finish_recovery(id);
+    }
+
+    /// The first step of [`Story::recover`], in which no time passes.
+    #[track_caller]
+    pub fn begin_recovery(&mut self, id: NodeId) {
+        assert!(self.operate(id, Operation::Override), "{id} does not take the override");
+    }
+
+    /// The rest of [`Story::recover`].
+    #[track_caller]
+    pub fn finish_recovery(&mut self, id: NodeId) {
+        self.wait_for("the recovery", |story| {
+            story.replica(id).is_some_and(|it| it.leading && it.members.len() == 1)
+        });
+        if self.members(id.group) != [id] {
+            self.revise(|network| *network.members_mut(id.group).expect("it is a group") = vec![id.number]);
         }
     }
 

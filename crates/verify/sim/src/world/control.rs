@@ -7,7 +7,7 @@ use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_group::Configuration;
 use sb_host::{MemoryDisk, Point};
 use sb_ledger::{Order, StandardPolicy};
-use sb_protocol::{Name, Network, NodeId};
+use sb_protocol::{ArchiveSets, Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
 
 use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
@@ -16,14 +16,15 @@ use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
 const MAX_CLOCK_ERROR_MS: u64 = 4;
 
 impl World {
-    /// Every node of the newest revision.
+    /// Every replica and gateway of the newest revision.
     pub(crate) fn ids(&self) -> Vec<NodeId> {
         self.network.groups().chain([NodeId::GATEWAYS]).flat_map(|group| self.members(group)).collect()
     }
 
-    /// The replicas of `group`, or the gateways, in the newest revision.
+    /// The replicas of `group`, the archives of that set, or the gateways, in the newest revision.
     pub(crate) fn members(&self, group: Name) -> Vec<NodeId> {
-        let numbers = self.network.members(group).unwrap_or(&self.network.gateways);
+        let archives = || Some(&self.archives().named(group)?.members[..]);
+        let numbers = self.network.members(group).or_else(archives).unwrap_or(&self.network.gateways);
         numbers.iter().map(|&number| NodeId { group, number }).collect()
     }
 
@@ -51,7 +52,7 @@ impl World {
     /// Starts a new machine, whose disk is empty unless it is one of its group's founders.
     pub(crate) fn add_node(&mut self, id: NodeId, is_founder: bool) {
         let disk = Arc::new(MemoryDisk::new());
-        if is_founder {
+        if is_founder && !self.archives().has_node(id) {
             let config = role::replica_config(&self.plan, &self.network, id);
             sb_replica::found(&*disk, &config).expect("the disk is empty");
         }
@@ -184,16 +185,26 @@ impl World {
         self.clock_moves.entry(id).or_default().push((self.now_ms, by_ms));
     }
 
-    /// Makes the operator's next revision.
+    /// Makes the operator's next revision. The archives get it at once, before any new group starts.
     pub(crate) fn revise(&mut self, change: impl FnOnce(&mut Network)) {
+        self.draft(|network, _| change(network));
+        self.archive_ids().into_iter().for_each(|id| self.publish(id));
+    }
+
+    /// Makes the next revision, and gives it to no node. New groups join the first set of archives.
+    pub(crate) fn draft(&mut self, change: impl FnOnce(&mut Network, &mut ArchiveSets)) {
+        let mut archives = self.archives().clone();
         let network = Arc::make_mut(&mut self.network);
         network.revision += 1;
-        change(network);
+        change(network, &mut archives);
+        let added = Vec::from_iter(network.groups().filter(|&group| archives.serving(group).is_none()));
+        archives.0[0].groups.extend(added);
+        self.archives.insert(network.revision, archives);
     }
 
     /// The newest revision, in which only builders see a builder group that is announced.
     fn file_for(&self, id: NodeId) -> Configuration {
-        let mut file = Configuration::from(self.network.clone());
+        let mut file = Configuration::with_archives(self.network.clone(), self.archives().clone());
         if let Some(announced) = self.announced.clone().filter(|_| self.network.builder(id.group).is_some()) {
             Arc::make_mut(&mut file.network).builders.push(announced);
             file.has_announcement = true;
@@ -227,7 +238,9 @@ impl World {
         self.switched_off.remove(&id);
         match self.node(id).predecessor {
             Some((place, _)) => self.start(place),
-            None if self.network.has_node(id) => self.impose(id, self.node(id).conditions.clone()),
+            None if self.network.has_node(id) || self.archives().has_node(id) => {
+                self.impose(id, self.node(id).conditions.clone())
+            }
             None => self.impose(id, Conditions::default()),
         }
     }

@@ -1,5 +1,6 @@
 //! The machines and the wires between them, on one simulated clock.
 
+mod archives;
 mod backups;
 mod control;
 mod node;
@@ -20,7 +21,7 @@ use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_group::Message;
 use sb_host::{Bytes, Channel, Fatal, Host, MAX_MESSAGE_BYTES, Point};
-use sb_protocol::{BuilderInfo, Name, Network, NodeId, wire};
+use sb_protocol::{ArchiveSets, BuilderInfo, Name, Network, NodeId, wire};
 pub(crate) use stalls::LongStall;
 
 use self::{
@@ -74,6 +75,8 @@ pub(crate) struct World {
     pub(crate) now_ms: u64,
     /// The operator's newest revision.
     pub(crate) network: Arc<Network>,
+    /// The archives that each revision names.
+    archives: BTreeMap<u64, ArchiveSets>,
     /// A builder group that this revision only announces.
     pub(crate) announced: Option<BuilderInfo>,
     /// When every group had committed a longer retention than the plan's.
@@ -131,6 +134,7 @@ impl World {
         let mut world = Self {
             now_ms: 0,
             network: plan.network.clone(),
+            archives: [(plan.network.revision, archives::one_set(&plan.network))].into(),
             announced: None,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
@@ -162,9 +166,7 @@ impl World {
             plan,
         };
         world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
-        for number in role::archives() {
-            world.add_node(NodeId { group: sb_replica::ARCHIVES, number }, false);
-        }
+        world.archive_ids().into_iter().for_each(|id| world.add_node(id, true));
         world
     }
 
@@ -203,8 +205,8 @@ impl World {
     }
 
     fn deliver(&mut self, Event { place, life, input }: Event) {
+        let is_let_in = !matches!(input, Input::Message(from, ..) if !self.knows(place, from));
         let node = &mut self.nodes[place];
-        let is_let_in = !matches!(input, Input::Message(from, ..) if !node.knows(from));
         let Some(running) = node.running.as_mut().filter(|_| life == node.life && is_let_in) else { return };
         match input {
             Input::Wake if running.wake_ms > self.now_ms => return,
@@ -374,11 +376,19 @@ impl World {
         }
     }
 
+    /// Whether the node at `place` can reach `peer`, and lets it in.
+    fn knows(&self, place: usize, peer: NodeId) -> bool {
+        let node = &self.nodes[place];
+        node.routed_by().has_node(peer)
+            || self.archives[&node.routed_by().revision].has_node(peer)
+            || node.role().is_some_and(|role| role.has_heard_of(peer))
+    }
+
     /// As over a connection, nothing that is sent before a node starts reaches it.
     fn transmit(&mut self, from: usize, to: NodeId, channel: Channel, message: Bytes) {
         let Node { id, ref conditions, .. } = self.nodes[from];
         let network = self.nodes[from].routed_by();
-        let is_reached = self.nodes[from].knows(to) && !conditions.cut_from.contains(&to);
+        let is_reached = self.knows(from, to) && !conditions.cut_from.contains(&to);
         let Some(&place) = self.places.get(&to).filter(|_| is_reached) else { return };
         let place = match self.nodes[place].predecessor {
             Some((earlier, replaced_in)) if network.revision < replaced_in => earlier,

@@ -88,14 +88,6 @@ impl Node {
         &self.role().and_then(Role::newest).unwrap_or(&self.file).network
     }
 
-    /// Whether it can reach `peer`, and lets it in.
-    pub(super) fn knows(&self, peer: NodeId) -> bool {
-        // SPIKE. A real archive must be given the network file before a new group starts.
-        [peer.group, self.id.group].contains(&sb_replica::ARCHIVES)
-            || self.routed_by().has_node(peer)
-            || self.role().is_some_and(|role| role.has_heard_of(peer))
-    }
-
     /// When its present turn ends, if that has stalled.
     pub(super) fn busy_until_ms(&self) -> Option<u64> {
         Some(self.running.as_ref()?.busy.as_ref()?.0)

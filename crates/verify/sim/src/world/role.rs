@@ -20,16 +20,11 @@ pub(crate) enum Role {
     Archive(Box<sb_replica::Archive>),
 }
 
-/// SPIKE. `ARCHIVES=3` puts so many archives into every world.
-pub(super) fn archives() -> Vec<u16> {
-    (0..std::env::var("ARCHIVES").map_or(0, |count| count.parse().expect("a number"))).collect()
-}
-
 pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
     let members = network.members(id.group).expect("a group of the network").to_vec();
     let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
     let is_added = plan.network.members(id.group).is_none();
-    ReplicaConfig { is_added, archives: archives(), ..sizes(id, members, network.name) }
+    ReplicaConfig { is_added, archives: vec![0, 1, 2], ..sizes(id, members, network.name) }
 }
 
 impl Role {
@@ -39,8 +34,8 @@ impl Role {
         (id, file): (NodeId, Configuration),
         disk: Arc<MemoryDisk>,
     ) -> Result<Self, Fatal> {
-        if id.group == sb_replica::ARCHIVES {
-            let peers = archives().into_iter().filter(|&it| it != id.number).collect();
+        if let Some(set) = file.archives().named(id.group) {
+            let peers = set.members.iter().copied().filter(|&it| it != id.number).collect();
             return Ok(Self::Archive(sb_replica::Archive::new(disk, peers)?.into()));
         }
         if id.is_gateway() {

@@ -2325,5 +2325,5 @@ fn an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_a
 
 /// SPIKE. With archives there is no search for lost parts, so nothing is logged about one.
 fn has_archives() -> bool {
-    std::env::var("ARCHIVES").is_ok_and(|it| it != "0")
+    true
 }

@@ -1,0 +1,28 @@
+//! Which archives a simulated network has.
+
+use sb_protocol::{ArchiveSet, ArchiveSets, Name, Network, NodeId};
+
+use super::World;
+
+const FIRST_SET: Name = sb_replica::ARCHIVES;
+
+/// Three archives, which serve every group of `network`.
+pub(super) fn one_set(network: &Network) -> ArchiveSets {
+    ArchiveSets(vec![ArchiveSet {
+        name: FIRST_SET,
+        members: vec![0, 1, 2],
+        groups: network.groups().collect(),
+    }])
+}
+
+impl World {
+    /// The sets of archives in the newest revision.
+    pub(crate) fn archives(&self) -> &ArchiveSets {
+        &self.archives[&self.network.revision]
+    }
+
+    /// Every archive of the newest revision.
+    pub(crate) fn archive_ids(&self) -> Vec<NodeId> {
+        self.archives().nodes().collect()
+    }
+}
