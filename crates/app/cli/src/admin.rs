@@ -3,12 +3,13 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
 use sb_node::deploy::{self, Deployment, Host, Role};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Name, NodeId};
 
+use crate::output::{note, say};
 use crate::status::Operator;
 
 const OVERRIDE_WARNING: &str = "\
@@ -178,7 +179,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         Command::Upkeep(upkeep) => keep_up(upkeep, &operator, patience).await?,
     };
     if is_done {
-        println!("Done.");
+        say!("Done.").context("the command was carried out")?;
     }
     Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -212,10 +213,10 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             deployment.add_builder_group(name, replicas.count, &replicas.on, notice_s)?
         }
         Change::Override { node, accept_data_loss } => {
-            eprintln!("{OVERRIDE_WARNING}");
+            note!("{OVERRIDE_WARNING}");
             ensure!(accept_data_loss, "nothing was done: add --accept-data-loss to go ahead");
             deployment.override_standing(node).await?;
-            println!("{node} is now alone. Give it peers with `superbuilder admin grow {}`.", node.group);
+            note!("{node} is now alone. Give it peers with `superbuilder admin grow {}`.", node.group);
             vec![node]
         }
         Change::WriteNode { node } => return deployment.write_node(node),
@@ -230,7 +231,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         Deployment::suspend_announcement(operator).await?;
     }
     for id in finished? {
-        eprintln!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
+        note!("{id} does not answer. When it is up, run `superbuilder admin finish`.");
     }
     if let Some(id) = left {
         bail!("{id} was left behind, and is not revoked");
@@ -249,10 +250,9 @@ async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) 
         Upkeep::Restart { groups } => return restart(&admin, &file, &groups, patience).await,
         Upkeep::Reload { groups } => return reload(&admin, &file, &groups).await,
         Upkeep::SpreadLeaders => {
-            deploy::spread_leaders(&admin, &file, patience)
-                .await?
-                .iter()
-                .for_each(|id| println!("{id} now leads."));
+            for id in deploy::spread_leaders(&admin, &file, patience).await? {
+                say!("{id} now leads.")?;
+            }
         }
         Upkeep::Lead { node } => deploy::make_leader(&admin, &file, node, patience).await?,
         Upkeep::Rebuild { node } => admin.operate(node, Operation::Rebuild).await?,
@@ -286,7 +286,7 @@ async fn restart(admin: &Admin, file: &NetworkFile, groups: &[Name], patience: D
     let is_closed = |status: &Result<_, AdminError>| status.as_ref().is_err_and(AdminError::is_closed);
     let mut is_done = true;
     for (group, unready) in held_up {
-        eprintln!("{group} was not restarted, since {unready} is not ready.");
+        note!("{group} was not restarted, since {unready} is not ready.");
         // A group that is being added may never have been started, and then it has no old process.
         is_done &=
             file.founding.contains(&group) && admin.statuses(file.group(group)).await.values().all(is_closed);
@@ -297,10 +297,10 @@ async fn restart(admin: &Admin, file: &NetworkFile, groups: &[Name], patience: D
 async fn reload(admin: &Admin, file: &NetworkFile, groups: &[Name]) -> Result<bool> {
     let mut failures = 0;
     for id in chosen(file, groups)?.into_iter().flat_map(|group| file.group(group)) {
-        failures += usize::from(admin.reload(id).await.inspect_err(|error| eprintln!("{error}")).is_err());
+        failures += usize::from(admin.reload(id).await.inspect_err(|error| note!("{error}")).is_err());
     }
     if failures > 0 {
-        eprintln!("It has reloaded all but these {failures}.");
+        note!("It has reloaded all but these {failures}.");
     }
     Ok(failures == 0)
 }

@@ -8,6 +8,7 @@ use sb_lab::{
     run::Options,
 };
 
+use crate::output::say;
 use crate::run::{ScenarioArguments, check_writable, on_all_cores, write};
 
 #[derive(clap::Args)]
@@ -44,6 +45,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(path) = svg {
         write(&path, found.svg())?;
     }
-    println!("{found}");
+    say!("{found}")?;
     Ok(if found.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -10,6 +10,7 @@ use sb_protocol::{
     Bundle, BundleId, Failure, Name, PartStatus, Reason, Salt, ScarceEvent, Status, Step, Wallet,
 };
 
+use crate::output::say;
 use crate::stop::until_stopped;
 use crate::up::{self, READY_PATIENCE};
 
@@ -23,17 +24,17 @@ pub(crate) async fn run() -> Result<ExitCode> {
         let site = Site::new(directory.path(), std::env::current_exe()?);
         let local = LocalNetwork::create(site, &shape, &up::genesis(event.clone()))?;
         let (ledgers, processes) = (local.network().ledgers.len(), local.nodes().count());
-        println!(
+        say!(
             "Starting {ledgers} ledgers and a builder, {} replicas each, and a gateway ...",
             shape.replicas
-        );
+        )?;
         local.ready(READY_PATIENCE).await?;
-        println!("{processes} processes are ready after {:.1} s.", started.elapsed().as_secs_f64());
+        say!("{processes} processes are ready after {:.1} s.", started.elapsed().as_secs_f64())?;
 
         let demo = Demo { client: Client::new(local.gateway_urls()), network: shape.name, event };
         demo.buy_the_last_seat().await?;
         demo.come_too_late().await?;
-        println!("\n`superbuilder up` keeps such a network running.");
+        say!("\n`superbuilder up` keeps such a network running.")?;
         Ok(ExitCode::SUCCESS)
     })
     .await
@@ -48,7 +49,7 @@ struct Demo {
 impl Demo {
     async fn buy_the_last_seat(&self) -> Result<()> {
         let ScarceEvent { name, ledger, price, .. } = self.event;
-        println!("\n1. Alice pays {price} on {MONEY} for the last seat of {name} on {ledger}.\n");
+        say!("\n1. Alice pays {price} on {MONEY} for the last seat of {name} on {ledger}.\n")?;
         let alice = up::user(0);
         let (money, _) = self.show_holdings("before", &alice).await?;
         let Report { id, status } = self.buy(&alice).await?;
@@ -58,13 +59,13 @@ impl Demo {
             "only half of it was applied"
         );
 
-        println!("\n2. Both ledgers hold their part in a block, and link {link} ties the two.\n");
+        say!("\n2. Both ledgers hold their part in a block, and link {link} ties the two.\n")?;
         self.show_block(MONEY, id).await?;
         self.show_block(ledger, id).await
     }
 
     async fn come_too_late(&self) -> Result<()> {
-        println!("\n3. Bob tries the same. His payment would succeed by itself, but no seat is left.\n");
+        say!("\n3. Bob tries the same. His payment would succeed by itself, but no seat is left.\n")?;
         let bob = up::user(1);
         let before = self.show_holdings("before", &bob).await?;
         let status = self.buy(&bob).await?.status;
@@ -73,7 +74,7 @@ impl Demo {
             "it ended as {status:?}"
         );
         ensure!(self.show_holdings("after", &bob).await? == before, "a failure changed something");
-        println!("\n   It is in no block, and has cost him nothing.");
+        say!("\n   It is in no block, and has cost him nothing.")?;
         Ok(())
     }
 
@@ -90,13 +91,13 @@ impl Demo {
         });
         let sent = Instant::now();
         let id = self.client.send(bundle).await?;
-        println!("   saved    after {} ms, as {id}", sent.elapsed().as_millis());
+        say!("   saved    after {} ms, as {id}", sent.elapsed().as_millis())?;
         let report = self.client.wait(id).await?;
         let waited_ms = sent.elapsed().as_millis();
         match report.status {
-            Status::Applied { .. } => println!("   applied  after {waited_ms} ms, on both ledgers"),
+            Status::Applied { .. } => say!("   applied  after {waited_ms} ms, on both ledgers")?,
             Status::Failed(Failure { reason, step: Some(step), ledger: Some(ledger) }) => {
-                println!("   failed   after {waited_ms} ms: step {step} on {ledger} is {}", reason.name());
+                say!("   failed   after {waited_ms} ms: step {step} on {ledger} is {}", reason.name())?;
             }
             status => bail!("the bundle ended as {status:?}"),
         }
@@ -109,7 +110,7 @@ impl Demo {
         let money = self.client.call(api::GetBalance { ledger: MONEY, account }).await?.value;
         let tickets =
             self.client.call(api::GetTickets { ledger: *ledger, event: *event, account }).await?.value;
-        println!("   {when:<8} money {money}, tickets {tickets}");
+        say!("   {when:<8} money {money}, tickets {tickets}")?;
         Ok((money, tickets))
     }
 
@@ -118,14 +119,11 @@ impl Demo {
             bail!("{ledger} lacks its part");
         };
         let block = self.client.call(api::GetBlock { ledger, height }).await?;
-        println!("   {ledger}, block {}, hash {}", block.seal.header.height, block.seal.hash);
+        say!("   {ledger}, block {}, hash {}", block.seal.header.height, block.seal.hash)?;
         for section in &block.linked {
             for part in section.committed.iter().filter(|part| part.id == id) {
                 for (number, step) in part.bundle.part(ledger) {
-                    println!(
-                        "     linked by {}: step {number}, {} {}",
-                        section.group, step.action, step.amount
-                    );
+                    say!("     linked by {}: step {number}, {} {}", section.group, step.action, step.amount)?;
                 }
             }
         }

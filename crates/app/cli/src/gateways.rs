@@ -7,6 +7,8 @@ use sb_client::{Client, Report};
 use sb_protocol::{Failure, Status, WaitingFor};
 use serde::Serialize;
 
+use crate::output::say;
+
 /// The exit status when a bundle may have landed, or yet may. A script must not take that for a failure.
 pub(crate) const NOT_KNOWN: u8 = 3;
 
@@ -48,8 +50,8 @@ impl Format {
     /// Prints `value` for programs, or `text` for people.
     pub(crate) fn print(self, value: &impl Serialize, text: impl AsRef<str>) -> Result<()> {
         match self.json {
-            true => println!("{}", serde_json::to_string_pretty(value)?),
-            false => println!("{}", text.as_ref()),
+            true => say!("{}", serde_json::to_string_pretty(value)?)?,
+            false => say!("{}", text.as_ref())?,
         }
         Ok(())
     }

@@ -10,6 +10,8 @@ use sb_node::deploy::{Deployment, Description, Shape};
 use sb_protocol::{Genesis, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::output::say;
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The hosts and groups. See deploy/example.toml.
@@ -85,18 +87,18 @@ pub(crate) fn run(
     };
     for host in deployment.hosts() {
         let nodes: Vec<String> = deployment.nodes_on(host).iter().map(ToString::to_string).collect();
-        println!("{} ({}): {}", host.name, host.address, nodes.join(" "));
+        say!("{} ({}): {}", host.name, host.address, nodes.join(" "))?;
     }
-    println!("\nnetwork: {}", deployment.file().network.name);
-    println!("gateways: {}", deployment.file().gateway_urls().join(" "));
-    println!(
+    say!("\nnetwork: {}", deployment.file().network.name)?;
+    say!("gateways: {}", deployment.file().gateway_urls().join(" "))?;
+    say!(
         "\nCopy each folder in {} to its host, with its permissions. There, run",
         out.join("hosts").display()
-    );
-    println!("`superbuilder host FOLDER --found` the first time, and without --found ever after.");
-    println!(
+    )?;
+    say!("`superbuilder host FOLDER --found` the first time, and without --found ever after.")?;
+    say!(
         "{} holds every secret of the network: keep it safe, and off the hosts.",
         out.join("operator").display()
-    );
+    )?;
     Ok(ExitCode::SUCCESS)
 }

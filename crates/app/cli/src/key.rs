@@ -34,7 +34,9 @@ pub(crate) fn run(Arguments::New { file, format }: Arguments) -> Result<ExitCode
         .and_then(|it| it.sync_all())
         .with_context(|| format!("cannot sync {}", folder.display()))?;
     let address = wallet.address();
-    format.print(&json!({ "address": address, "file": file }), address.to_string())?;
+    format
+        .print(&json!({ "address": address, "file": file }), address.to_string())
+        .with_context(|| format!("the key of {address} is in {}", file.display()))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -14,6 +14,7 @@ mod init;
 mod key;
 mod logging;
 mod node;
+mod output;
 mod receipt;
 mod report;
 mod run;
@@ -26,9 +27,11 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 pub use sb_node::Extensions;
+
+use crate::output::note;
 
 /// The command could not be carried out. Status 1 is for one that was, and whose answer is no.
 const COULD_NOT_RUN: u8 = 2;
@@ -91,8 +94,13 @@ enum Command {
 
 /// Runs the command line of this process. Every node that it starts is this same program, with `extensions`.
 pub fn main(extensions: Extensions) -> ExitCode {
-    run(Cli::parse(), extensions).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let outcome = match Cli::try_parse() {
+        Ok(cli) => run(cli, extensions),
+        Err(mistake) if mistake.use_stderr() => mistake.exit(),
+        Err(help) => help.print().map(|()| ExitCode::SUCCESS).context(output::CANNOT_PRINT),
+    };
+    outcome.unwrap_or_else(|error| {
+        note!("error: {error:#}");
         ExitCode::from(COULD_NOT_RUN)
     })
 }

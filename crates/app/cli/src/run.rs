@@ -13,6 +13,7 @@ use sb_lab::{
     scenario::{Overrides, Scenario},
 };
 
+use crate::output::say;
 use crate::stop;
 
 #[derive(clap::Args)]
@@ -68,7 +69,7 @@ impl OutputArguments {
         if let Some(path) = &self.html {
             write(path, report.html().to_string())?;
         }
-        println!("{report}");
+        say!("{report}")?;
         Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::gateways::{Format, Gateways, NOT_KNOWN, failure_in_words};
 use crate::key;
+use crate::output::note;
 
 const EXAMPLE: &str = "\
 Example:
@@ -23,7 +24,8 @@ The issuer says who may create events, items and programmes, and caps a ledger's
   superbuilder send --key issuer.key 'ticketing-0 set-cap amount=2147483648'
 
 Each run signs a new bundle. After exit status 1 nothing has happened. After 3 the bundle may
-still land: ask `superbuilder status ID` before you repeat it. It may also if the command is killed.";
+have landed, or may yet: ask `superbuilder status ID` before you repeat it. The same goes for a
+command that is killed.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
@@ -81,14 +83,17 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         answer => answer.context(name.clone())?,
     };
-    if arguments.no_wait {
-        format.print(&json!({ "id": id }), id.to_string())?;
-        return Ok(ExitCode::SUCCESS);
-    }
-    match client.wait(id).await {
-        Ok(report) => format.print_report(&report),
-        Err(_) => Ok(warn_of_repeating(&name, "is saved, but its outcome is not known")),
-    }
+    let printed = if arguments.no_wait {
+        format.print(&json!({ "id": id }), id.to_string()).map(|()| ExitCode::SUCCESS)
+    } else {
+        match client.wait(id).await {
+            Ok(report) => format.print_report(&report),
+            Err(_) => Ok(warn_of_repeating(&name, "is saved, but its outcome is not known")),
+        }
+    };
+    // The usual exit status of an error would tell a script that nothing was sent.
+    Ok(printed
+        .unwrap_or_else(|error| warn_of_repeating(&name, &format!("is saved, but this command {error:#}"))))
 }
 
 /// A single's id has its ledger's place in the network, and a gateway may have missed a new ledger.
@@ -114,7 +119,7 @@ async fn find_id(bundle: &Bundle, mut network: Network, gateways: &Gateways) -> 
 
 /// The API's own advice, to call again, is for those who still have the signed bundle.
 fn warn_of_repeating(name: &str, doubt: &str) -> ExitCode {
-    eprintln!(
+    note!(
         "error: {name} {doubt}. This command signs a new bundle each time, so do not repeat it until \
          `superbuilder status ID` says that this one has failed, or never can be saved."
     );

@@ -5,6 +5,8 @@ use std::{num::NonZero, process::ExitCode, thread};
 use anyhow::Result;
 use sb_sim::{Focus, Outcome, Tally};
 
+use crate::output::say;
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// Run this one seed alone.
@@ -32,26 +34,30 @@ pub(crate) fn run(Arguments { seed, seeds, from, jobs, verbose, focus }: Argumen
     let first = seed.or(from).unwrap_or_else(|| rand::random::<u32>().into());
     let seeds = first..first.saturating_add(seed.map_or(seeds, |_| 1));
     let (mut tally, mut failed) = (Tally::default(), Vec::new());
+    let mut printed = Ok(());
     let mut take = |outcome: Outcome| {
-        print!("{outcome}");
+        if printed.is_ok() {
+            printed = outcome.to_string().lines().try_for_each(|line| say!("{line}"));
+        }
         failed.extend((!outcome.breaches.is_empty()).then_some(outcome.seed));
         tally.add(outcome.tally);
     };
-    println!("running seeds {seeds:?}");
+    say!("running seeds {seeds:?}")?;
     if verbose {
         take(sb_sim::run(first, &focus));
     } else {
         sb_sim::run_many(seeds, &focus, jobs.map_or_else(thread::available_parallelism, Ok)?.get(), take);
     }
-    println!("{tally}");
+    printed?;
+    say!("{tally}")?;
     failed.sort_unstable();
     let Some(seed) = failed.first() else {
-        println!("all passed");
+        say!("all passed")?;
         return Ok(ExitCode::SUCCESS);
     };
-    println!(
+    say!(
         "{} FAILED: {failed:?}\nto replay one, run this again with `--seed {seed} --verbose`",
         failed.len()
-    );
+    )?;
     Ok(ExitCode::FAILURE)
 }

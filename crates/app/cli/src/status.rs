@@ -11,6 +11,7 @@ use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
 use crate::gateways::{Format, Gateways, NOT_KNOWN};
+use crate::output::{note, say};
 use crate::up::DEFAULT_DIRECTORY;
 
 /// Names a network, and gives the right to administer it.
@@ -48,7 +49,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         return match arguments.gateways.client().call(GetStatus { id }).await {
             Ok(report) => arguments.format.print_report(&report),
             Err(error) => {
-                eprintln!("error: the status of {id} is not known: {error}");
+                note!("error: the status of {id} is not known: {error}");
                 Ok(NOT_KNOWN.into())
             }
         };
@@ -62,7 +63,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         && file.network.groups().all(is_led)
         && let Err(error) = operator.note_founding(&file)
     {
-        eprintln!("warning: a copy of a host's folder could found this network again: {error}");
+        note!("warning: a copy of a host's folder could found this network again: {error}");
     }
     let troubles: Vec<String> = statuses
         .iter()
@@ -71,16 +72,16 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .collect();
     if arguments.format.json {
         let plain = statuses.iter().map(|(id, status)| (id, status.as_ref().ok()));
-        println!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?);
+        say!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?)?;
     } else {
-        println!("network {}, revision {}", file.network.name, file.network.revision);
-        println!("{}\n", signatures(&statuses));
-        print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from));
+        say!("network {}, revision {}", file.network.name, file.network.revision)?;
+        say!("{}\n", signatures(&statuses))?;
+        print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
         file.network
             .groups()
             .chain([NodeId::GATEWAYS])
-            .for_each(|group| print_group(group, &statuses, &file));
-        println!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") });
+            .try_for_each(|group| print_group(group, &statuses, &file))?;
+        say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -118,7 +119,7 @@ fn trouble(status: &Result<NodeStatus, AdminError>, file: &NetworkFile) -> Optio
     }
 }
 
-fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) {
+fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) -> Result<()> {
     let members: Vec<_> =
         statuses.iter().filter(|(id, _)| id.group == group).map(|(_, status)| status).collect();
     let answers = members.iter().copied().flatten();
@@ -138,9 +139,9 @@ fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) {
             let gauges = &leader.role.gauges;
             Some(format!("{:.1}%", 100.0 * gauges.get("state_bytes")? / gauges.get("state_cap_bytes")?))
         }),
-    ]);
+    ])
 }
 
-fn print_row([group, ready, leader, address, height, pending, state]: [String; 7]) {
-    println!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9} {state:>7}");
+fn print_row([group, ready, leader, address, height, pending, state]: [String; 7]) -> Result<()> {
+    say!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9} {state:>7}")
 }

@@ -12,6 +12,7 @@ use sb_node::NetworkFile;
 use sb_protocol::{Genesis, Name, Network, ScarceEvent, Wallet, action::ANYONE};
 
 use crate::controls::Controls;
+use crate::output::{note, say};
 use crate::stop::until_stopped;
 
 /// Where a local network is kept unless told otherwise.
@@ -117,18 +118,18 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
                     directory.display()
                 );
             }
-            println!("Carrying on with the network in {} ...", directory.display());
+            say!("Carrying on with the network in {} ...", directory.display())?;
             let network = LocalNetwork::reopen(site)?;
             // One folder goes back as a whole or not at all. If this takes too long, `ready` says why.
             let _ = tokio::time::timeout(READY_PATIENCE, network.vouch_for_lone_replicas()).await;
             network
         } else {
-            println!("Founding a network in {} ...", directory.display());
+            say!("Founding a network in {} ...", directory.display())?;
             let shape = shaping.shape();
             LocalNetwork::create(site, &shape, &genesis(cup_final(5000)))?
         };
         network.ready(READY_PATIENCE).await?;
-        describe(&network);
+        describe(&network)?;
         let network = Arc::new(network);
         match tokio::try_join!(controls.serve(network.clone()), keep_running(&network))? {}
     })
@@ -139,7 +140,7 @@ async fn keep_running(network: &LocalNetwork) -> Result<Infallible> {
     loop {
         tokio::time::sleep(CRASH_POLL).await;
         for (id, how) in network.crashed() {
-            eprintln!("{id} has stopped, and is started again: {how}");
+            note!("{id} has stopped, and is started again: {how}");
             network.restart(id)?;
         }
     }
@@ -176,24 +177,24 @@ pub(crate) fn genesis(event: ScarceEvent) -> Genesis {
     }
 }
 
-fn describe(local: &LocalNetwork) {
+fn describe(local: &LocalNetwork) -> Result<()> {
     let network = local.network();
     let ledgers: Vec<&str> = network.ledgers.iter().map(|ledger| ledger.name.as_str()).collect();
-    println!("\nThe network `{}` is ready, as {} processes.\n", network.name, local.nodes().count());
-    println!("  live page {}/", local.gateway_urls()[0]);
-    println!("  gateways  {}", local.gateway_urls().join(" "));
-    println!("  ledgers   {}", ledgers.join(" "));
+    say!("\nThe network `{}` is ready, as {} processes.\n", network.name, local.nodes().count())?;
+    say!("  live page {}/", local.gateway_urls()[0])?;
+    say!("  gateways  {}", local.gateway_urls().join(" "))?;
+    say!("  ledgers   {}", ledgers.join(" "))?;
     let ScarceEvent { name, ledger, organizer, price, .. } = cup_final(0);
     if network.ledger(ledger).is_some() {
-        println!("  on sale   {name} on {ledger}, at {price} a seat, paid to {organizer}");
+        say!("  on sale   {name} on {ledger}, at {price} a seat, paid to {organizer}")?;
     }
-    println!(
+    say!(
         "\nThese keys began with {BALANCE} on each payments and loyalty ledger. They are public: test with them only.\n"
-    );
+    )?;
     for wallet in (0..KEYS_SHOWN).map(user) {
-        println!("  address {}  key {}", wallet.address(), const_hex::encode_prefixed(wallet.secret()));
+        say!("  address {}  key {}", wallet.address(), const_hex::encode_prefixed(wallet.secret()))?;
     }
     let issuer_key = const_hex::encode_prefixed(issuer().secret());
-    println!("\nAnyone may create events and items here. The issuer signs with {issuer_key}");
-    println!("\nCtrl-C stops it.");
+    say!("\nAnyone may create events and items here. The issuer signs with {issuer_key}")?;
+    say!("\nCtrl-C stops it.")
 }

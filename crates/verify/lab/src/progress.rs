@@ -1,8 +1,8 @@
-//! Tells whoever waits how far a run has come, on standard error.
+//! Tells whoever waits how far a run has come, on standard error. A run goes on if that cannot be written.
 
 use std::{
     fmt,
-    io::{IsTerminal, stderr},
+    io::{IsTerminal, Write, stderr},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -21,7 +21,7 @@ const ERASE_LINE: &str = "\r\x1b[K";
 
 /// Says something that stays on the screen.
 pub(crate) fn say(what: impl fmt::Display) {
-    eprintln!("{}{what}", if stderr().is_terminal() { ERASE_LINE } else { "" });
+    let _ = writeln!(stderr(), "{}{what}", if stderr().is_terminal() { ERASE_LINE } else { "" });
 }
 
 /// Shows a driver's counters while `work` goes on.
@@ -34,7 +34,7 @@ pub(crate) async fn of_traffic<T>(
         loop {
             let line = describe(&counters, schedule);
             if stderr().is_terminal() {
-                eprint!("{ERASE_LINE}{line}");
+                let _ = write!(stderr(), "{ERASE_LINE}{line}");
                 tokio::time::sleep(REDRAW_EVERY).await;
             } else {
                 say(line);

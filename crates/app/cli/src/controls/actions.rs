@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::{task::JoinHandle, time::sleep};
 
 use super::crowd::Crowd;
+use crate::output::note;
 use crate::up::cup_final;
 
 const EVERYDAY_FOR: Duration = Duration::from_secs(120);
@@ -122,8 +123,7 @@ impl Actions {
     ) -> Result<Started> {
         let mut running = self.running.lock().expect("nothing panics while it is held");
         ensure!(running.get(path).is_none_or(JoinHandle::is_finished), "that is under way already");
-        let task =
-            async move { action.await.unwrap_or_else(|error| eprintln!("a button failed: {error:#}")) };
+        let task = async move { action.await.unwrap_or_else(|error| note!("a button failed: {error:#}")) };
         running.insert(path.into(), tokio::spawn(task));
         Ok(Started { message, for_ms: length.as_millis(), id: None })
     }

@@ -1,4 +1,8 @@
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    process::{Command, Stdio},
+};
 
 use serde_json::{Value, json};
 
@@ -81,4 +85,41 @@ async fn send_prints_a_refusal_once() {
     let complaint = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(2));
     assert_eq!(complaint.matches("unknown ledger").count(), 1, "{complaint}");
+}
+
+/// A full disk, and a pipe that nobody reads.
+fn broken_outputs() -> [Stdio; 2] {
+    [fs::File::create("/dev/full").unwrap().into(), std::io::pipe().unwrap().1.into()]
+}
+
+#[tokio::test]
+async fn a_failed_print_is_an_ordinary_error_and_send_names_its_bundle() {
+    let running = Running::start(1).await;
+    let (key, to) = (const_hex::encode_prefixed(alice().secret()), merchant().address().to_string());
+    let step = format!("payments-0 transfer to={to} amount=1");
+    let cases: [(&[&str], i32); 7] = [
+        (&["send", "--key", &key, &step], 3),
+        (&["send", "--key", &key, &step, "--no-wait", "--json"], 3),
+        (&["balance", "payments-0", &to], 2),
+        (&["block", "payments-0"], 2),
+        (&["status", "--operator", "operator"], 2),
+        (&["sim", "--seed", "1"], 2),
+        (&["--help"], 2),
+    ];
+    for (arguments, status) in cases {
+        for broken in broken_outputs() {
+            let output = command(&running).args(arguments).stdout(broken).output().unwrap();
+            let complaint = String::from_utf8(output.stderr).unwrap();
+            assert_eq!(output.status.code(), Some(status), "{arguments:?}: {complaint}");
+            assert!(complaint.contains("cannot write to standard output"), "{arguments:?}: {complaint}");
+            if arguments[0] == "send" {
+                let id = complaint.split(' ').find(|word| word.starts_with("0x")).unwrap();
+                succeed(&running, &["status", id]);
+            }
+        }
+    }
+    for broken in broken_outputs() {
+        let output = command(&running).args(["block", "payments-9"]).stderr(broken).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "an error that cannot be printed keeps its status");
+    }
 }
