@@ -86,7 +86,7 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
         "this network has been changed already: --found is for its very first start"
     );
     let mut replicas = Vec::new();
-    for &id in nodes.iter().filter(|id| !id.is_gateway()) {
+    for &id in nodes.iter().filter(|&&id| file.is_replica(id)) {
         let node = Node::open(&folder.config_file(id))?;
         ensure!(
             node.is_blank()?,
@@ -94,7 +94,7 @@ fn found(folder: &HostFolder, nodes: &[NodeId]) -> Result<()> {
         );
         replicas.push(node);
     }
-    // A host of gateways alone founds nothing, and may well be started after the groups.
+    // A host with no replica founds nothing, and may well be started after the groups.
     ensure!(
         replicas.is_empty() || !folder.has_founded(&file)?,
         "this network has been founded already: --found is for its very first start, and a host that has lost its data is started without it. Only if the network has never served, remove {}",

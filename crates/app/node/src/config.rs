@@ -22,12 +22,13 @@ pub struct NodeConfig {
     pub authority: PathBuf,
     /// Its own certificate and that certificate's secret key.
     pub identity: PathBuf,
-    /// Its group's secret key. A gateway has none.
+    /// Its group's secret key. Only a replica has one.
     pub group_key: Option<PathBuf>,
     /// The ledgers' opening state. Only a ledger reads it.
     pub genesis: Option<PathBuf>,
-    /// Its data directory. A gateway has none.
-    pub data: Option<PathBuf>,
+    /// Its data directory. The default is `data`, beside this file.
+    #[serde(default = "default_data")]
+    pub data: PathBuf,
     // Gain: recovering a signer takes 9.7 µs, eight at a time, against 37.7 µs (best of 200 tries on a busy Xeon).
     // Its share in a whole network's CPU was not measured apart. Off because the curve arithmetic and the Keccak
     // are our own and unaudited: an error could let a forger spend another's money. Turn it on if signatures limit
@@ -50,6 +51,10 @@ pub struct NodeConfig {
     // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
     pub lab: Option<Switches>,
+}
+
+fn default_data() -> PathBuf {
+    crate::operator::DATA.into()
 }
 
 /// The interface of each port: loopback unless told otherwise.
@@ -84,9 +89,10 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         let mut config: Self = files::read_toml(path)?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        let optional = [&mut config.group_key, &mut config.genesis, &mut config.data].into_iter().flatten();
-        for path in
-            [&mut config.network, &mut config.authority, &mut config.identity].into_iter().chain(optional)
+        let optional = [&mut config.group_key, &mut config.genesis].into_iter().flatten();
+        for path in [&mut config.network, &mut config.authority, &mut config.identity, &mut config.data]
+            .into_iter()
+            .chain(optional)
         {
             *path = folder.join(&path);
         }

@@ -145,9 +145,7 @@ impl<P: Hosted> Core<P> {
                 role.health = Health::Degraded(format!("only {} MiB of disk are free", free_bytes >> 20));
             }
         }
-        if let Some(written_bytes) = self.host.disk_written_bytes() {
-            role.gauges.insert("disk_written_bytes_total".into(), written_bytes as f64);
-        }
+        role.gauges.insert("disk_written_bytes_total".into(), self.host.disk_written_bytes() as f64);
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));

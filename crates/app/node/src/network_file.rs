@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use sb_group::{Configuration, MemberHint, SealCheck};
 use sb_protocol::{
-    BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network, NodeId,
-    PublicKey, wire,
+    ArchiveSets, BuilderInfo, Genesis, GroupKey, GroupSignature, Hash, Hasher, LedgerInfo, Name, Network,
+    NodeId, PublicKey, wire,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::deploy::Role;
 use crate::files::{self, InFile, SetupError};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
@@ -37,6 +38,9 @@ pub struct NetworkFile {
     /// Set while the last builder group is only announced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub announcement: Option<Announcement>,
+    /// Which archives keep each group's log. A network of format 8 has none until they are added.
+    #[serde(default, skip_serializing_if = "ArchiveSets::is_empty")]
+    pub archives: ArchiveSets,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -116,6 +120,7 @@ impl NetworkFile {
             founding: BTreeSet::new(),
             starting: BTreeSet::new(),
             announcement: None,
+            archives: ArchiveSets::default(),
             network,
             nodes: BTreeMap::new(),
         }
@@ -206,15 +211,37 @@ impl NetworkFile {
         self.seal.map(|seal| seal.key)
     }
 
-    /// The replicas of every ledger and builder group, then the gateways.
+    /// The replicas of every ledger and builder group, then the gateways, then the archives.
     pub fn members(&self) -> Vec<NodeId> {
         let replicas = self.network.groups().flat_map(|group| {
             self.network.members(group).into_iter().flatten().map(move |&number| NodeId { group, number })
         });
-        replicas.chain(self.network.gateways.iter().map(|&number| NodeId::gateway(number))).collect()
+        let gateways = self.network.gateways.iter().map(|&number| NodeId::gateway(number));
+        replicas.chain(gateways).chain(self.archives.nodes()).collect()
     }
 
-    /// The nodes of one group, or the gateways.
+    /// The names of the sets of archives, of the ledgers and builder groups, and of the gateways.
+    pub fn groups(&self) -> impl Iterator<Item = Name> {
+        self.archives.0.iter().map(|set| set.name).chain(self.network.groups()).chain([NodeId::GATEWAYS])
+    }
+
+    /// What the nodes of `group` are.
+    pub fn role(&self, group: Name) -> Option<Role> {
+        let roles = [
+            (Role::Ledger, self.network.ledger(group).is_some()),
+            (Role::Builder, self.network.builder(group).is_some()),
+            (Role::Gateway, group == NodeId::GATEWAYS),
+            (Role::Archive, self.archives.named(group).is_some()),
+        ];
+        roles.into_iter().find_map(|(role, is_it)| is_it.then_some(role))
+    }
+
+    /// Whether `id` is of a ledger or a builder group.
+    pub fn is_replica(&self, id: NodeId) -> bool {
+        self.role(id.group).is_some_and(Role::is_replica)
+    }
+
+    /// The nodes of one group or set of archives, or the gateways.
     pub fn group(&self, name: Name) -> Vec<NodeId> {
         self.nodes.keys().copied().filter(|id| id.group == name).collect()
     }
@@ -262,6 +289,10 @@ impl NetworkFile {
             wire::encode(&(&self.network, &self.founding, &self.starting, self.announcement, let_in));
         for endpoint in self.starting.iter().filter_map(|id| self.nodes.get(id)) {
             meaning.extend(wire::encode(&endpoint.address));
+        }
+        // Left out when empty, so that the seals of format 8 still fit.
+        if !self.archives.is_empty() {
+            meaning.extend(wire::encode(&self.archives));
         }
         Revision {
             number: self.network.revision,
@@ -321,6 +352,10 @@ impl NetworkFile {
                 return Err(format!("`members` of {group} is empty"));
             }
         }
+        if let Some(set) = self.archives.0.iter().find(|set| !names.insert(set.name)) {
+            return Err(format!("`name`: {} is taken", set.name));
+        }
+        self.check_archives()?;
         for id in self.members() {
             Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
             let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
@@ -329,6 +364,26 @@ impl NetworkFile {
             }
         }
         Ok(())
+    }
+
+    fn check_archives(&self) -> Result<(), String> {
+        let mut served = BTreeSet::new();
+        for set in &self.archives.0 {
+            if ![1, 3].contains(&set.members.len()) {
+                return Err(format!("`archives`: {} must have three archives, or one", set.name));
+            }
+            for &group in &set.groups {
+                if self.network.members(group).is_none() {
+                    return Err(format!("`archives`: there is no ledger or builder group {group}"));
+                } else if !served.insert(group) {
+                    return Err(format!("`archives`: {group} is in two sets"));
+                }
+            }
+        }
+        match self.network.groups().find(|group| !served.contains(group) && !self.archives.is_empty()) {
+            Some(group) => Err(format!("`archives`: no set keeps the log of {group}")),
+            None => Ok(()),
+        }
     }
 
     /// Whether an operator may make `edited` of this file by hand. Members and addresses change only by commands,
@@ -368,9 +423,18 @@ impl NetworkFile {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if next.confirmed_builders().len() < builders || !new.extends(old, 0, builders) {
             Err("`network.builders` only ever grows at its end".into())
+        } else if let Some(group) = old.groups().find(|&group| self.moves_log_of(group, next)) {
+            Err(format!("`archives`: the log of {group} stays with the set that has it"))
         } else {
             Ok(())
         }
+    }
+
+    fn moves_log_of(&self, group: Name, next: &Self) -> bool {
+        let set_in = |file: &Self| file.archives.serving(group).map(|set| set.name);
+        // A group that was withdrawn may have left its name to another.
+        self.network.key(group) == next.network.key(group)
+            && set_in(self).is_some_and(|set| set_in(next) != Some(set))
     }
 }
 

@@ -45,7 +45,7 @@ pub struct Node {
     /// The kinds of ledger that its program has rules for.
     pub(crate) kinds: Vec<Name>,
     credentials: Credentials,
-    disk: Option<Arc<FileDisk>>,
+    disk: Arc<FileDisk>,
 }
 
 impl Node {
@@ -66,7 +66,7 @@ impl Node {
                 format!("`identity` is the certificate of {}, not of {}", credentials.identity(), config.id);
             return Err(SetupError::new(config_file, problem));
         }
-        let disk = config.data.as_deref().map(FileDisk::open).transpose()?.map(Arc::new);
+        let disk = Arc::new(FileDisk::open(&config.data)?);
         let policy = PolicySource {
             group: config.id.group,
             maker: standard_policy,
@@ -85,19 +85,19 @@ impl Node {
     }
 
     /// Its data directory.
-    pub fn disk(&self) -> Result<Arc<FileDisk>, SetupError> {
-        self.disk.clone().ok_or_else(|| self.missing("data"))
+    pub fn disk(&self) -> Arc<FileDisk> {
+        self.disk.clone()
     }
 
     /// Whether its data directory is empty.
     pub fn is_blank(&self) -> Result<bool, Stop> {
-        Ok(self.disk()?.list()?.is_empty())
+        Ok(self.disk().list()?.is_empty())
     }
 
     /// Marks its empty data directory as that of a founder of its group. Every first member needs this
     /// once, and no other replica ever: one that has lost its disk is filled by its peers.
     pub fn found(&self) -> Result<(), Stop> {
-        Ok(sb_replica::found(&*self.disk()?, &self.replica_config()?)?)
+        Ok(sb_replica::found(&*self.disk(), &self.replica_config()?)?)
     }
 
     /// Opens the ports, and runs the process that `start` makes on this thread, for as long as it can go on.

@@ -30,7 +30,7 @@ const AUTHORITY_KEY: &str = "authority.key";
 const IDENTITY: &str = "identity.pem";
 const GROUP_KEY: &str = "group.key";
 const GENESIS: &str = "genesis.bin";
-const DATA: &str = "data";
+pub(crate) const DATA: &str = "data";
 
 /// The operator's folder: the network's authority, the groups' keys and the newest network file.
 #[derive(Debug, Clone)]
@@ -106,10 +106,11 @@ impl OperatorFolder {
         files::remove(&self.group_key_file(group))
     }
 
-    /// Gives `host` the config, certificate and group key of the node `id`.
+    /// Gives `host` the config, certificate and group key of the node `id` of `file`.
     pub fn provision(
         &self,
         host: &HostFolder,
+        file: &NetworkFile,
         id: NodeId,
         adjust: impl FnOnce(&mut NodeConfig),
     ) -> Result<(), SetupError> {
@@ -119,7 +120,7 @@ impl OperatorFolder {
             files::write_public(&host.path.join(AUTHORITY), &fs::read(&authority).in_file(&authority)?)?;
         }
         self.certify(Identity::Node(id), &folder.join(IDENTITY))?;
-        let is_replica = !id.is_gateway();
+        let is_replica = file.is_replica(id);
         if is_replica {
             files::write_secret(
                 &folder.join(GROUP_KEY),
@@ -134,7 +135,7 @@ impl OperatorFolder {
             identity: IDENTITY.into(),
             group_key: is_replica.then(|| GROUP_KEY.into()),
             genesis: is_replica.then(|| shared.join(GENESIS)),
-            data: is_replica.then(|| DATA.into()),
+            data: DATA.into(),
             vector_signatures: false,
             listen: Listen::default(),
             policy: toml::Table::new(),

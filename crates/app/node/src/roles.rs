@@ -63,14 +63,14 @@ impl Node {
                 .map_err(|problem| SetupError::new(&self.config_file, problem))?,
             genesis: Box::new(move || file.read_genesis(&genesis).map_err(io::Error::other)),
         };
-        self.run(|host, _| Ok(sb_ledger::start(config, self.disk()?, host)?))
+        self.run(|host, _| Ok(sb_ledger::start(config, self.disk(), host)?))
     }
 
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (replica, key) = (self.replica_config()?, self.group_key(key)?);
         let seal_check = self.file.seal_check_for(self.config.id.group);
         let config = BuilderConfig { replica, file: self.configuration(), seal_check, key, rulebook };
-        self.run(|host, _| Ok(sb_builder::start(config, self.disk()?, host)?))
+        self.run(|host, _| Ok(sb_builder::start(config, self.disk(), host)?))
     }
 
     fn group_key(&self, public: PublicKey) -> Result<GroupKey, SetupError> {

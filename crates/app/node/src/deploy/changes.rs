@@ -148,6 +148,7 @@ impl Deployment {
         self.file.network.ledgers.push(LedgerInfo { name, kind, key: NO_KEY_YET, members: Vec::new() });
         let added = self.grow(name, replicas.into(), hosts)?;
         self.file.founding.insert(name);
+        self.give_to_archives(name);
         let key = self.draw_key(name)?;
         self.file.network.ledgers.last_mut().expect("it has just been added").key = key;
         self.save_revision().map(|()| added)
@@ -189,6 +190,7 @@ impl Deployment {
         self.estate.leaving.retain(|id, _| id.group != name);
         self.file.network.ledgers.retain(|ledger| ledger.name != name);
         self.file.network.builders.retain(|builder| builder.name != name);
+        self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
         self.file.announcement.take_if(|_| role == Role::Builder);
         self.file.founding.remove(&name);
         self.save_revision()

@@ -28,7 +28,7 @@ pub struct Description {
     pub hosts: HostSettings,
     /// Its machines.
     pub host: Vec<Host>,
-    /// The hosts of some groups, or of `gateway`, by replica. The others are placed evenly.
+    /// The hosts of some groups or sets of archives, or of `gateway`, by replica. The others are placed evenly.
     pub placement: BTreeMap<Name, Vec<Name>>,
 }
 
@@ -112,7 +112,7 @@ pub struct Host {
     pub runs: BTreeSet<Role>,
 }
 
-/// The three kinds of node.
+/// The kinds of node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -122,12 +122,19 @@ pub enum Role {
     Builder,
     /// A gateway.
     Gateway,
+    /// An archive.
+    Archive,
 }
 
 impl Role {
     /// Every one.
     pub fn all() -> BTreeSet<Self> {
-        [Self::Ledger, Self::Builder, Self::Gateway].into()
+        [Self::Ledger, Self::Builder, Self::Gateway, Self::Archive].into()
+    }
+
+    /// Whether such a node is of a ledger or a builder group.
+    pub fn is_replica(self) -> bool {
+        matches!(self, Self::Ledger | Self::Builder)
     }
 }
 

@@ -125,12 +125,12 @@ impl Deployment {
             }
         }
         for id in nodes {
-            self.operator.provision(folder, id, |config| {
+            self.operator.provision(folder, &self.file, id, |config| {
                 config.listen = settings.listen(host);
                 config.vector_signatures = settings.vector_signatures;
                 config.lab = settings.lab.then(Switches::default);
-                if let (Some(data), Some(root)) = (&mut config.data, &settings.data) {
-                    *data = root.join(format!("{}.{}", id.group, id.number));
+                if let Some(root) = &settings.data {
+                    config.data = root.join(format!("{}.{}", id.group, id.number));
                 }
             })?;
             tracing::debug!("wrote {}", folder.node_folder(id).display());

@@ -23,6 +23,7 @@ mod folders;
 mod leaders;
 mod placement;
 mod put_back;
+mod recovery;
 mod shape;
 mod take_back;
 
@@ -35,6 +36,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use put_back::Milestones;
+pub use recovery::{OverrideOptions, Recovered, recover};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use shape::Shape;
@@ -120,12 +122,13 @@ impl Deployment {
         genesis: &Genesis,
         recipe: Option<&str>,
     ) -> Result<Self> {
-        let Description { network: shape, hosts, host, placement, .. } = description;
+        let Description { network: mut shape, hosts, host, placement, .. } = description;
         description::check_hosts(&host)?;
         let is_taken = directory.join("hosts").exists() && !directory.join("operator/network.toml").exists();
         ensure!(!is_taken, "{} holds the hosts of a network already", directory.display());
         let operator = OperatorFolder::create(&directory.join("operator"), shape.name)?;
-        let file = NetworkFile::new(shape.describe(&operator)?, genesis);
+        shape.archives.get_or_insert(placement::usual_set_size(&host));
+        let file = shape.file(&operator, genesis)?;
         let estate = Estate {
             hosts,
             host,
@@ -150,6 +153,7 @@ impl Deployment {
             lock: None,
         };
         deployment.place_all(&placement)?;
+        deployment.deal_groups(&shape.archived_by.into_values().flatten().collect());
         match recipe {
             Some(recipe) => files::write_public(&deployment.template().recipe_file(), recipe.as_bytes())?,
             None => deployment.template().write_genesis(genesis)?,
@@ -326,12 +330,7 @@ impl Deployment {
     }
 
     fn role(&self, group: Name) -> Result<Role> {
-        match (self.file.network.ledger(group), self.file.network.builder(group)) {
-            (Some(_), _) => Ok(Role::Ledger),
-            (_, Some(_)) => Ok(Role::Builder),
-            _ if group == NodeId::GATEWAYS => Ok(Role::Gateway),
-            _ => bail!("there is no group {group}"),
-        }
+        self.file.role(group).with_context(|| format!("there is no group {group}"))
     }
 
     /// Saves the edited file as the next revision.

@@ -1,28 +1,65 @@
 //! Which host each node runs on, and on which ports.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use sb_protocol::{Name, NodeId};
 
+use super::shape::FULL_SET;
 use super::{Deployment, Host, Role};
 use crate::Endpoint;
 
 const PORTS_PER_NODE: u16 = 4;
 
+/// The hosts on which an archive may be placed. A description of format 8 gives no host that role by name,
+/// so where too few have it, those that may run replicas count too, and failing that all.
+fn archive_hosts(hosts: &[Host]) -> Vec<&Host> {
+    let tests: [fn(&Role) -> bool; 2] = [|&role| role == Role::Archive, |&role| role != Role::Gateway];
+    let mut choices =
+        tests.iter().map(|test| hosts.iter().filter(|it| it.runs.iter().any(test)).collect::<Vec<_>>());
+    choices.find(|choice| choice.len() >= FULL_SET.into()).unwrap_or(hosts.iter().collect())
+}
+
+pub(super) fn usual_set_size(hosts: &[Host]) -> u16 {
+    if hosts.len() >= FULL_SET.into() { FULL_SET } else { 1 }
+}
+
 impl Deployment {
     /// Places a new network's nodes, those of `pinned` first so that the rest make room for them.
+    /// Archives come last, so that the other nodes get the same hosts and ports with them as without.
     pub(super) fn place_all(&mut self, pinned: &BTreeMap<Name, Vec<Name>>) -> Result<()> {
         for &group in pinned.keys() {
             self.role(group).context("`placement`")?;
         }
-        let mut groups: Vec<Name> = self.file.network.groups().chain([NodeId::GATEWAYS]).collect();
-        groups.sort_by_key(|group| !pinned.contains_key(group));
+        let mut groups: Vec<Name> = self.file.groups().collect();
+        groups.sort_by_key(|group| (self.file.archives.named(*group).is_some(), !pinned.contains_key(group)));
         for group in groups {
             let count = std::mem::take(self.members_mut(group)).len();
             self.grow(group, count, pinned.get(&group).map_or(&[], Vec::as_slice))?;
         }
         Ok(())
+    }
+
+    /// Gives every group but the `pinned` ones to a set of archives, once all nodes are placed.
+    pub(super) fn deal_groups(&mut self, pinned: &BTreeSet<Name>) {
+        self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|group| pinned.contains(group)));
+        let groups: Vec<Name> = self.file.network.groups().filter(|group| !pinned.contains(group)).collect();
+        groups.into_iter().for_each(|group| self.give_to_archives(group));
+    }
+
+    /// Gives `group` to the set with most archives in the sites of its replicas, and of those to the least busy.
+    pub(super) fn give_to_archives(&mut self, group: Name) {
+        let sites_of =
+            |group| self.file.group(group).into_iter().filter_map(|id| Some(self.host_of(id)?.site));
+        let own: BTreeSet<Name> = sites_of(group).collect();
+        let sets = self.file.archives.0.iter().enumerate();
+        let nearest = sets.min_by_key(|(_, set)| {
+            (Reverse(sites_of(set.name).filter(|site| own.contains(site)).count()), set.groups.len())
+        });
+        if let Some((place, _)) = nearest {
+            self.file.archives.0[place].groups.push(group);
+        }
     }
 
     /// Gives `group` `count` more nodes: on `hosts`, or if there are none, wherever there is most room.
@@ -72,7 +109,7 @@ impl Deployment {
     /// Losing a site should cost a group as few replicas as can be. A group's first leader is its
     /// replica 0, so those are spread too.
     fn roomiest(&self, group: Name, role: Role) -> Result<&Host> {
-        let is_first = !self.estate.numbers.contains_key(&group) && role != Role::Gateway;
+        let is_first = !self.estate.numbers.contains_key(&group) && role.is_replica();
         let colleagues: Vec<&Host> = self
             .file
             .nodes
@@ -84,13 +121,16 @@ impl Deployment {
             let nodes = self.nodes_on(host);
             let in_site = colleagues.iter().filter(|colleague| colleague.site == host.site).count();
             let on_host = colleagues.iter().filter(|colleague| colleague.name == host.name).count();
-            let leaders = nodes.iter().filter(|id| id.number == 0 && !id.is_gateway()).count();
+            let leaders = nodes.iter().filter(|id| id.number == 0 && self.file.is_replica(**id)).count();
             // The other replicas leave the hosts that lead least with room for a later group's first.
             let (first_by, then_by) = if is_first { (leaders, 0) } else { (0, usize::MAX - leaders) };
-            (in_site, on_host, first_by, nodes.len(), then_by)
+            (in_site, on_host, !host.runs.contains(&role), first_by, nodes.len(), then_by)
         };
-        let eligible =
-            self.hosts().iter().filter(|host| host.runs.contains(&role) && self.has_place(host, group));
+        let willing = match role {
+            Role::Archive => archive_hosts(self.hosts()),
+            _ => self.hosts().iter().filter(|host| host.runs.contains(&role)).collect(),
+        };
+        let eligible = willing.into_iter().filter(|host| self.has_place(host, group));
         let (down, up): (Vec<&Host>, _) = eligible.partition(|host| self.may_be_down(host));
         up.into_iter().min_by_key(crowding).with_context(|| {
             let hint =
@@ -139,6 +179,7 @@ impl Deployment {
     }
 
     fn members_mut(&mut self, group: Name) -> &mut Vec<u16> {
-        self.file.network.members_mut(group).expect("the group exists")
+        let set = self.file.archives.0.iter_mut().find(|set| set.name == group);
+        set.map(|set| &mut set.members).or(self.file.network.members_mut(group)).expect("the group exists")
     }
 }

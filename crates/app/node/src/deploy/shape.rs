@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sb_protocol::action::kind;
-use sb_protocol::{BuilderInfo, LedgerInfo, Name, Network};
+use sb_protocol::{ArchiveSet, ArchiveSets, BuilderInfo, Genesis, LedgerInfo, Name, Network};
 use serde::{Deserialize, Deserializer};
 
-use crate::OperatorFolder;
+use crate::{NetworkFile, OperatorFolder};
+
+/// The usual size of a set of archives, which outlasts the loss of one.
+pub(super) const FULL_SET: u16 = 3;
 
 /// The groups and timing of a network. The default is Tidewell's.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -24,6 +27,13 @@ pub struct Shape {
     pub builder_groups: u16,
     /// Numbered from 0.
     pub gateways: u16,
+    /// How many sets of archives there are. They are named `archive-0`, and so on.
+    pub archive_sets: u16,
+    /// The archives of each set: 3 or 1. By default 3, or 1 if there are not three hosts for them.
+    /// With 0 the network has none, as in format 8: no group can then be recovered, and `status` says so.
+    pub archives: Option<u16>,
+    /// For some sets, groups whose logs they keep. The other groups are dealt round the sets.
+    pub archived_by: BTreeMap<Name, Vec<Name>>,
     /// The time between blocks.
     pub slot_ms: u64,
     /// The one-way delay between two nodes. A local network adds it to every message.
@@ -51,6 +61,9 @@ impl Default for Shape {
             replicas: 3,
             builder_groups: 1,
             gateways: 1,
+            archive_sets: 1,
+            archives: Some(0),
+            archived_by: BTreeMap::new(),
             slot_ms: 1000,
             delay_ms: 0,
             max_lifetime_s: Network::LONGEST_LIFETIME_S,
@@ -60,6 +73,44 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// The first network file of this shape, with no addresses yet.
+    pub fn file(&self, operator: &OperatorFolder, genesis: &Genesis) -> Result<NetworkFile> {
+        let mut file = NetworkFile::new(self.describe(operator)?, genesis);
+        file.archives = self.archives_for(&file.network)?;
+        Ok(file)
+    }
+
+    /// Its sets of archives, for the groups of `network`.
+    pub fn archives_for(&self, network: &Network) -> Result<ArchiveSets> {
+        let size = self.archives.unwrap_or(FULL_SET);
+        if size == 0 {
+            return Ok(ArchiveSets::default());
+        }
+        ensure!([1, FULL_SET].contains(&size), "`archives`: a set has three archives, or one");
+        let groups = network.groups().count();
+        ensure!(
+            (1..=groups).contains(&self.archive_sets.into()),
+            "`archive_sets` must be from 1 to {groups}"
+        );
+        let names = (0..).map(|index| Name::new(&format!("archive-{index}")));
+        let free = names.filter(|&name| network.members(name).is_none()).take(self.archive_sets.into());
+        let set = |name| {
+            let groups = self.archived_by.get(&name).cloned().unwrap_or_default();
+            ArchiveSet { name, members: (0..size).collect(), groups }
+        };
+        let mut sets = ArchiveSets(free.map(set).collect());
+        for &name in self.archived_by.keys() {
+            ensure!(sets.named(name).is_some(), "`archived_by`: there is no set of archives {name}");
+        }
+        for group in network.groups() {
+            if sets.serving(group).is_none() {
+                let emptiest = sets.0.iter_mut().min_by_key(|set| set.groups.len());
+                emptiest.expect("there is a set").groups.push(group);
+            }
+        }
+        Ok(sets)
+    }
+
     /// The first revision of a network of this shape, whose groups' keys `operator` draws and keeps.
     pub fn describe(&self, operator: &OperatorFolder) -> Result<Network> {
         let members: Vec<u16> = (0..self.replicas).collect();

@@ -89,7 +89,7 @@ impl RealHost {
         if switches != faults.switches {
             tracing::info!(?switches, "fault switches set");
         }
-        disk.inspect(|disk| disk.switch(&switches));
+        disk.switch(&switches);
         faults.switches = switches;
         Ok(())
     }

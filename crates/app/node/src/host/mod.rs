@@ -24,7 +24,7 @@ use crate::transport::{Envelope, Transport};
 pub(crate) struct RealHost {
     pub(crate) transport: Transport,
     pub(crate) metrics: Metrics,
-    disk: Option<Arc<FileDisk>>,
+    disk: Arc<FileDisk>,
     lanes: Lanes,
     done: Mailbox<Done>,
     signature_code: SignatureCode,
@@ -33,7 +33,7 @@ pub(crate) struct RealHost {
 }
 
 impl RealHost {
-    pub(crate) fn new(transport: Transport, disk: Option<Arc<FileDisk>>, config: &NodeConfig) -> Self {
+    pub(crate) fn new(transport: Transport, disk: Arc<FileDisk>, config: &NodeConfig) -> Self {
         let done = transport.mailbox();
         let faults = config.lab.is_some().then(Faults::default);
         let signature_code = SignatureCode::new(config.vector_signatures);
@@ -71,12 +71,12 @@ impl RealHost {
         self.done.take()
     }
 
-    pub(crate) fn disk_written_bytes(&self) -> Option<u64> {
-        Some(self.disk.as_ref()?.written_bytes())
+    pub(crate) fn disk_written_bytes(&self) -> u64 {
+        self.disk.written_bytes()
     }
 
     pub(crate) fn disk_free_bytes(&self) -> Option<u64> {
-        self.disk.as_ref()?.free_bytes().ok()
+        self.disk.free_bytes().ok()
     }
 }
 

@@ -35,8 +35,8 @@ impl Issuer {
 
     fn identity_file(&self, node: &str) -> PathBuf {
         let host = HostFolder::at(&self.0.path().join("host"));
-        self.1.group_key(id(node).group).unwrap();
-        self.1.provision(&host, id(node), |_| {}).unwrap();
+        let file = Shape::default().file(&self.1, &Genesis::default()).unwrap();
+        self.1.provision(&host, &file, id(node), |_| {}).unwrap();
         host.node_folder(id(node)).join("identity.pem")
     }
 }

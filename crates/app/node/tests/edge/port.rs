@@ -47,7 +47,7 @@ impl Port {
         let (operator, file) = describe(&folder.path().join("operator"), interface, delay_ms);
         let host = HostFolder::at(&folder.path().join("host"));
         operator
-            .provision(&host, id, |config| (config.listen, config.rpc) = (Listen::on(interface), rpc))
+            .provision(&host, &file, id, |config| (config.listen, config.rpc) = (Listen::on(interface), rpc))
             .unwrap();
         file.save(&host.network_file()).unwrap();
 

@@ -130,13 +130,13 @@ impl LocalNetwork {
     pub fn create(site: Site, shape: &Shape, genesis: &Genesis) -> Result<Self> {
         let lock = site.lock()?;
         let operator = OperatorFolder::create(&site.operator(), shape.name)?;
-        let mut file = NetworkFile::new(shape.describe(&operator)?, genesis);
+        let mut file = shape.file(&operator, genesis)?;
         let host = site.host();
         host.write_genesis(genesis)?;
         let ports = site.give_addresses(&operator, &mut file)?;
         for id in file.members() {
-            operator.provision(&host, id, |_| {})?;
-            if !id.is_gateway() {
+            operator.provision(&host, &file, id, |_| {})?;
+            if file.is_replica(id) {
                 sb_node::Node::open(&host.config_file(id))?.found()?;
             }
         }
@@ -171,7 +171,8 @@ impl LocalNetwork {
 
     /// Vouches for the groups of one replica, which cannot do so for each other. Returns once all have heard it.
     pub async fn vouch_for_lone_replicas(&self) {
-        for id in self.nodes().filter(|id| !id.is_gateway() && self.file.group(id.group).len() == 1) {
+        for id in self.nodes().filter(|&id| self.file.is_replica(id) && self.file.group(id.group).len() == 1)
+        {
             while self.admin.operate(id, Operation::Vouch).await.is_err() && self.crashed().is_empty() {
                 tokio::time::sleep(READY_POLL).await;
             }
@@ -232,7 +233,7 @@ impl LocalNetwork {
         self.host.log_file(id)
     }
 
-    /// A flat directory. A gateway has none. A replica may be restarted without it.
+    /// A flat directory. A replica may be restarted without it.
     pub fn data_directory(&self, id: NodeId) -> PathBuf {
         self.host.node_folder(id).join("data")
     }
