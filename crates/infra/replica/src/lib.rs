@@ -43,7 +43,7 @@
 //! | `diverged` | nothing: it says that the store has been given up |
 
 mod applier;
-mod archive;
+pub mod archive;
 mod clock;
 mod config;
 mod consensus;
@@ -57,15 +57,18 @@ mod peer;
 pub mod probe;
 mod replica;
 mod samples;
+mod spike;
 mod status;
 mod wal;
 
-pub use archive::{ARCHIVES, Archive};
+pub use applier::Transfer;
 pub use config::ReplicaConfig;
 pub use lineage::Mark;
+pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
-use membership::Membership;
+pub use membership::Membership;
 pub use membership::{Operation, OperationError};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
+pub use spike::{ARCHIVES, Archive};
 pub use status::{MemberStatus, ReplicaStatus, Standing, Stoppage};
 pub use wal::{FORMAT_VERSION, found};

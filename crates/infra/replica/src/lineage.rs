@@ -45,7 +45,7 @@ impl Lineage {
 
     /// Takes the next committed entry.
     pub(crate) fn extend(&mut self, entry: &Entry) {
-        self.1 = crate::archive::chain(self.1, entry);
+        self.1 = crate::spike::chain(self.1, entry);
         if let Payload::Lead(lead) = entry.payload {
             self.0.push_back((lead, entry.position));
             if self.renewed().count() > MAX_RENEWED {

@@ -20,7 +20,7 @@ pub(crate) use diverged::has_diverged;
 use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
 use sb_protocol::NodeId;
 use sb_store::{FrameRange, Store, StoreError};
-pub(crate) use transfer::Transfer;
+pub use transfer::Transfer;
 
 use self::{
     download::Download,

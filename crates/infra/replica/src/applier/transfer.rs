@@ -20,25 +20,35 @@ pub(super) struct OfferedHead {
     pub(super) until_ms: u64,
 }
 
+/// A request for part of a checkpoint, or its answer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Transfer {
+pub enum Transfer {
+    /// Asks for the newest checkpoint.
     WantManifest,
-    /// With only the first piece of its head.
+    /// Offers it.
     Manifest {
+        /// Encoded, with only the first piece of its head.
         manifest: Bytes,
+        /// The length of the whole head.
         head_bytes: u64,
     },
-    /// Asks for a piece of the head of the checkpoint at `index`.
+    /// Asks for a piece of a checkpoint's head.
     WantHead {
+        /// The checkpoint's.
         index: u64,
+        /// Where the piece begins.
         offset: u64,
     },
-    /// Empty if the sender no longer has it.
+    /// The answer to that.
     Head {
+        /// The checkpoint's.
         index: u64,
+        /// Where the piece begins.
         offset: u64,
+        /// Empty if the sender no longer has it.
         piece: Bytes,
     },
+    /// Asks for frames.
     WantRange(FrameRange),
     /// The frames from the range's start: all, some, or none if the sender lacks the first.
     Range(FrameRange, Bytes),

@@ -8,9 +8,9 @@ use sb_protocol::{NodeId, wire};
 use super::Consensus;
 use crate::{
     Mark,
-    archive::{ARCHIVES, Change, End, FromArchive, ToArchive},
     log::{Entry, Position},
     probe::Progress,
+    spike::{ARCHIVES, Change, End, FromArchive, ToArchive},
 };
 
 const ASK_EVERY_MS: u64 = 50;

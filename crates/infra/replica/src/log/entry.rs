@@ -34,7 +34,7 @@ pub(crate) struct SnapshotMeta {
 
 /// What an entry says.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Payload {
+pub enum Payload {
     /// Nothing: it opens a lead, or admits a restarted replica.
     Blank,
     /// A command for the machine.
@@ -47,10 +47,13 @@ pub(crate) enum Payload {
 
 /// One entry. It names the one before it, so a log can be rebuilt from entries found in any order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub(crate) position: Position,
-    pub(crate) previous_term: u64,
-    pub(crate) payload: Payload,
+pub struct Entry {
+    /// Its place in the log.
+    pub position: Position,
+    /// The term of the entry before it.
+    pub previous_term: u64,
+    /// What it says.
+    pub payload: Payload,
 }
 
 /// What an entry is taken to cost beside its command.

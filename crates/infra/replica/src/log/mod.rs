@@ -5,8 +5,8 @@ mod salvage;
 
 use std::collections::VecDeque;
 
-pub use entry::Position;
-pub(crate) use entry::{Entry, Payload, SnapshotMeta};
+pub(crate) use entry::SnapshotMeta;
+pub use entry::{Entry, Payload, Position};
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 pub(crate) use salvage::{Chain, Salvage};
 
