@@ -68,11 +68,14 @@ reasons! {
     /// The part would grow the ledger's state beyond its cap. The step named is the part's first.
     StateFull = "state_full",
     /// It was sent before its builder group was overridden, and may have been reported as failed by a replica that
-    /// is lost. Sign a new one.
+    /// is lost. Only bundles from before the network had archives have this reason.
     Overridden = "overridden",
     /// A single might have needed what undecided bundles held, and its ledger had no time to find out within its 2 s.
     /// Sign a new one.
     TooBusy = "too_busy",
+    /// A single was answered while its ledger could not reach its archives, and the ledger then lost its disks. It has
+    /// no effect, whatever was said of it before. Sign a new one.
+    Lost = "lost",
 }
 
 /// A final failure. Nothing of the bundle took effect.
@@ -80,7 +83,7 @@ reasons! {
 pub struct Failure {
     /// Why.
     pub reason: Reason,
-    /// The step that could not run, counting from 1. `None` if it expired, or was cancelled or overridden.
+    /// The step that could not run, counting from 1. `None` if it expired, or was cancelled, overridden or lost.
     pub step: Option<u8>,
     /// That step's ledger.
     pub ledger: Option<Name>,

@@ -188,9 +188,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// Whether saving the bundle `id` could add to what is pending, whatever the time is by then.
     pub(crate) fn could_be_saved(&self, id: &BundleId) -> bool {
-        self.core().pending(id).is_none()
-            && self.statuses().in_memory(id).is_none_or(|it| it == Status::Unknown)
-            && !self.statuses().is_closed(id)
+        self.core().pending(id).is_none() && self.statuses().is_open_to(id)
     }
 
     /// Whether `id` is pending, or a send may yet make it so, unless the disk has a status for it.
@@ -229,6 +227,11 @@ impl<L: Leader> Context<'_, L> {
     /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
     pub fn doubts(&self, id: &BundleId) -> bool {
         self.machine().0.doubts(self.epoch(), id)
+    }
+
+    /// Whether `id` was alive in a time that a restore has given up. Without a trace of it, it is in doubt.
+    pub fn may_be_given_up(&self, id: &BundleId) -> bool {
+        self.machine().0.given_up.covers(id)
     }
 
     /// The same, even if the disk turns out to have a final status for it.

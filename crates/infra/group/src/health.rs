@@ -4,7 +4,7 @@ use sb_protocol::{LinkAt, Name};
 use sb_replica::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::Pulse;
+use crate::{Pulse, RecoveryStatus};
 
 /// One figure, for the whole node or for one ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct ServerStatus {
     pub gauges: Vec<Gauge>,
     /// What is amiss with the group, in words.
     pub troubles: Vec<String>,
+    /// That of the last override that this process was given.
+    pub recovery: Option<RecoveryStatus>,
 }
 
 /// A link that has been open for this long is not going to be decided as usual.

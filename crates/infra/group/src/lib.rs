@@ -36,7 +36,9 @@ mod health;
 mod leadership;
 mod machine;
 mod member_hint;
+mod migrate;
 mod overload;
+mod recovery;
 mod rpc;
 mod server;
 mod statuses;
@@ -54,6 +56,10 @@ pub use overload::{
     admission::FULL_ENTRY_WEIGHT,
     fair_queue::{FairQueue, Turn},
     log_limit::LogLimit,
+};
+pub use recovery::{
+    given_up::restored_command,
+    status::{NotedSingle, RecoveryStatus},
 };
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},

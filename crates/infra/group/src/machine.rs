@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use sb_protocol::{BundleId, CheckedBundle, Name, Network, Status, wire};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
 use sb_replica::{EncodeHead, Machine, Mark};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Configuration, Deadline, OutsideTime, SealCheck, Statuses, Tidy, Witness,
+    Configuration, Deadline, OutsideTime, SealCheck, Statuses, Tidy, Witness, migrate,
+    recovery::given_up::GivenUp,
     statuses::Late,
     time::running::{Horizon, RunningTime, TimeBounds},
 };
@@ -40,8 +41,8 @@ pub trait RoleState: Sized + Send + 'static {
     /// Takes a bundle that is new and has not expired.
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
 
-    /// Ends a pending bundle as cancelled, unless its fate is no longer this group's alone to say.
-    fn withdraw(&mut self, id: &BundleId, change: &mut Change);
+    /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
+    fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 
     /// Whether it cannot yet tell what became of `id`, which `is_final` here or not, since its group was overridden
     /// into this `epoch`, or may have gone back. Of the groups that it witnesses, some may have been `overridden` too.
@@ -109,6 +110,13 @@ pub enum Command<C> {
     Close(Vec<u32>),
     /// One of the role's own, with the marks of the groups on whose word it may rest.
     OwnWithMarks(C, Witness),
+    /// Follows a recovery or a restore. Its time is not used.
+    Lost {
+        /// These fail as lost, unless they are final.
+        singles: Vec<BundleId>,
+        /// If not, any other id that has been alive since the last entry may be lost too.
+        is_complete: bool,
+    },
 }
 
 /// What a core may use while it applies a command.
@@ -247,10 +255,12 @@ pub struct GroupMachine<C> {
     seal_check: SealCheck,
     /// Of all that was ever given to [`Change::compare`].
     digest: u32,
+    pub(crate) given_up: GivenUp,
 }
 
+/// A checkpoint holds this, and then the [`GivenUp`].
 #[derive(Default, Serialize, Deserialize)]
-struct Head<'a> {
+pub(crate) struct Head<'a> {
     time_ms: u64,
     running: RunningTime,
     configuration: Option<Arc<Configuration>>,
@@ -266,7 +276,7 @@ impl<C: RoleState> GroupMachine<C> {
     fn open(
         (setup, seal_check): &(C::Setup, SealCheck),
         store: &mut Store,
-        head: Head,
+        (head, given_up): (Head, GivenUp),
     ) -> Result<Self, StoreError> {
         let statuses = Statuses::open(store, head.ledgers, head.late)?;
         let Head { time_ms, running, configuration, witness, latest_saved_s, digest, core, .. } = head;
@@ -280,6 +290,7 @@ impl<C: RoleState> GroupMachine<C> {
             latest_saved_s,
             seal_check: seal_check.clone(),
             digest,
+            given_up,
         })
     }
 
@@ -301,7 +312,7 @@ impl<C: RoleState> GroupMachine<C> {
         time_ms: u64,
         mut command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        if !matches!(command, Command::Configure(_)) {
+        if !matches!(command, Command::Configure(_) | Command::Lost { .. }) {
             self.time_ms = time_ms;
             self.running.begin_at(time_ms);
         }
@@ -328,9 +339,23 @@ impl<C: RoleState> GroupMachine<C> {
                 }
                 change.compare(&saved);
             }
-            Command::Cancel(id) => core.withdraw(&id, &mut change),
+            Command::Cancel(id) => core.withdraw(&id, Reason::Cancelled, &mut change),
+            Command::Lost { singles, is_complete } => {
+                for id in singles {
+                    if core.pending(&id).is_some() {
+                        core.withdraw(&id, Reason::Lost, &mut change);
+                    } else if change.statuses.is_open_to(&id) {
+                        change.finish(id, Status::Failed(Failure::whole(Reason::Lost)));
+                    }
+                }
+                if !is_complete {
+                    self.given_up.begin(self.time_ms.saturating_sub(change.running.doubted_ms));
+                }
+            }
             Command::Tidy(tidy) => {
                 keep_house(core, &mut change, &tidy);
+                let latest_ms = time_ms.max(change.bounds.witnessed_ms);
+                self.given_up.end(latest_ms, network.map_or(0, |it| it.max_lifetime_s));
                 tidied = true;
             }
             Command::Close(seconds) => {
@@ -394,11 +419,12 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     type Applied = Applied<C::Event>;
 
     fn genesis(setup: &Self::Setup, store: &mut Store) -> Result<Self, StoreError> {
-        Self::open(setup, store, Head::default())
+        Self::open(setup, store, Default::default())
     }
 
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
-        Self::open(setup, store, wire::decode(head).expect("a head that passed its checksum"))
+        let head = wire::decode(head).or_else(|_| migrate::head(head));
+        Self::open(setup, store, head.expect("a head that passed its checksum"))
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
@@ -416,6 +442,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
             (self.running.clone(), self.configuration.clone(), self.witness.clone());
         let (ledgers, late, core) =
             (self.statuses.ledgers.clone(), self.statuses.late.clone(), self.core.head());
+        let given_up = self.given_up.clone();
         Box::new(move || {
             // As `Bytes`, so that it is copied whole and not byte by byte.
             let core = Some(bytes::Bytes::from(wire::encode(&core)));
@@ -429,6 +456,7 @@ impl<C: RoleState> Machine for GroupMachine<C> {
                 ledgers,
                 late,
                 core,
+                given_up,
             ))
         })
     }

@@ -13,8 +13,8 @@ use sb_replica::{
 
 use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
-    Message, Pulse, Request, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, TimeReading,
-    TimeTeller, Trouble, WitnessMessage,
+    Message, NotedSingle, Pulse, Request, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark,
+    TimeReading, TimeTeller, Trouble, WitnessMessage,
     checker::{CheckedHere, Checkers, check_here},
     context::{ReadDone, Resources},
     health,
@@ -307,7 +307,12 @@ impl<L: Leader> Server<L> {
         let mut replica = self.replica.status();
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
-        ServerStatus { replica, pulse, gauges, troubles }
+        ServerStatus { replica, pulse, gauges, troubles, recovery: None }
+    }
+
+    /// The singles that its recovery counts as lost, by id.
+    pub fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+        std::iter::empty()
     }
 
     /// How the group is doing, as far as this replica has applied the log.

@@ -122,6 +122,11 @@ impl Statuses {
         self.id_index.is_closed(id.expiry_s())
     }
 
+    /// Whether `id` surely has no status, and may yet get one. A second of expiry is closed when its ids leave memory.
+    pub(crate) fn is_open_to(&self, id: &BundleId) -> bool {
+        self.in_memory(id).is_none_or(|it| it == Status::Unknown) && !self.is_closed(id)
+    }
+
     /// Whether `id` is retired, but a step back of the group's time would let it be saved again.
     pub(crate) fn may_reopen(&self, id: &BundleId) -> bool {
         self.id_index.is_retired(&id.0) && !self.is_closed(id)

@@ -11,7 +11,7 @@ use sb_group::{
     CallEvent, Caller, CancelOutcome, LatestMarks, Message, NoStatus, Response, Route, TimeReading,
     TimeTeller, Trouble, Witness, WitnessMessage,
 };
-use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
+use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
 use sb_protocol::{Name, Network, NodeId, Status, eip712};
 
 use crate::{
@@ -70,7 +70,7 @@ pub struct Gateway {
 
 impl Gateway {
     /// A gateway that knows no leader yet.
-    pub fn new(config: GatewayConfig, host: &mut dyn Host) -> Self {
+    pub fn new(config: GatewayConfig, _disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
         let (network, now_ms) = (config.network.clone(), host.uptime_ms());
         let seed = Seed::with_seed(host.random());
         let mut gateway = Self {
@@ -93,7 +93,7 @@ impl Gateway {
             advanced_ms: now_ms,
         };
         gateway.set_network(network);
-        gateway
+        Ok(gateway)
     }
 
     /// Takes a newer description of the network.

@@ -35,7 +35,7 @@ impl Node {
                 network: self.configuration().network,
                 rulebook,
             };
-            Ok(Bridge::new(Gateway::new(config, host)))
+            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?))
         })
     }
 }

@@ -214,8 +214,8 @@ impl RoleState for BuilderState {
         });
     }
 
-    fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
-        self.try_to_fail(change, id, Failure::whole(Reason::Cancelled));
+    fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change) {
+        self.try_to_fail(change, id, Failure::whole(reason));
     }
 
     fn doubts(

@@ -168,7 +168,7 @@ impl Stage {
         let leaders = network.groups().map(|name| (name, leader())).collect();
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
         let mut world = World::default();
-        let gateway = Gateway::new(config, &mut world);
+        let gateway = Gateway::new(config, Arc::new(sb_host::MemoryDisk::default()), &mut world).unwrap();
         let (answers, told, untold, polled) = Default::default();
         let mut stage = Self {
             gateway,

@@ -308,9 +308,9 @@ impl RoleState for LedgerState {
         self.head.singles.insert(bundle.id, Waiting { bundle, since_ms, deadline });
     }
 
-    fn withdraw(&mut self, id: &BundleId, change: &mut Change) {
+    fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change) {
         if self.head.singles.shift_remove(id).is_some() {
-            change.finish(*id, Status::Failed(Failure::whole(Reason::Cancelled)));
+            change.finish(*id, Status::Failed(Failure::whole(reason)));
         }
     }
 

@@ -261,7 +261,8 @@ impl Deployment {
             start(&mut world, &network, adjust(replica_config(&network, id)), disk.clone());
         }
         let config = GatewayConfig { number: 0, network, rulebook: Rulebook::standard() };
-        world.start(GATEWAY, |host| Some(Gateway::new(config, host)));
+        world
+            .start(GATEWAY, |host| Gateway::new(config, Arc::new(sb_host::MemoryDisk::default()), host).ok());
         world.run(1500, |_, _| {});
         Self { world, disks, codecs: Codecs::all(), methods: Vec::new() }
     }

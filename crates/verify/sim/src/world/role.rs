@@ -40,7 +40,7 @@ impl Role {
         }
         if id.is_gateway() {
             let config = GatewayConfig { number: id.number, network: file.network, rulebook };
-            return Ok(Self::Gateway(Gateway::new(config, host).into()));
+            return Ok(Self::Gateway(Gateway::new(config, disk, host)?.into()));
         }
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
         let seal_check = SealCheck::accept_all();

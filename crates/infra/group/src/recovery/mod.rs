@@ -1,0 +1,4 @@
+//! The group layer's part of a recovery, and of a restore.
+
+pub(crate) mod given_up;
+pub(crate) mod status;
