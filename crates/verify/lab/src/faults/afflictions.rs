@@ -24,6 +24,7 @@ impl Affliction {
             Effect::Kill | Effect::CrashMidSlot | Effect::Corrupt | Effect::Wipe | Effect::Rollback => {
                 return Self::Dead;
             }
+            Effect::Override => unreachable!("an override afflicts no node"),
             Effect::Pause => return Self::Frozen,
             Effect::Cut if fault.one_way == Some(true) => Switches { cut_to: peers, ..none },
             Effect::Cut => Switches { cut_to: peers.clone(), cut_from: peers, ..none },

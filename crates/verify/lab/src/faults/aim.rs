@@ -25,7 +25,6 @@ const LEADER_POLL: Duration = Duration::from_millis(20);
 struct Aim {
     groups: Vec<Name>,
     who: Who,
-    replicas: u16,
 }
 
 /// One occurrence of a fault.
@@ -83,11 +82,7 @@ impl Aim {
         let (groups, who) = match target {
             Target::Replicas(groups, who) => (groups, who),
             Target::Gateway(number) => {
-                return Self {
-                    groups: vec![NodeId::GATEWAYS],
-                    who: Who::Replica(number),
-                    replicas: shape.gateways,
-                };
+                return Self { groups: vec![NodeId::GATEWAYS], who: Who::Replica(number) };
             }
         };
         let ledgers: Vec<Name> = shape.ledgers().into_iter().map(|(name, _)| name).collect();
@@ -96,11 +91,13 @@ impl Aim {
             Groups::AnyLedger => ledgers.choose_multiple(rng, 1).copied().collect(),
             Groups::Everything => [ledgers, shape.builders()].concat(),
         };
-        Self { groups, who, replicas: shape.replicas }
+        Self { groups, who }
     }
 
-    fn members(&self, group: Name) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.replicas).map(move |number| NodeId { group, number })
+    /// Whether it names one replica, and that is another than `node`.
+    fn names_another(&self, injector: &Injector, node: NodeId) -> bool {
+        let members = injector.network.members(node.group);
+        matches!(self.who, Who::Replica(place) if members.get(usize::from(place)) != Some(&node))
     }
 
     async fn nodes(
@@ -111,6 +108,7 @@ impl Aim {
     ) -> Vec<NodeId> {
         let leader_of = async |&group| match (leader, self.who) {
             (Some(leader), _) => Some(leader),
+            _ if injector.network.network().members(group).is_none() => None,
             (None, Who::Leader | Who::Majority) => injector.await_leader(group).await,
             (None, Who::Follower) => injector.leader_status(group).await.map(|status| status.id),
             (None, Who::Any | Who::Replica(_) | Who::All) => None,
@@ -127,13 +125,13 @@ impl Aim {
         injector: &Injector,
         rng: &mut ChaCha8Rng,
     ) -> Vec<NodeId> {
-        let mut nodes: Vec<NodeId> = self.members(group).collect();
+        let mut nodes = injector.network.members(group);
         nodes.shuffle(rng);
         nodes.sort_by_key(|&node| !injector.afflictions().spare(node));
         match self.who {
             Who::Leader | Who::Majority => nodes.sort_by_key(|&node| Some(node) != leader),
             Who::Follower => nodes.retain(|&node| Some(node) != leader),
-            Who::Replica(number) => nodes.retain(|node| node.number == number),
+            Who::Replica(_) => nodes.retain(|&node| !self.names_another(injector, node)),
             Who::Any | Who::All => {}
         }
         nodes.truncate(match self.who {
@@ -161,27 +159,27 @@ impl Blow<'_> {
     }
 
     /// All members of its groups.
-    pub(super) fn candidates(&self) -> impl Iterator<Item = NodeId> {
-        self.aim.groups.iter().flat_map(|&group| self.aim.members(group))
+    pub(super) fn candidates(&self, injector: &Injector) -> impl Iterator<Item = NodeId> {
+        self.aim.groups.iter().flat_map(|&group| injector.network.members(group))
     }
 
-    pub(super) fn possible_victims(&self) -> impl Iterator<Item = NodeId> {
-        self.candidates()
-            .filter(|node| !matches!(self.aim.who, Who::Replica(number) if number != node.number))
+    pub(super) fn possible_victims(&self, injector: &Injector) -> impl Iterator<Item = NodeId> {
+        self.candidates(injector).filter(|&node| !self.aim.names_another(injector, node))
     }
 
     /// Makes *any* replica a certain one, so that [`Self::hits_if_leading`] can tell.
     pub(super) fn settle_on_a_replica(&mut self, injector: &Injector) {
         if self.aim.who == Who::Any {
             let chosen = self.aim.choose(self.aim.groups[0], None, injector, &mut self.rng);
-            self.aim.who = Who::Replica(chosen[0].number);
+            let place = injector.network.members(self.aim.groups[0]).partition_point(|&it| it < chosen[0]);
+            self.aim.who = Who::Replica(place as u16);
         }
     }
 
-    pub(super) fn hits_if_leading(&self, node: NodeId) -> bool {
+    pub(super) fn hits_if_leading(&self, injector: &Injector, node: NodeId) -> bool {
         match self.aim.who {
             Who::Leader | Who::Majority | Who::All => true,
-            Who::Replica(number) => number == node.number,
+            Who::Replica(_) => !self.aim.names_another(injector, node),
             Who::Follower | Who::Any => false,
         }
     }
@@ -197,9 +195,9 @@ impl Blow<'_> {
 impl Injector<'_> {
     /// That of the running replica that leads `group`. One that is cut off may not know that it no longer does.
     pub(super) async fn leader_status(&self, group: Name) -> Option<NodeStatus> {
-        let members = self.network.nodes().filter(|node| node.group == group);
+        let members = self.network.members(group).into_iter();
         let running: Vec<NodeId> = members.filter(|&node| !self.afflictions().stops(node)).collect();
-        NodeStatus::leader(self.admin.statuses(running).await.values().flatten()).cloned()
+        NodeStatus::leader(self.admin().statuses(running).await.values().flatten()).cloned()
     }
 
     async fn await_leader(&self, group: Name) -> Option<NodeId> {

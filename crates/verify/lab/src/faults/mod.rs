@@ -10,7 +10,7 @@ mod disk;
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -19,7 +19,7 @@ use aim::Blow;
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use sb_host::Point;
-use sb_node::admin::Admin;
+use sb_node::admin::{Admin, NodeStatus};
 use sb_protocol::NodeId;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -49,13 +49,12 @@ pub(crate) struct Injuries {
 
 pub(crate) struct Injector<'a> {
     network: &'a LocalNetwork,
-    admin: Admin,
     meter: &'a Meter,
     schedule: Schedule,
     /// Where copies of disks wait for their rollback.
     copies: PathBuf,
     afflictions: Mutex<Afflictions>,
-    turns: BTreeMap<NodeId, Turns>,
+    turns: Mutex<BTreeMap<NodeId, Arc<Turns>>>,
     injuries: Mutex<Injuries>,
 }
 
@@ -75,12 +74,11 @@ impl<'a> Injector<'a> {
     ) -> Self {
         Self {
             network,
-            admin: network.admin().with_patience(STATUS_PATIENCE),
             meter,
             schedule,
             copies,
             afflictions: Mutex::default(),
-            turns: network.nodes().map(|node| (node, Turns::default())).collect(),
+            turns: Mutex::default(),
             injuries: Mutex::default(),
         }
     }
@@ -97,6 +95,12 @@ impl<'a> Injector<'a> {
     async fn deal(&self, mut blow: Blow<'_>) -> Result<()> {
         self.copy_disks(&blow).await?;
         sleep_until(self.schedule.time_us(blow.at_s)).await;
+        if blow.fault.effect == Effect::Override {
+            for node in blow.victims(self, None).await {
+                self.override_on(node).await;
+            }
+            return Ok(());
+        }
         let cut_from = blow.cut_peers(self).await;
         let affliction = Affliction::new(blow.fault, cut_from);
         let victims = match blow.point {
@@ -129,6 +133,31 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
+    /// Does nothing to a group that has a leader.
+    async fn override_on(&self, node: NodeId) {
+        if self.leader_status(node.group).await.is_some() {
+            return;
+        }
+        let (began_us, patience_s) = (now_us(), DRAIN_LIMIT.as_secs().to_string());
+        let arguments = ["--patience-s", &patience_s, "override", &node.to_string(), "--grow"];
+        let before = self.network.members(node.group);
+        if let Err(error) = self.network.run_admin(&arguments).await {
+            let has_elected =
+                self.leader_status(node.group).await.is_some_and(|it| has_members(&it, &before));
+            return self.injuries().problems.extend((!has_elected).then(|| format!("{error:#}")));
+        }
+        self.injuries().struck.push(Struck {
+            at_s: self.schedule.time_s(began_us),
+            effect: Effect::Override,
+            nodes: vec![node],
+            undone_s: self.schedule.time_s(now_us()),
+            recovered_after_s: BTreeMap::new(),
+            skew_ms: None,
+        });
+        // Delays between regions are set peer by peer, and there are new peers.
+        join_all(self.network.nodes().map(|node| self.apply_switches(node))).await;
+    }
+
     /// Waits until the group's leader comes to `point`. If the leader is a victim, it strikes itself
     /// right there. `None` if traffic ends first.
     async fn ambush(
@@ -138,13 +167,14 @@ impl<'a> Injector<'a> {
         what: &Affliction,
     ) -> Result<Option<Vec<NodeId>>> {
         blow.settle_on_a_replica(self);
-        let trap =
-            |node| (node, self.afflictions().strike_at(node, blow.hits_if_leading(node).then_some(what)));
-        let traps: Vec<_> = blow.candidates().map(trap).collect();
+        let trap = |node| {
+            (node, self.afflictions().strike_at(node, blow.hits_if_leading(self, node).then_some(what)))
+        };
+        let traps: Vec<_> = blow.candidates(self).map(trap).collect();
         tokio::select! {
             leader = self.network.trap(point, traps) => {
                 let leader = leader?;
-                if !blow.hits_if_leading(leader) {
+                if !blow.hits_if_leading(self, leader) {
                     self.apply_switches(leader).await;
                 }
                 Ok(Some(blow.victims(self, Some(leader)).await))
@@ -154,7 +184,7 @@ impl<'a> Injector<'a> {
                 self.injuries().warnings.push(format!("the fault due at {at_s} s never struck: no {point} came"));
                 // A trap may have sprung just as it was taken away.
                 sleep(RECOVERY_POLL).await;
-                try_join_all(blow.candidates().map(|node| self.relieve(node))).await?;
+                try_join_all(blow.candidates(self).map(|node| self.relieve(node))).await?;
                 Ok(None)
             }
         }
@@ -162,9 +192,11 @@ impl<'a> Injector<'a> {
 
     async fn strike(&self, node: NodeId, blow: &Blow<'_>) -> Result<()> {
         match blow.fault.effect {
+            Effect::Override => unreachable!("an override afflicts no node"),
             Effect::Pause => self.network.pause(node),
             Effect::Kill | Effect::CrashMidSlot | Effect::Corrupt | Effect::Wipe | Effect::Rollback => {
-                let _turn = self.turns[&node].at_disk.lock().await;
+                let turns = self.turns(node);
+                let _turn = turns.at_disk.lock().await;
                 self.network.kill(node).await;
                 let (data, copy) = (self.network.data_directory(node), self.copy_of(node, blow));
                 let (effect, mut rng) = (blow.fault.effect, blow.rng_for(node));
@@ -195,7 +227,8 @@ impl<'a> Injector<'a> {
 
     /// A node that cannot be told has crashed or hangs, which is a finding and no reason to stop.
     async fn apply_switches(&self, node: NodeId) {
-        let _turn = self.turns[&node].at_switches.lock().await;
+        let turns = self.turns(node);
+        let _turn = turns.at_switches.lock().await;
         let switches = self.afflictions().switches(node);
         if let Err(error) = self.network.set_switches(node, switches).await {
             self.injuries().problems.push(format!("a fault could not be set or undone: {error:#}"));
@@ -203,19 +236,23 @@ impl<'a> Injector<'a> {
     }
 
     /// How long after `undone_us` the node was in good standing, and had applied all that its group
-    /// had committed a moment before.
+    /// had committed a moment before. Or how long until an override had its group serving without it.
     async fn recovery_s(&self, node: NodeId, undone_us: u64) -> Option<f64> {
         let give_up_us = self.schedule.end_us + DRAIN_LIMIT.as_micros() as u64;
+        let is_replica = self.network.network().members(node.group).is_some();
         while now_us() < give_up_us {
-            let committed = if node.is_gateway() { None } else { self.leader_status(node.group).await };
+            let committed = if is_replica { self.leader_status(node.group).await } else { None };
+            if committed.as_ref().is_some_and(|leader| !has_members(leader, &[node])) {
+                return Some(since_s(undone_us));
+            }
             sleep(RECOVERY_POLL).await;
-            let Ok(status) = self.admin.status(node).await else { continue };
+            let Ok(status) = self.admin().status(node).await else { continue };
             let caught_up = match (&status.role.replica, committed.and_then(|leader| leader.role.replica)) {
                 (Some(replica), Some(leader)) => replica.applied_index >= leader.commit_index,
-                _ => node.is_gateway(),
+                _ => !is_replica,
             };
             if status.role.ready && caught_up {
-                return Some(((now_us() - undone_us) / 1000) as f64 / 1e3);
+                return Some(since_s(undone_us));
             }
         }
         self.injuries().warnings.push(format!("{node} never came back to good standing"));
@@ -233,7 +270,7 @@ impl<'a> Injector<'a> {
                 copied.with_context(|| format!("cannot copy the disk of {node}"))
             }
         };
-        try_join_all(blow.possible_victims().map(copy)).await.map(drop)
+        try_join_all(blow.possible_victims(self).map(copy)).await.map(drop)
     }
 
     async fn discard_disks(&self, blow: &Blow<'_>) -> Result<()> {
@@ -245,6 +282,14 @@ impl<'a> Injector<'a> {
         self.copies.join(format!("{}/{node}", blow.number))
     }
 
+    fn admin(&self) -> Admin {
+        self.network.admin().with_patience(STATUS_PATIENCE)
+    }
+
+    fn turns(&self, node: NodeId) -> Arc<Turns> {
+        self.turns.lock().expect("no holder panics").entry(node).or_default().clone()
+    }
+
     fn afflictions(&self) -> MutexGuard<'_, Afflictions> {
         self.afflictions.lock().expect("no holder panics")
     }
@@ -252,4 +297,14 @@ impl<'a> Injector<'a> {
     fn injuries(&self) -> MutexGuard<'_, Injuries> {
         self.injuries.lock().expect("no holder panics")
     }
+}
+
+fn since_s(time_us: u64) -> f64 {
+    ((now_us() - time_us) / 1000) as f64 / 1e3
+}
+
+/// Whether the group that `leader` leads counts all of `nodes` as its members.
+fn has_members(leader: &NodeStatus, nodes: &[NodeId]) -> bool {
+    let members = || leader.role.replica.iter().flat_map(|replica| &replica.members);
+    nodes.iter().all(|node| members().any(|member| member.number == node.number))
 }

@@ -19,18 +19,18 @@ const SWITCH_PATIENCE: Duration = Duration::from_secs(10);
 impl LocalNetwork {
     /// Sends SIGKILL at once, then waits until the process is gone and its files are still.
     pub async fn kill(&self, id: NodeId) {
-        let Some(mut process) = std::mem::take(&mut *self.node(id)).process else { return };
+        let Some(mut process) = self.node(id).process.take() else { return };
         process.kill();
         while process.exit_status().is_none() {
             sleep(Duration::from_millis(1)).await;
         }
     }
 
-    /// Starts the node on its data directory and its latest switches, unless it is running.
+    /// Starts the node on its data directory and its latest switches, unless it is running or revoked.
     pub fn restart(&self, id: NodeId) -> Result<()> {
         let mut node = self.node(id);
-        if node.process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
-            let process = NodeProcess::start(&self.site.binary, &self.host, id)
+        if !node.is_revoked && node.process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
+            let process = NodeProcess::start(&self.site.binary, self.host_of(id), id)
                 .with_context(|| format!("cannot start {id} with {}", self.site.binary.display()))?;
             *node = Node { process: Some(process), ..Node::default() };
         }
@@ -62,6 +62,9 @@ impl LocalNetwork {
 
     /// Replaces the node's switches, now and after any restart. The site's own delays are added.
     pub async fn set_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
+        if self.node(id).is_revoked {
+            return Ok(());
+        }
         self.save_switches(id, switches.clone())?;
         self.send_switches(id, switches).await
     }
@@ -69,7 +72,7 @@ impl LocalNetwork {
     async fn send_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
         let deadline = Instant::now() + SWITCH_PATIENCE;
         while self.should_run(id) {
-            match self.admin.switch(id, self.with_delays(id, switches.clone())).await {
+            match self.admin().switch(id, self.with_delays(id, switches.clone())).await {
                 Err(AdminError::Unreachable(..)) if Instant::now() < deadline => sleep(RETRY).await,
                 outcome => return Ok(outcome?),
             }
@@ -88,7 +91,7 @@ impl LocalNetwork {
     ) -> Result<NodeId> {
         let mut traps = JoinSet::new();
         for (id, strike) in strikes {
-            let admin = self.admin.clone();
+            let admin = self.admin();
             let sent = match strike.clone() {
                 Strike::Switch(switches) => Strike::Switch(self.with_delays(id, switches)),
                 other => other,

@@ -4,17 +4,18 @@
 //! as a deployment's would. Every node is a lab node.
 
 mod delays;
+mod deployed;
 mod faults;
 mod ports;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use delays::Delays;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use ports::Ports;
 use sb_node::admin::{Admin, Health, NodeStatus, Operation};
 pub use sb_node::deploy::Shape;
@@ -107,13 +108,14 @@ impl Site {
 /// A running local network. Its processes end when it is dropped, or when this process dies.
 pub struct LocalNetwork {
     site: Site,
-    host: HostFolder,
+    hosts: Vec<HostFolder>,
+    /// As it was at the start.
     file: NetworkFile,
-    admin: Admin,
-    nodes: BTreeMap<NodeId, Mutex<Node>>,
+    admin: Mutex<Admin>,
+    nodes: Mutex<BTreeMap<NodeId, Node>>,
     _ports: Ports,
-    /// On its directory, and on its host's folder.
-    _locks: [File; 2],
+    /// On its directory, and on its hosts' folders.
+    _locks: Vec<File>,
 }
 
 #[derive(Default)]
@@ -123,6 +125,7 @@ struct Node {
     paused: bool,
     /// Switches that were set while it was paused.
     unsent: Option<Switches>,
+    is_revoked: bool,
 }
 
 impl LocalNetwork {
@@ -141,7 +144,7 @@ impl LocalNetwork {
             }
         }
         File::create(site.directory.join(FOUNDED))?;
-        Self::start(site, file, ports, lock)
+        Self::start(vec![site.host()], site, file, ports, lock)
     }
 
     /// Starts the network that an earlier [`Self::create`] left, on its data and on fresh ports.
@@ -149,31 +152,39 @@ impl LocalNetwork {
         let lock = site.lock()?;
         let mut file = NetworkFile::load(&site.host().network_file())?;
         let ports = site.give_addresses(&OperatorFolder::open(&site.operator())?, &mut file)?;
-        Self::start(site, file, ports, lock)
+        Self::start(vec![site.host()], site, file, ports, lock)
     }
 
-    fn start(site: Site, file: NetworkFile, ports: Ports, lock: File) -> Result<Self> {
-        let host = site.host();
-        let admin = OperatorFolder::open(&site.operator())?.admin()?;
-        let nodes = file.nodes.keys().map(|&id| (id, Mutex::default())).collect();
-        let _locks = [lock, host.lock()?];
-        let network = Self { site, host, file, admin, nodes, _ports: ports, _locks };
-        for id in network.nodes() {
-            NodeConfig::edit(&network.host.config_file(id), |config| {
-                config.rpc.controls_port = network.site.controls_port.filter(|_| id.is_gateway());
-                config.vector_signatures = network.site.vector_signatures;
-            })?;
-            network.save_switches(id, Switches::default())?;
-            network.restart(id)?;
-        }
+    fn start(
+        hosts: Vec<HostFolder>,
+        site: Site,
+        file: NetworkFile,
+        ports: Ports,
+        lock: File,
+    ) -> Result<Self> {
+        let admin = OperatorFolder::open(&site.operator())?.admin()?.into();
+        let nodes = Mutex::new(file.nodes.keys().map(|&id| (id, Node::default())).collect());
+        let _locks = hosts.iter().map(HostFolder::lock).chain([Ok(lock)]).collect::<Result<_, _>>()?;
+        let network = Self { site, hosts, file, admin, nodes, _ports: ports, _locks };
+        network.nodes().try_for_each(|id| network.launch(id))?;
         Ok(network)
+    }
+
+    /// Gives a node the site's settings, and starts it.
+    fn launch(&self, id: NodeId) -> Result<()> {
+        NodeConfig::edit(&self.host_of(id).config_file(id), |config| {
+            config.rpc.controls_port = self.site.controls_port.filter(|_| id.is_gateway());
+            config.vector_signatures = self.site.vector_signatures;
+        })?;
+        self.save_switches(id, Switches::default())?;
+        self.restart(id)
     }
 
     /// Vouches for the groups of one replica, which cannot do so for each other. Returns once all have heard it.
     pub async fn vouch_for_lone_replicas(&self) {
         for id in self.nodes().filter(|&id| self.file.is_replica(id) && self.file.group(id.group).len() == 1)
         {
-            while self.admin.operate(id, Operation::Vouch).await.is_err() && self.crashed().is_empty() {
+            while self.admin().operate(id, Operation::Vouch).await.is_err() && self.crashed().is_empty() {
                 tokio::time::sleep(READY_POLL).await;
             }
         }
@@ -187,7 +198,7 @@ impl LocalNetwork {
             if let Some((id, how)) = self.crashed().into_iter().next() {
                 bail!("{id} stopped: {how}");
             }
-            let mut statuses = self.admin.statuses(waiting).await;
+            let mut statuses = self.admin().statuses(waiting).await;
             statuses.retain(|_, status| !status.as_ref().is_ok_and(|status| status.role.ready));
             let Some((id, status)) = statuses.first_key_value() else { return Ok(()) };
             if Instant::now() > deadline {
@@ -215,7 +226,13 @@ impl LocalNetwork {
 
     /// Every node, sorted by group and number.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.nodes.keys().copied()
+        let nodes = self.nodes.lock();
+        Vec::from_iter(nodes.iter().filter(|(_, node)| !node.is_revoked).map(|(&id, _)| id)).into_iter()
+    }
+
+    /// The nodes of one group, sorted by number.
+    pub fn members(&self, group: Name) -> Vec<NodeId> {
+        self.nodes().filter(|node| node.group == group).collect()
     }
 
     /// Where the node listens.
@@ -230,28 +247,28 @@ impl LocalNetwork {
 
     /// Holds the output of all its processes so far.
     pub fn log_file(&self, id: NodeId) -> PathBuf {
-        self.host.log_file(id)
+        self.host_of(id).log_file(id)
     }
 
     /// A flat directory. A replica may be restarted without it.
     pub fn data_directory(&self, id: NodeId) -> PathBuf {
-        self.host.node_folder(id).join("data")
+        self.host_of(id).node_folder(id).join("data")
     }
 
     /// The operator's way to the nodes.
-    pub fn admin(&self) -> &Admin {
-        &self.admin
+    pub fn admin(&self) -> Admin {
+        self.admin.lock().clone()
     }
 
     /// The node's health, standing and counters. The counters start from 0 with each process.
     pub async fn status(&self, id: NodeId) -> Result<NodeStatus> {
-        Ok(self.admin.status(id).await?)
+        Ok(self.admin().status(id).await?)
     }
 
     /// The running replica that leads `group`, if one does just now.
     pub async fn leader(&self, group: Name) -> Option<NodeId> {
         let running = self.nodes().filter(|&id| id.group == group && self.should_run(id));
-        let statuses = self.admin.statuses(running).await;
+        let statuses = self.admin().statuses(running).await;
         NodeStatus::leader(statuses.values().flatten()).map(|status| status.id)
     }
 
@@ -269,13 +286,17 @@ impl LocalNetwork {
         node.process.is_some() && !node.paused
     }
 
-    fn node(&self, id: NodeId) -> MutexGuard<'_, Node> {
-        self.nodes[&id].lock().expect("nothing panics while it holds a node")
+    fn node(&self, id: NodeId) -> MappedMutexGuard<'_, Node> {
+        MutexGuard::map(self.nodes.lock(), |nodes| nodes.get_mut(&id).expect("a node of this network"))
+    }
+
+    fn host_of(&self, id: NodeId) -> &HostFolder {
+        self.hosts.iter().find(|host| host.node_folder(id).exists()).unwrap_or(&self.hosts[0])
     }
 
     fn save_switches(&self, id: NodeId, switches: Switches) -> Result<()> {
         let switches = self.with_delays(id, switches);
-        Ok(NodeConfig::edit(&self.host.config_file(id), |config| config.lab = Some(switches))?)
+        Ok(NodeConfig::edit(&self.host_of(id).config_file(id), |config| config.lab = Some(switches))?)
     }
 
     fn with_delays(&self, id: NodeId, switches: Switches) -> Switches {
@@ -286,9 +307,9 @@ impl LocalNetwork {
 impl Drop for LocalNetwork {
     /// Kills them all before waiting for any, and only then gives up the ports and the directory.
     fn drop(&mut self) {
-        let nodes = self.nodes.values_mut().filter_map(|node| node.get_mut().ok());
-        nodes.filter_map(|node| node.process.as_mut()).for_each(NodeProcess::kill);
-        self.nodes.clear();
+        let nodes = self.nodes.get_mut();
+        nodes.values_mut().filter_map(|node| node.process.as_mut()).for_each(NodeProcess::kill);
+        nodes.clear();
     }
 }
 

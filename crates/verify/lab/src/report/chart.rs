@@ -12,7 +12,7 @@ const HEIGHT: f64 = 300.0;
 /// The plot within the picture.
 const ACROSS: Range<f64> = 64.0..WIDTH - 24.0;
 const DOWN: Range<f64> = 48.0..HEIGHT - 40.0;
-const COLOURS: [&str; 4] = ["#0969da", "#bf3989", "#1a7f37", "#9a6700"];
+const COLOURS: [&str; 5] = ["#0969da", "#bf3989", "#1a7f37", "#9a6700", "#8250df"];
 const INK: &str = "#57606a";
 const ALARM: &str = "#cf222e";
 /// With more bands than this there is no room for their labels, which then show on hovering.

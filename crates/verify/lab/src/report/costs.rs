@@ -23,16 +23,19 @@ pub enum Role {
     Builder,
     /// A gateway.
     Gateway,
+    /// An archive.
+    Archive,
     /// The clients.
     Driver,
 }
 
 impl Role {
-    /// All four, with their names.
-    pub const ALL: [(Self, &str); 4] = [
+    /// All of them, with their names.
+    pub const ALL: [(Self, &str); 5] = [
         (Self::Ledger, "ledger"),
         (Self::Builder, "builder"),
         (Self::Gateway, "gateway"),
+        (Self::Archive, "archive"),
         (Self::Driver, "driver"),
     ];
 
@@ -40,7 +43,8 @@ impl Role {
         match network.builder(node.group) {
             Some(_) => Self::Builder,
             None if node.is_gateway() => Self::Gateway,
-            None => Self::Ledger,
+            None if network.ledger(node.group).is_some() => Self::Ledger,
+            None => Self::Archive,
         }
     }
 }
@@ -52,18 +56,19 @@ pub struct ByRole {
     pub ledger: f64,
     pub builder: f64,
     pub gateway: f64,
+    pub archive: f64,
     pub driver: f64,
 }
 
 impl ByRole {
     pub(crate) fn from_fn(figure: impl Fn(Role) -> f64) -> Self {
-        let [ledger, builder, gateway, driver] = Role::ALL.map(|(role, _)| figure(role));
-        Self { ledger, builder, gateway, driver }
+        let [ledger, builder, gateway, archive, driver] = Role::ALL.map(|(role, _)| figure(role));
+        Self { ledger, builder, gateway, archive, driver }
     }
 
     /// The sum of all but the driver.
     pub fn nodes(&self) -> f64 {
-        self.ledger + self.builder + self.gateway
+        self.ledger + self.builder + self.gateway + self.archive
     }
 
     pub(crate) fn rounded(self) -> Self {
@@ -75,14 +80,17 @@ impl Index<Role> for ByRole {
     type Output = f64;
 
     fn index(&self, role: Role) -> &f64 {
-        [&self.ledger, &self.builder, &self.gateway, &self.driver][role as usize]
+        [&self.ledger, &self.builder, &self.gateway, &self.archive, &self.driver][role as usize]
     }
 }
 
 impl IndexMut<Role> for ByRole {
     fn index_mut(&mut self, role: Role) -> &mut f64 {
-        let Self { ledger, builder, gateway, driver } = self;
-        [ledger, builder, gateway, driver].into_iter().nth(role as usize).expect("there are four roles")
+        let Self { ledger, builder, gateway, archive, driver } = self;
+        [ledger, builder, gateway, archive, driver]
+            .into_iter()
+            .nth(role as usize)
+            .expect("each role has a field")
     }
 }
 

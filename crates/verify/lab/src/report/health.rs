@@ -71,7 +71,10 @@ impl Health {
             covered(faults.chain(outages.map(|outage| outage.span_s.clone())).map(widen), 1)
         };
         let of_ledger = |(group, _)| {
-            let unsound = (0..shape.replicas).flat_map(|number| of_replica(NodeId { group, number }));
+            // An override brings in replicas with later numbers.
+            let struck = struck.iter().flat_map(|it| &it.nodes).filter(|node| node.group == group);
+            let numbers = 0..struck.map(|node| node.number + 1).fold(shape.replicas, u16::max);
+            let unsound = numbers.flat_map(|number| of_replica(NodeId { group, number }));
             covered(unsound, shape.replicas.div_ceil(2).into())
         };
         Self(shape.ledgers().into_iter().map(of_ledger).collect())

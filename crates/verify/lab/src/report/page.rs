@@ -43,6 +43,7 @@ impl Report {
             size("ledgers", |footprint| footprint.rss_mb.ledger),
             size("builders", |footprint| footprint.rss_mb.builder),
             size("gateways", |footprint| footprint.rss_mb.gateway),
+            size("archives", |footprint| footprint.rss_mb.archive),
         ];
         let logs = vec![size("any replica", |footprint| footprint.longest_log_mb)];
         let mut charts = vec![

@@ -28,7 +28,7 @@ use crate::{
     meter::Meter,
     progress::{self, say},
     report::{Findings, Report, Struck, whole},
-    scenario::Scenario,
+    scenario::{Effect, Scenario},
     workload::{self, Share, Workload},
 };
 
@@ -81,7 +81,10 @@ impl Run<'_> {
             warnings: self.scenario.warnings(),
             ..Findings::default()
         };
-        let (schedule, record) = self.drive(&local, genesis.clone(), &mut findings).await?;
+        let driven = self.drive(&local, genesis.clone(), &mut findings).await;
+        // An override may have added nodes.
+        self.workspace.data.extend(local.nodes().map(|node| local.data_directory(node)));
+        let (schedule, record) = driven?;
         let drained_us = now_us();
 
         let directory = self.workspace.record();
@@ -118,7 +121,9 @@ impl Run<'_> {
             delays: shape.delays(),
             ..Site::new(self.workspace.network(), &options.binary)
         };
-        let local = LocalNetwork::create(site, &shape.applied_to(Default::default()), &genesis)?;
+        let is_changed = self.scenario.faults.iter().any(|fault| fault.effect == Effect::Override);
+        let create = if is_changed { LocalNetwork::deploy } else { LocalNetwork::create };
+        let local = create(site, &shape.applied_to(Default::default()), &genesis)?;
         self.workspace.data = local.nodes().map(|node| local.data_directory(node)).collect();
         local.ready(READY_PATIENCE).await.context("the network did not start")?;
         Ok((local, Arc::new(genesis)))
@@ -169,8 +174,11 @@ impl Run<'_> {
     /// A group's time is the median of its clocks, so it takes half of them to move it.
     fn allowances(&self, struck: &[Struck]) -> Allowances {
         let mut skewed: BTreeMap<Name, (BTreeSet<u16>, BTreeSet<i64>)> = BTreeMap::new();
+        let archives = self.scenario.network.archives();
         for (fault, skew_ms) in struck.iter().filter_map(|fault| Some((fault, fault.skew_ms?))) {
-            for node in fault.nodes.iter().filter(|node| !node.is_gateway()) {
+            for node in
+                fault.nodes.iter().filter(|node| !node.is_gateway() && !archives.contains(&node.group))
+            {
                 let (replicas, skews_ms) = skewed.entry(node.group).or_default();
                 replicas.insert(node.number);
                 skews_ms.insert(skew_ms);

@@ -6,7 +6,10 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{meter::field_bytes, scenario::Scenario};
+use crate::{
+    meter::field_bytes,
+    scenario::{Scenario, Shape},
+};
 
 const GB: f64 = 1e9;
 const PROCESS_MEMORY_BYTES: f64 = 8e6;
@@ -35,11 +38,12 @@ impl Needs {
     pub(crate) fn of(scenario: &Scenario) -> Self {
         let shape = &scenario.network;
         let replicas = f64::from(shape.replicas);
-        let accounts = (shape.accounts_per_ledger() * shape.ledger_count()) as f64 * replicas;
+        let copies = replicas + f64::from(Shape::ARCHIVES_IN_A_SET);
+        let accounts = (shape.accounts_per_ledger() * shape.ledger_count()) as f64;
         let groups = shape.ledger_count() as f64 + f64::from(shape.builder_groups);
         let mut needs = Self {
-            memory_bytes: accounts * ACCOUNT_MEMORY_BYTES + groups * replicas * PROCESS_MEMORY_BYTES,
-            disk_bytes: accounts * ACCOUNT_DISK_BYTES,
+            memory_bytes: (accounts * ACCOUNT_MEMORY_BYTES + groups * PROCESS_MEMORY_BYTES) * replicas,
+            disk_bytes: accounts * ACCOUNT_DISK_BYTES * copies,
             record_bytes: 0.0,
             is_long: scenario.duration_s > LONG_RUN_S,
         };
@@ -47,8 +51,8 @@ impl Needs {
             let active_s = stream.active_s(scenario);
             let (count, steps) =
                 (stream.rate * (active_s.end - active_s.start).max(0.0), stream.steps.len() as f64);
-            // Each ledger keeps the whole bundle, on each replica and once more in the fetched chain.
-            needs.disk_bytes += count * steps * steps * STEP_BYTES * (replicas + 1.0);
+            // Each ledger keeps the whole bundle, on each replica and archive, and once more in the fetched chain.
+            needs.disk_bytes += count * steps * steps * STEP_BYTES * (copies + 1.0);
             needs.memory_bytes += count * CHECK_MEMORY_BYTES;
             needs.record_bytes += count * (RECORD_BYTES + steps * STEP_BYTES);
         }

@@ -40,6 +40,8 @@ pub enum Effect {
     Veto,
     /// A builder leader dies when half of a slot's candidates have been handed out.
     CrashMidSlot,
+    /// If its group has stopped, the operator's command brings it back on this replica, and grows it to its old size.
+    Override,
 }
 
 impl fmt::Display for Effect {
@@ -63,7 +65,7 @@ pub enum Moment {
 /// The groups in which a fault strikes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Groups {
-    /// This ledger or builder group.
+    /// This ledger, builder group or set of archives.
     Named(Name),
     /// One ledger, drawn.
     AnyLedger,
@@ -80,7 +82,7 @@ pub enum Who {
     Follower,
     /// Any one.
     Any,
-    /// The one with this number.
+    /// The one with this number. After an override, the one in this place among the members.
     Replica(u16),
     /// The leader, and as many followers as make a majority.
     Majority,
@@ -141,15 +143,22 @@ impl Target {
                 return require(number < shape.gateways, key, format!("there is no gateway-{number}"));
             }
         };
+        let is_archive = self.is_archive(shape);
         if let Groups::Named(name) = groups {
-            let known = shape.has_ledger(name) || shape.builders().contains(&name);
+            let known = is_archive || shape.has_ledger(name) || shape.builders().contains(&name);
             require(known, key, format!("there is no group {name}"))?;
         }
+        let size = if is_archive { Shape::ARCHIVES_IN_A_SET } else { shape.replicas };
         match who {
-            Who::Replica(number) => require(number < shape.replicas, key, format!("no replica {number}")),
+            Who::Replica(number) => require(number < size, key, format!("no replica {number}")),
+            Who::Leader | Who::Follower if is_archive => require(false, key, "archives have no leader"),
             Who::Follower => require(shape.replicas > 1, key, "a group of one has no follower"),
             _ => Ok(()),
         }
+    }
+
+    fn is_archive(self, shape: &Shape) -> bool {
+        matches!(self, Self::Replicas(Groups::Named(name), _) if shape.archives().contains(&name))
     }
 
     fn includes_ledger(self, shape: &Shape) -> bool {
@@ -224,6 +233,13 @@ impl Fault {
         let ledger = self.target.includes_ledger(shape);
         require(ledger || self.when.is_none(), "when", "only a ledger has such a step")?;
         require(ledger || self.effect != Effect::Veto, "target", "only a ledger vetoes")?;
+        if self.effect == Effect::Override {
+            let is_one = matches!(self.target, Target::Replicas(_, Who::Any | Who::Replica(_)));
+            let problem = "must be `any` or a numbered replica of a ledger or builder group";
+            require(is_one && !self.target.is_archive(shape), "target", problem)?;
+            require(self.when.is_none(), "when", "a stopped group comes to no step")?;
+            require(self.for_s.is_none(), "for_s", "an override is never undone")?;
+        }
         if self.effect == Effect::CrashMidSlot {
             require(self.target.includes_builder_leader(shape), "target", "must be a builder's leader")?;
             require(self.when.is_none(), "when", "`crash_mid_slot` has a moment of its own")?;

@@ -31,6 +31,8 @@ pub struct Shape {
     pub builder_groups: u16,
     /// How many gateways.
     pub gateways: u16,
+    /// How many sets of archives, if not one for each region.
+    pub archive_sets: Option<u16>,
     /// The time between blocks.
     pub slot_ms: u64,
     /// The one-way delay between any two nodes.
@@ -66,6 +68,7 @@ impl Default for Shape {
             replicas: 3,
             builder_groups: 1,
             gateways: 2,
+            archive_sets: None,
             slot_ms: 1000,
             delay_ms: 0,
             regions: 1,
@@ -81,6 +84,9 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// The size of each set of archives.
+    pub const ARCHIVES_IN_A_SET: u16 = 3;
+
     fn kinds(&self) -> [(Name, u16); 4] {
         [
             (kind::PAYMENTS, self.payments),
@@ -111,10 +117,19 @@ impl Shape {
 
     /// The longest one-way delay between any two of its nodes.
     pub fn longest_delay_ms(&self) -> u64 {
+        self.delay_ms + if self.regions_in_use() > 1 { self.region_delay_ms } else { 0 }
+    }
+
+    fn regions_in_use(&self) -> u16 {
         let counts =
             self.kinds().map(|(_, count)| count).into_iter().chain([self.builder_groups, self.gateways]);
-        let regions_in_use = counts.fold(1, u16::max).min(self.regions);
-        self.delay_ms + if regions_in_use > 1 { self.region_delay_ms } else { 0 }
+        counts.fold(1, u16::max).min(self.regions)
+    }
+
+    /// The names of the sets of archives.
+    pub fn archives(&self) -> Vec<Name> {
+        let count = self.archive_sets.unwrap_or(self.regions_in_use());
+        (0..count).map(|number| numbered(Name::new("archive"), number)).collect()
     }
 
     /// Each ledger's name and kind, in the network's order.
@@ -164,6 +179,8 @@ impl Shape {
         within("replicas", self.replicas.into(), 1, MAX_REPLICAS.into())?;
         within("builder_groups", self.builder_groups.into(), 1, MAX_GROUPS.into())?;
         within("gateways", self.gateways.into(), 1, MAX_GROUPS.into())?;
+        let groups = self.ledger_count() + u64::from(self.builder_groups);
+        within("archive_sets", self.archive_sets.unwrap_or(1).into(), 1, groups)?;
         within("slot_ms", self.slot_ms, 10, 60_000)?;
         within("delay_ms", self.delay_ms, 0, 10_000)?;
         within("regions", self.regions.into(), 1, MAX_GROUPS.into())?;
