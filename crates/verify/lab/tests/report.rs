@@ -185,7 +185,7 @@ fn core_threads_and_bytes_written_are_given_by_role() {
     ];
     let core_s = core_s.map(|(role, node, used_s)| ((role, node.parse().unwrap()), used_s)).into();
     let costs = Costs {
-        written_mb: ByRole { ledger: 0.006, builder: 0.002, gateway: 0.0, driver: 5.0 },
+        written_mb: ByRole { ledger: 0.006, builder: 0.002, gateway: 0.0, archive: 0.0, driver: 5.0 },
         busy: BusyReadings { duration_s: 4.0, core_s, ..BusyReadings::default() },
         ..Costs::default()
     };
