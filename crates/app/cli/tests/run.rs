@@ -1,4 +1,4 @@
-//! Scenarios on real processes. They assert outcomes and never speed, so a busy machine only slows them.
+//! Scenarios on real processes. They assert outcomes and never speed.
 
 use std::{
     fs,
@@ -84,6 +84,44 @@ fn faults(report: &Value) -> Vec<(&str, usize)> {
         all.map(|fault| (fault["do"].as_str().unwrap(), fault["nodes"].as_array().unwrap().len())).collect();
     faults.sort_unstable();
     faults
+}
+
+#[test]
+fn groups_that_lose_every_disk_come_back_from_the_archives() {
+    let report = passing_run(
+        25,
+        r#"
+        [[fault]]
+        at_s = 1.3
+        do = "wipe"
+        target = "ticketing-0:all"
+        for_s = 1
+
+        [[fault]]
+        at_s = 4
+        do = "override"
+        target = "ticketing-0:0"
+
+        [[fault]]
+        at_s = 12.05
+        do = "wipe"
+        target = "builder-0:all"
+        for_s = 1
+
+        [[fault]]
+        at_s = 15
+        do = "override"
+        target = "builder-0:any"
+
+        [[fault]]
+        at_s = 22
+        do = "wipe"
+        target = "archive-0:any"
+        for_s = 1
+        "#,
+    );
+    assert_eq!(faults(&report), [("override", 1), ("override", 1), ("wipe", 1), ("wipe", 3), ("wipe", 3)]);
+    assert_eq!(report["bundles"]["failed"], 0);
 }
 
 #[test]

@@ -52,6 +52,17 @@ fn with(settings: &[&str]) -> Result<Scenario, BadScenario> {
 }
 
 #[test]
+fn each_region_has_archives_of_its_own() {
+    let shape = with(&["network.regions=2"]).unwrap().network.applied_to(Default::default());
+    let names = |groups: &Vec<_>| Vec::from_iter(groups.iter().map(ToString::to_string)).join(" ");
+    assert_eq!(shape.archive_sets, 2);
+    assert_eq!(
+        Vec::from_iter(shape.archived_by.values().map(names)),
+        ["payments-0 ticketing-0 loyalty-0 builder-0", "payments-1"]
+    );
+}
+
+#[test]
 fn every_scenario_that_ships_is_valid() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../scenarios");
     for file in std::fs::read_dir(folder).unwrap() {
@@ -102,6 +113,11 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("fault.0.target=payments-2:all", "fault[0].target"),
         ("fault.0.target=payments-0:3", "fault[0].target"),
         ("fault.0.target=gateway-2", "fault[0].target"),
+        ("fault.0.target=archive-1:all", "fault[0].target"),
+        ("fault.0.target=archive-0:3", "fault[0].target"),
+        ("fault.0.target=archive-0:leader", "fault[0].target"),
+        ("fault.0.do=override", "fault[0].target"),
+        ("network.archive_sets=0", "network.archive_sets"),
         ("fault.0.every_s=0", "fault[0].every_s"),
         ("expect.bundles.p98_ms=1", "expect.bundles.p98_ms"),
         ("expect.ledgers.payments-2.blocks=1", "expect.ledgers.payments-2.blocks"),

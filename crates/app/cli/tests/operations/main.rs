@@ -24,6 +24,7 @@ mod stale_nodes;
 mod state;
 mod strangers;
 mod syncs;
+mod upgrades;
 
 use std::time::{Duration, Instant};
 

@@ -37,8 +37,8 @@ impl Delays {
         }
     }
 
-    /// Goes by the number in the name of a gateway, or of a replica's group.
-    fn region_of(&self, node: NodeId) -> u16 {
+    /// Goes by the number in the name of a gateway, of a replica's group or of an archive's set.
+    pub(crate) fn region_of(&self, node: NodeId) -> u16 {
         let of_group = || node.group.as_str().rsplit_once('-')?.1.parse().ok();
         let number = if node.is_gateway() { node.number } else { of_group().unwrap_or(0) };
         number % self.regions

@@ -1,9 +1,9 @@
 //! The `[network]` and `[[event]]` tables.
 
-use std::num::NonZeroU64;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use sb_node::deploy;
-use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind};
+use sb_protocol::{Genesis, MAX_AMOUNT, Name, NodeId, action::kind};
 use serde::Deserialize;
 
 use super::{BadScenario, require};
@@ -106,8 +106,20 @@ impl Shape {
             gateways,
             slot_ms,
             delay_ms: self.longest_delay_ms(),
+            archive_sets: self.archives().len() as u16,
+            archived_by: if self.archive_sets.is_none() { self.groups_by_region() } else { BTreeMap::new() },
             ..base
         }
+    }
+
+    /// The groups of each region, by the name of that region's archives.
+    fn groups_by_region(&self) -> BTreeMap<Name, Vec<Name>> {
+        let (archives, mut regions) = (self.archives(), BTreeMap::<_, Vec<_>>::new());
+        for group in self.ledgers().into_iter().map(|(name, _)| name).chain(self.builders()) {
+            let region = self.delays().region_of(NodeId { group, number: 0 });
+            regions.entry(archives[usize::from(region)]).or_default().push(group);
+        }
+        regions
     }
 
     /// The delays that a local network of this shape puts on its messages.

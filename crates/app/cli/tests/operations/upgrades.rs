@@ -1,0 +1,135 @@
+//! What a release stored opens whole. `scripts/make_specimens.py` made the specimens with that release's binary.
+
+use std::{fs, process::Command};
+
+use jsonrpsee::{core::client::ClientT, ws_client::WsClientBuilder};
+use sb_client::api;
+use sb_protocol::{Address, BundleId, Name, Status};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::{BUILDER, PAYMENTS, TICKETING, eventually, fleet::Fleet};
+
+const HOSTS: u8 = 3;
+
+/// What the release told its clients.
+#[derive(Deserialize)]
+struct Told {
+    subnet: String,
+    buyer: Address,
+    shop: Address,
+    acknowledged: Vec<BundleId>,
+    /// Final statuses, receipts and blocks.
+    answers: Vec<Answer>,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    method: String,
+    params: Vec<Value>,
+    result: Value,
+}
+
+/// Unpacks a specimen of format 8 onto the addresses of a new fleet.
+fn unpack(specimen: &str) -> (Fleet, Told) {
+    let fleet = Fleet::describe(HOSTS, "");
+    let run =
+        |command: &mut Command| assert!(command.current_dir(fleet.path("")).status().unwrap().success());
+    let path = format!("{}/tests/specimens/format-8/{specimen}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    run(Command::new("tar").args(["xf", &path]));
+    let told: Told = serde_json::from_slice(&fs::read(fleet.path("told.json")).unwrap()).unwrap();
+    for host in 0..HOSTS {
+        let moved = format!("s/\"{}.{}\"/\"{}\"/", told.subnet, host + 1, fleet.address(host));
+        run(Command::new("find").args([".", "-name", "*.toml", "-exec", "sed", "-i", &moved, "{}", "+"]));
+    }
+    (fleet, told)
+}
+
+impl Told {
+    async fn still_stands(&self, fleet: &Fleet) {
+        let url = fleet.file().gateway_urls()[0].replace("http", "ws");
+        let socket = WsClientBuilder::new().build(url).await.unwrap();
+        for Answer { method, params, result } in &self.answers {
+            let ask = async || socket.request::<Value, _>(method, params.clone()).await.ok();
+            assert_eq!(&eventually(method, ask).await, result, "{method} {params:?}");
+        }
+
+        let (client, mut sold) = (fleet.client(), 0);
+        for &id in &self.acknowledged {
+            let status = client.wait(id).await.unwrap().status;
+            assert!(status.is_final(), "{id} was acknowledged, and is {status:?}");
+            sold += u64::from(id.single_on().is_none() && matches!(status, Status::Applied { .. }));
+        }
+        let paid = api::GetBalance { ledger: PAYMENTS, account: self.shop };
+        let tickets = api::GetTickets { ledger: TICKETING, event: Name::new("gig"), account: self.buyer };
+        let (paid, tickets) = (client.call(paid).await.unwrap(), client.call(tickets).await.unwrap());
+        assert_eq!((paid.value, tickets.value), (sold, sold));
+    }
+
+    async fn sell_one_more(&mut self, fleet: &Fleet) {
+        let payment = format!("payments-0 transfer to={} amount=1", self.shop);
+        let mut send = tokio::process::Command::new(&fleet.binary);
+        send.args([
+            "send",
+            "--json",
+            "--key",
+            "buyer.key",
+            "--gateway",
+            &fleet.file().gateway_urls().join(","),
+        ]);
+        send.args([&payment, "ticketing-0 buy-ticket asset=gig amount=1 payment=1"])
+            .current_dir(fleet.path(""));
+        let output = send.output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        self.acknowledged.push(BundleId::deserialize(&report["id"]).unwrap());
+    }
+}
+
+/// Upgrades the specimen as `CHANGELOG.md` says. Then each group loses every disk, to show that the archives have it all.
+async fn opens_whole_and_gets_archives(specimen: &str) {
+    let (mut fleet, mut told) = unpack(specimen);
+    (0..HOSTS).for_each(|host| fleet.boot(host, ""));
+    for group in [PAYMENTS, TICKETING, BUILDER] {
+        fleet.leader(group).await;
+    }
+    told.still_stands(&fleet).await;
+    assert!(fleet.run("status").await.unwrap_err().contains("add-archives"));
+
+    fleet.change("add-archives").await;
+    fleet.all_is_well().await;
+    told.sell_one_more(&fleet).await;
+
+    for host in 0..HOSTS {
+        fleet.stop(host).await;
+    }
+    for host in 0..HOSTS {
+        for id in fleet.nodes_on(host).into_iter().filter(|&id| fleet.file().is_replica(id)) {
+            let data = format!("machine-{host}/nodes/{}.{}/data", id.group, id.number);
+            fs::remove_dir_all(fleet.path(&data)).unwrap();
+        }
+        fleet.boot(host, "");
+    }
+    let all_answer = async || (fleet.statuses().await.len() == fleet.file().nodes.len()).then_some(());
+    eventually("every node answers", all_answer).await;
+    for group in [PAYMENTS, TICKETING, BUILDER] {
+        fleet.run_admin(&format!("override {}", fleet.file().group(group)[0])).await.unwrap();
+    }
+    told.sell_one_more(&fleet).await;
+    told.still_stands(&fleet).await;
+}
+
+#[tokio::test]
+async fn format_8_that_was_stopped_cleanly_opens_whole() {
+    opens_whole_and_gets_archives("stopped").await;
+}
+
+#[tokio::test]
+async fn format_8_that_was_killed_with_a_link_open_opens_whole() {
+    opens_whole_and_gets_archives("killed").await;
+}
+
+#[tokio::test]
+async fn format_8_that_was_once_overridden_opens_whole() {
+    opens_whole_and_gets_archives("overridden").await;
+}
