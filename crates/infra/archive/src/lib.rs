@@ -1,0 +1,9 @@
+//! An archive keeps groups' logs and checkpoints outside those groups, and executes nothing.
+
+mod archive;
+mod config;
+mod status;
+
+pub use archive::Archive;
+pub use config::{ArchiveConfig, Sizes};
+pub use status::{ArchiveStatus, GroupStatus, Operation};

@@ -1,0 +1,59 @@
+//! What an archive tells its operator, and what the operator may tell it.
+
+use std::collections::BTreeMap;
+
+use sb_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+/// An archive's state.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// Whether it serves all its groups. If not, `troubles` says what it waits for.
+    pub is_serving: bool,
+    /// The revision of its network file.
+    pub revision: u64,
+    /// The other archives of its set that it has not heard lately.
+    pub silent_peers: Vec<u16>,
+    /// The size of all its files.
+    pub kept_bytes: u64,
+    /// The journal's share of that.
+    pub journal_bytes: u64,
+    /// By how much its files have lately grown in a day. Free space divided by this is the days that are left.
+    pub growth_bytes_per_day: u64,
+    /// How long its last write and fsync took, or the one under way if that has taken longer.
+    pub fsync_ms: u64,
+    /// Each group that it is to serve.
+    pub groups: BTreeMap<Name, GroupStatus>,
+    /// What is amiss, in words.
+    pub troubles: Vec<String>,
+}
+
+/// What an archive has of one group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// Whether it answers the group.
+    pub is_serving: bool,
+    /// The generation of its log.
+    pub generation: u64,
+    /// It refuses earlier generations than this.
+    pub fence: u64,
+    /// The index of its last entry. `None` until the group has seeded it.
+    pub end: Option<u64>,
+    /// As far as it knows, a majority of the set have the log up to this index.
+    pub archived: u64,
+    /// The index of its oldest checkpoint.
+    pub first: u64,
+    /// The index of its newest checkpoint.
+    pub checkpoint: u64,
+    /// What is left to fetch of the next one.
+    pub fetching_bytes: u64,
+}
+
+/// An operator's command.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Says that this archive's disk is neither new nor from a backup. Until it restarts, it then goes on without
+    /// the archives that it cannot hear.
+    Vouch,
+}
