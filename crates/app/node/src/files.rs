@@ -51,8 +51,8 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, SetupError> {
     fs::read_to_string(path).in_file(path)
 }
 
-pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), SetupError> {
-    replace(path, text.as_bytes(), 0o600).in_file(path)
+pub(crate) fn write_secret(path: &Path, secret: &impl AsRef<[u8]>) -> Result<(), SetupError> {
+    replace(path, secret.as_ref(), 0o600).in_file(path)
 }
 
 pub(crate) fn write_public(path: &Path, bytes: &[u8]) -> Result<(), SetupError> {

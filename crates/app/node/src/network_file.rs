@@ -225,6 +225,12 @@ impl NetworkFile {
         self.archives.0.iter().map(|set| set.name).chain(self.network.groups()).chain([NodeId::GATEWAYS])
     }
 
+    /// The numbers of a group's or a set's nodes, or of the gateways.
+    pub(crate) fn members_mut(&mut self, group: Name) -> Option<&mut Vec<u16>> {
+        let set = self.archives.0.iter_mut().find(|set| set.name == group);
+        set.map(|set| &mut set.members).or(self.network.members_mut(group))
+    }
+
     /// What the nodes of `group` are.
     pub fn role(&self, group: Name) -> Option<Role> {
         let roles = [

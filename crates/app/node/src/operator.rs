@@ -22,11 +22,13 @@ use crate::files::{self, InFile, SetupError};
 use crate::rpc::RpcConfig;
 use crate::{Credentials, Identity, Listen, NetworkFile, NodeConfig};
 
-const NETWORK: &str = "network.toml";
+pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
 pub(crate) const SAVED_NETWORK: &str = "network.saved.toml";
-const AUTHORITY: &str = "authority.pem";
+pub(crate) const AUTHORITY: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
+/// Only a restored network has it: the key that seals network files, which its first authority gave it.
+const SEALER_KEY: &str = "sealer.key";
 const IDENTITY: &str = "identity.pem";
 const GROUP_KEY: &str = "group.key";
 const GENESIS: &str = "genesis.bin";
@@ -46,12 +48,27 @@ impl OperatorFolder {
             return Err(SetupError::new(path, "there is a network here already"));
         }
         let folder = Self { path: path.to_owned(), network };
+        folder.make_authority()?;
+        Ok(folder)
+    }
+
+    /// Replaces the authority, so that no certificate of the old one counts. The key that seals network files stays,
+    /// since the groups' logs hold its seals.
+    pub(crate) fn renew_authority(&self) -> Result<(), SetupError> {
+        let sealer = self.path.join(SEALER_KEY);
+        if !sealer.exists() {
+            files::write_secret(&sealer, &const_hex::encode(self.first_sealer()?))?;
+        }
+        self.make_authority()
+    }
+
+    fn make_authority(&self) -> Result<(), SetupError> {
+        let path = &self.path;
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(path)?;
-        let certificate = folder.authority().self_signed(&key).in_file(path)?;
+        let certificate = self.authority().self_signed(&key).in_file(path)?;
         files::write_secret(&path.join(AUTHORITY_KEY), &key.serialize_pem())?;
         files::write_public(&path.join(AUTHORITY), certificate.pem().as_bytes())?;
-        folder.certify(Identity::Operator, &path.join(IDENTITY))?;
-        Ok(folder)
+        self.certify(Identity::Operator, &path.join(IDENTITY))
     }
 
     /// Notes in each host's folder beside it that the network has begun, so that no copy of one founds it again.
@@ -88,8 +105,14 @@ impl OperatorFolder {
 
     /// Signs `file`, with a key that follows from the authority's. Every copy of this folder has it, and no host does.
     pub fn seal(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
-        let secret = Hasher::new("sealer").bytes(self.authority_key()?.serialized_der()).finish();
-        file.seal_with(&GroupKey::from_secret(secret.0)).in_file(&self.path.join(AUTHORITY_KEY))
+        let kept = self.path.join(SEALER_KEY);
+        let key =
+            if kept.exists() { read_group_key(&kept)? } else { GroupKey::from_secret(self.first_sealer()?) };
+        file.seal_with(&key).in_file(&self.path.join(AUTHORITY_KEY))
+    }
+
+    fn first_sealer(&self) -> Result<[u8; 32], SetupError> {
+        Ok(Hasher::new("sealer").bytes(self.authority_key()?.serialized_der()).finish().0)
     }
 
     /// The public key of `group`, whose secret is drawn if it has none yet.

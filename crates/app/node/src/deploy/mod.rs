@@ -24,6 +24,7 @@ mod leaders;
 mod placement;
 mod put_back;
 mod recovery;
+mod setup;
 mod shape;
 mod take_back;
 
@@ -39,6 +40,7 @@ use put_back::Milestones;
 pub use recovery::{OverrideOptions, Recovered, recover};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
+pub use setup::{Renewed, Setup};
 pub use shape::Shape;
 use take_back::BegunOverride;
 
@@ -57,7 +59,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 
 /// What the operator knows beyond the network file.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Estate {
     hosts: HostSettings,

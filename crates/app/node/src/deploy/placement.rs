@@ -179,7 +179,6 @@ impl Deployment {
     }
 
     fn members_mut(&mut self, group: Name) -> &mut Vec<u16> {
-        let set = self.file.archives.0.iter_mut().find(|set| set.name == group);
-        set.map(|set| &mut set.members).or(self.file.network.members_mut(group)).expect("the group exists")
+        self.file.members_mut(group).expect("the group exists")
     }
 }

@@ -1,0 +1,250 @@
+//! All of a network that is not in its logs, and the folders of a restored network that are made from that.
+//!
+//! A restored network keeps its name, its groups' keys and its ports. It has a new authority, so that no old node
+//! can join it, and new numbers for all its nodes, so that none can be started on an old data directory.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use sb_protocol::{Hash, Hasher, Name, NodeId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
+use crate::files::{self, InFile};
+use crate::operator::{AUTHORITY, DATA, NETWORK, SAVED_NETWORK};
+use crate::{HostFolder, NetworkFile, NodeConfig, OperatorFolder};
+
+const OPERATOR: &str = "operator";
+const HOSTS: &str = "hosts";
+/// The one host of a network that `superbuilder up` has made.
+const LOCAL_HOST: &str = "host";
+
+/// The operator's folder, secrets included, and the configs in the hosts' folders beside it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    /// By their paths in the directory that holds those folders.
+    files: BTreeMap<PathBuf, Bytes>,
+}
+
+/// The folders of a restored network, with no data yet.
+pub struct Renewed {
+    /// Its network file.
+    pub file: NetworkFile,
+    /// The config of each node.
+    pub configs: BTreeMap<NodeId, PathBuf>,
+}
+
+impl Setup {
+    /// Reads it, between two turns of any command that changes it.
+    pub fn read(operator: &OperatorFolder) -> Result<Self> {
+        let path = operator.path();
+        let lock = File::open(path).in_file(path)?;
+        lock.lock().in_file(path)?;
+        if path.join(NEXT_NETWORK).exists() {
+            Deployment::settle_next(operator, &files::read_toml(&path.join(ESTATE))?)?;
+        }
+        let mut setup = Self { files: BTreeMap::new() };
+        for file in entries(path).into_iter().chain(entries(&path.join("groups"))) {
+            setup.add(Path::new(OPERATOR).join(file.strip_prefix(path)?), &file)?;
+        }
+        let directory = path.parent().unwrap_or(path);
+        let local = HostFolder::at(&directory.join(LOCAL_HOST));
+        let (hosts, mut wanted) = match setup.is_local() {
+            true => (vec![local.path().to_owned()], vec![local.genesis_file()]),
+            false => (entries(&directory.join(HOSTS)), Vec::new()),
+        };
+        for host in hosts.iter().map(|path| HostFolder::at(path)) {
+            wanted.push(host.network_file());
+            wanted.extend(host.nodes().into_iter().flatten().map(|id| host.config_file(id)));
+        }
+        for file in wanted {
+            setup.add(file.strip_prefix(directory)?.to_owned(), &file)?;
+        }
+        Ok(setup)
+    }
+
+    /// The newest network file that a command has saved.
+    pub fn file(&self) -> Result<NetworkFile> {
+        let [saved, edited] = [SAVED_NETWORK, NETWORK].map(|name| Path::new(OPERATOR).join(name));
+        self.parse(if self.files.contains_key(&saved) { &saved } else { &edited })
+    }
+
+    /// Names the network's authority, which only a restore changes.
+    pub fn authority(&self) -> Result<Hash> {
+        Ok(Hasher::new("authority").bytes(self.bytes(&Path::new(OPERATOR).join(AUTHORITY))?).finish())
+    }
+
+    /// Refuses `addresses` unless they are possible ones, for hosts that the network has.
+    pub fn check_addresses(&self, addresses: &BTreeMap<Name, String>) -> Result<()> {
+        if self.is_local() {
+            ensure!(addresses.is_empty(), "the network of `superbuilder up` has no hosts to move");
+            return Ok(());
+        }
+        self.parse::<Estate>(&Path::new(OPERATOR).join(ESTATE))?.move_hosts(addresses)
+    }
+
+    /// Writes the restored network's folders into the empty `directory`. Some hosts may have new `addresses`.
+    pub fn renew(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<Renewed> {
+        for (path, bytes) in self.files.iter().filter(|(path, _)| path.starts_with(OPERATOR)) {
+            let is_inside = path.components().all(|part| matches!(part, Component::Normal(_)));
+            ensure!(is_inside, "{} is not in the operator's folder", path.display());
+            files::write_secret(&directory.join(path), bytes)?;
+        }
+        let old = self.file()?;
+        old.save(&directory.join(OPERATOR).join(NETWORK))?;
+        let operator = OperatorFolder::open(&directory.join(OPERATOR))?;
+        operator.renew_authority()?;
+        match self.is_local() {
+            true => self.renew_local(&operator, old),
+            false => self.renew_deployment(operator, addresses),
+        }
+    }
+
+    fn renew_deployment(
+        &self,
+        operator: OperatorFolder,
+        addresses: &BTreeMap<Name, String>,
+    ) -> Result<Renewed> {
+        let mut deployment = Deployment::take_turn(operator)?;
+        let predecessors = deployment.renumber(addresses)?;
+        deployment.save_revision()?;
+        deployment.operator.note_founding(&deployment.file)?;
+        let stays = |id| deployment.host_of(id).is_some_and(|host| !addresses.contains_key(&host.name));
+        let mut configs = BTreeMap::new();
+        for host in deployment.hosts() {
+            let folder = deployment.folder(host.name);
+            let old_folder = HostFolder::at(&Path::new(HOSTS).join(host.name.as_str()));
+            for id in deployment.nodes_on(host) {
+                let old =
+                    predecessors.get(&id).and_then(|&old| self.parse(&old_folder.config_file(old)).ok());
+                NodeConfig::edit(&folder.config_file(id), |config| inherit(config, old, stays(id)))?;
+                configs.insert(id, folder.config_file(id));
+            }
+            // A host may reach the others by addresses and ports of its own.
+            if let Ok(mut edited) = self.parse::<NetworkFile>(&old_folder.network_file()) {
+                let mut file = deployment.file.clone();
+                let staying = predecessors.iter().filter(|&(&id, _)| stays(id));
+                file.nodes.extend(staying.filter_map(|(&id, old)| Some((id, edited.nodes.remove(old)?))));
+                file.save(&folder.network_file())?;
+            }
+        }
+        Ok(Renewed { file: deployment.file, configs })
+    }
+
+    fn renew_local(&self, operator: &OperatorFolder, old: NetworkFile) -> Result<Renewed> {
+        let (mut file, mut configs) = (old.clone(), BTreeMap::new());
+        let host = HostFolder::at(&operator.path().with_file_name(LOCAL_HOST));
+        let old_host = HostFolder::at(Path::new(LOCAL_HOST));
+        for (id, predecessor) in renumber(&mut file, &mut BTreeMap::new())? {
+            let old = self.parse(&old_host.config_file(predecessor)).ok();
+            operator.provision(&host, &file, id, |config| inherit(config, old, true))?;
+            configs.insert(id, host.config_file(id));
+        }
+        file.network.revision += 1;
+        operator.seal(&mut file)?;
+        [operator.network_file(), host.network_file()].iter().try_for_each(|path| file.save(path))?;
+        files::write_public(&host.genesis_file(), self.bytes(&old_host.genesis_file())?)?;
+        // By this file, `up` knows that its directory holds a network.
+        HostFolder::at(&operator.path().with_file_name("")).note_founding(&file)?;
+        Ok(Renewed { file, configs })
+    }
+
+    fn is_local(&self) -> bool {
+        !self.files.contains_key(&Path::new(OPERATOR).join(ESTATE))
+    }
+
+    fn add(&mut self, name: PathBuf, file: &Path) -> Result<()> {
+        if file.is_file() {
+            self.files.insert(name, fs::read(file).in_file(file)?.into());
+        }
+        Ok(())
+    }
+
+    fn bytes(&self, path: &Path) -> Result<&Bytes> {
+        self.files.get(path).with_context(|| format!("{} is missing", path.display()))
+    }
+
+    fn parse<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+        Ok(toml::from_slice(self.bytes(path)?).in_file(path)?)
+    }
+}
+
+impl Deployment {
+    /// Puts a new node in place of each that is staying, and forgets the changes of members that were under way.
+    /// Returns the node that each new one follows.
+    fn renumber(&mut self, addresses: &BTreeMap<Name, String>) -> Result<BTreeMap<NodeId, NodeId>> {
+        let mut homeless = self.file.members();
+        homeless.retain(|&id| self.host_of(id).is_none());
+        homeless.iter().for_each(|&id| self.retire(id));
+        homeless.retain(|&id| !self.is_leaving(id));
+        self.file.starting.clear();
+        let predecessors = renumber(&mut self.file, &mut self.estate.numbers)?;
+
+        let moves = predecessors.keys().filter_map(|&id| Some((id, addresses.get(&self.host_of(id)?.name)?)));
+        for (id, address) in Vec::from_iter(moves) {
+            self.file.nodes.entry(id).and_modify(|endpoint| endpoint.address.clone_from(address));
+        }
+        let Estate { hosts, host, numbers, .. } = std::mem::take(&mut self.estate);
+        self.estate = Estate { hosts, host, numbers, ..Estate::default() };
+        self.estate.move_hosts(addresses)?;
+        for id in homeless {
+            if let Err(error) = self.grow(id.group, 1, &[]) {
+                tracing::warn!("{id} had no host, and gets no successor: {error:#}");
+            }
+        }
+        Ok(predecessors)
+    }
+}
+
+impl Estate {
+    fn move_hosts(&mut self, addresses: &BTreeMap<Name, String>) -> Result<()> {
+        for (&name, address) in addresses {
+            let host = self.host.iter_mut().find(|host| host.name == name);
+            let host = host.with_context(|| format!("there is no host {name}"))?;
+            (host.address, host.listen) = (address.clone(), host.listen.filter(|it| it.is_unspecified()));
+        }
+        description::check_hosts(&self.host)
+    }
+}
+
+/// Gives every node of `file` a number that is not among those `given_out`. Returns the node that each new one follows.
+fn renumber(file: &mut NetworkFile, given_out: &mut BTreeMap<Name, u16>) -> Result<BTreeMap<NodeId, NodeId>> {
+    let (mut endpoints, mut predecessors) = (std::mem::take(&mut file.nodes), BTreeMap::new());
+    for group in Vec::from_iter(file.groups()) {
+        let members = file.members_mut(group).expect("it is one of the file's groups");
+        let next = given_out.entry(group).or_default();
+        *next = members.iter().map(|number| number.saturating_add(1)).fold(*next, u16::max);
+        for number in members {
+            predecessors.insert(NodeId { group, number: *next }, NodeId { group, number: *number });
+            *number = *next;
+            *next = next.checked_add(1).with_context(|| format!("{group} has used up its numbers"))?;
+        }
+    }
+    file.nodes.extend(predecessors.iter().filter_map(|(&id, old)| Some((id, endpoints.remove(old)?))));
+    Ok(predecessors)
+}
+
+/// Keeps the operator's edits of the `old` config. The data is laid out in the node's own folder.
+fn inherit(config: &mut NodeConfig, old: Option<NodeConfig>, has_same_address: bool) {
+    config.data = DATA.into();
+    let Some(old) = old else {
+        return tracing::warn!(
+            "no earlier config was found for {}, so it has no `[policy]` or `[rpc]`",
+            config.id
+        );
+    };
+    if old.rpc.tls.is_some() {
+        tracing::warn!("{} needs the certificate and key that its `[rpc.tls]` names", config.id);
+    }
+    (config.policy, config.rpc, config.vector_signatures) = (old.policy, old.rpc, old.vector_signatures);
+    if has_same_address {
+        config.listen = old.listen;
+    }
+}
+
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
