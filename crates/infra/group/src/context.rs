@@ -17,6 +17,7 @@ use crate::{
     leadership::Checking,
     overload::reads::DiskReads,
     rpc::responder::Responder,
+    signed_mark::Tellable,
     time::{leader::LeaderClock, outside::Readings},
 };
 
@@ -116,9 +117,6 @@ pub trait Leader: Sized {
     /// Fills in what the core says of itself.
     fn pulse(core: &Self::RoleState) -> Pulse;
 
-    /// The key with which the group signs.
-    fn key(core: &Self::RoleState) -> &GroupKey;
-
     /// Adds to a node's gauges.
     fn gauges(&self, core: &Self::RoleState, gauges: &mut Vec<Gauge>) {}
 
@@ -157,6 +155,7 @@ pub struct Context<'a, L: Leader> {
     pub(crate) replica: &'a mut Replica<GroupMachine<L::RoleState>>,
     pub(crate) resources: &'a mut Resources,
     pub(crate) readings: &'a Readings,
+    pub(crate) key: &'a GroupKey,
 }
 
 impl<L: Leader> Context<'_, L> {
@@ -279,18 +278,33 @@ impl<L: Leader> Context<'_, L> {
         self.replica.applied_index()
     }
 
-    /// The index up to which a majority has had the same state. Of a later one, nobody may be told.
+    /// The index up to which a majority has had the same state, and the archives have the log. Of a later one, no other
+    /// group may be told.
     pub fn confirmed_index(&self) -> u64 {
         self.replica.confirmed_index()
     }
 
-    /// Answers a call, as soon as a majority has had the present state.
+    /// Answers a call, as soon as the present state may be told.
     pub fn answer(&mut self, call: Call, response: Response) {
-        self.renew_mark();
         if response.awaits_confirmation(self.network) {
             self.resources.responder.answer(self.replica.applied_index(), call, response);
         } else {
-            self.resources.responder.answer_unconfirmed(self.host, call, response);
+            self.answer_at_once(call, response);
+        }
+    }
+
+    /// Answers a call with something that no loss of the log could make wrong.
+    pub(crate) fn answer_at_once(&mut self, call: Call, response: Response) {
+        self.renew_mark();
+        self.resources.responder.answer_unconfirmed(self.host, call, response);
+    }
+
+    /// Sends the answers and notices that need wait no longer.
+    pub(crate) fn release(&mut self) {
+        let tellable = Tellable::of(self.network, self.replica);
+        if self.resources.responder.has_due(tellable) {
+            self.renew_mark();
+            self.resources.responder.release(self.host, tellable);
         }
     }
 
@@ -299,16 +313,15 @@ impl<L: Leader> Context<'_, L> {
         self.resources.responder.reach(self.replica.applied_index(), point);
     }
 
-    /// Has the responder's stamps cover all that is applied. Call it before the responder tells anyone anything.
+    /// Has the responder's stamps cover all that may be told. Call it before the responder tells anyone anything.
     pub(crate) fn renew_mark(&mut self) {
-        let (last, key) = (self.resources.responder.mark, L::key(self.core()));
-        self.resources.responder.mark = SignedMark::renew(last, key, self.network, self.replica);
+        self.resources.responder.marks.renew(self.key, self.network, self.replica);
     }
 
-    /// The mark of all that is applied.
+    /// The mark of all that is applied and archived.
     pub fn mark(&mut self) -> Option<SignedMark> {
         self.renew_mark();
-        self.resources.responder.mark
+        self.resources.responder.marks.archived
     }
 
     /// Answers a call with what `read` finds, on another thread.

@@ -32,6 +32,7 @@ mod cache;
 mod checker;
 mod configuration;
 mod context;
+mod format;
 mod health;
 mod leadership;
 mod machine;
@@ -41,6 +42,7 @@ mod overload;
 mod recovery;
 mod rpc;
 mod server;
+mod signed_mark;
 mod statuses;
 mod time;
 mod witness;
@@ -59,6 +61,7 @@ pub use overload::{
 };
 pub use recovery::{
     given_up::restored_command,
+    message::{Fence, Note, NotesPage, RecoveryMessage},
     status::{NotedSingle, RecoveryStatus},
 };
 pub use rpc::{
@@ -71,13 +74,14 @@ pub use rpc::{
     route::Route,
 };
 pub use sb_protocol::Pulse;
-pub use server::{LATEST_EXPIRY_GAUGE, Server};
+pub use server::{LATEST_EXPIRY_GAUGE, Server, ServerConfig};
+pub use signed_mark::{SignedMark, Signer};
 pub use statuses::{StatusReader, Statuses};
 pub use time::{
     outside::{OutsideTime, TimeReading, TimeTeller},
     running::{Deadline, Tidy},
 };
-pub use witness::{Acquaintance, LatestMarks, Marks, SignedMark, Witness, WitnessMessage};
+pub use witness::{Acquaintance, LatestMarks, Marks, Witness, WitnessMessage};
 
 /// The target under which leaders log each bundle's steps, at the level `debug`.
 pub const BUNDLE_LOG: &str = "bundle";

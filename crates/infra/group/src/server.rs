@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
-use sb_protocol::{BundleId, Name, Network, NodeId, wire};
+use sb_protocol::{BundleId, GroupKey, Name, Network, NodeId, Status, wire};
 use sb_replica::{
     Event, Operation, OperationError, ProposalId, Replica, ReplicaConfig, Standing, probe::Position,
 };
@@ -23,6 +23,7 @@ use crate::{
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
     },
+    signed_mark::{OwnMarks, Tellable},
     time::{leader::LeaderClock, outside::Readings},
     witness::{self, Marking},
 };
@@ -36,6 +37,14 @@ const MAX_UNCONFIRMED_POLLS: usize = 64;
 /// A replica that has had no leader for this long asks its peers whether it has missed a revision.
 const ASK_FOR_NEWER_MS: u64 = 1000;
 
+/// The answer to a gateway's poll.
+struct UnconfirmedPoll {
+    /// Of the state that it was read from.
+    index: u64,
+    gateway: NodeId,
+    outcomes: Vec<(BundleId, Status)>,
+}
+
 /// How far a new leader has come with [`Leader::resume`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Resuming {
@@ -44,9 +53,22 @@ enum Resuming {
     Done,
 }
 
+/// What a [`Server`] needs to start, whatever its role.
+pub struct ServerConfig {
+    /// Which replica it is.
+    pub replica: ReplicaConfig,
+    /// The node's own copy of the network file.
+    pub file: Configuration,
+    /// Which revisions in its log are the operator's.
+    pub seal_check: SealCheck,
+    /// The group's key.
+    pub key: GroupKey,
+}
+
 /// One replica of a group whose leader is an `L`.
 pub struct Server<L: Leader> {
     group: Name,
+    key: GroupKey,
     /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
     /// with no leader. Nothing is decided by it.
     newest: Arc<Configuration>,
@@ -66,8 +88,7 @@ pub struct Server<L: Leader> {
     recent_calls: RecentCalls,
     /// For the messages that cannot be decoded.
     dropped: LogLimit,
-    /// Answers to gateways' polls, each with the index of the state that it was read from.
-    unconfirmed_polls: VecDeque<(u64, NodeId, Message)>,
+    unconfirmed_polls: VecDeque<UnconfirmedPoll>,
     marking: Marking,
     readings: Readings,
     teller: TimeTeller,
@@ -88,7 +109,7 @@ impl<L: Leader> Server<L> {
     pub fn new(
         host: &mut dyn Host,
         disk: Arc<dyn Disk>,
-        (config, file, seal_check): (ReplicaConfig, Configuration, SealCheck),
+        ServerConfig { replica: config, file, seal_check, key }: ServerConfig,
         (setup, settings): (<L::RoleState as RoleState>::Setup, L::Settings),
     ) -> Result<Self, Fatal> {
         let group = config.id.group;
@@ -97,6 +118,7 @@ impl<L: Leader> Server<L> {
         replica.promote_only(&[]);
         Ok(Self {
             group,
+            key,
             newest: Arc::new(file),
             compared: (0, None),
             proposed_revision: None,
@@ -331,7 +353,7 @@ impl<L: Leader> Server<L> {
         if is_wanted && self.early_calls.is_none() {
             let healthy = self.replica.healthy_members();
             let pulse = Pulse { time_ms: self.replica.time_ms(host), healthy, ..self.pulse() };
-            self.early_calls = Some(EarlyCalls::open(host, &self.newest.network, self.group, term, &pulse));
+            self.early_calls = Some(EarlyCalls::open(host, &self.newest.network, &self.replica, &pulse));
         }
     }
 
@@ -342,19 +364,24 @@ impl<L: Leader> Server<L> {
         act: impl FnOnce(&mut Leadership<L>, &mut Context<L>) -> T,
     ) -> Option<T> {
         let network = &self.network()?;
-        let Self { group, settings, replica, lead, readings, .. } = self;
+        let Self { group, settings, replica, lead, readings, key, .. } = self;
         let (lead, resources) = lead.as_mut()?;
-        Some(act(lead, &mut Context { host, network, group: *group, settings, replica, resources, readings }))
+        Some(act(
+            lead,
+            &mut Context { host, network, group: *group, settings, replica, resources, readings, key },
+        ))
     }
 
     fn take_lead(&mut self, host: &mut dyn Host) {
         let network = &self.network().expect("a leader has committed a revision");
-        let Self { group, settings, replica, readings, .. } = self;
+        let Self { group, settings, replica, readings, key, .. } = self;
         let (logged, _) = replica.machine().expect("a leader's state is loaded");
         let clock = LeaderClock::new(logged.time_ms, host.uptime_ms());
         let early_calls = self.early_calls.take().filter(|early_calls| early_calls.term == replica.term());
-        let (responder, calls) =
-            early_calls.map_or_else(|| (Responder::new(host), Vec::new()), |it| (it.responder, it.calls));
+        let (responder, calls) = early_calls.map_or_else(
+            || (Responder::new(host, replica.generation()), Vec::new()),
+            |it| (it.responder, it.calls),
+        );
         let mut resources = Resources {
             responder,
             checkers: Checkers::new(host),
@@ -370,6 +397,7 @@ impl<L: Leader> Server<L> {
             replica,
             resources: &mut resources,
             readings,
+            key,
         };
         cx.keep_time();
         let lead = Leadership::new(cx);
@@ -412,15 +440,7 @@ impl<L: Leader> Server<L> {
         }
         self.keep_early_calls(host);
         self.send_confirmed_polls(host);
-        if self.replica.has_archives() {
-            self.as_leader(host, |_, cx| cx.renew_mark());
-        }
-        if let Some((_, resources)) = &mut self.lead {
-            let (confirmed, is_ledger) =
-                (self.replica.confirmed_index(), self.newest.network.ledger(self.group).is_some());
-            let for_gateways = if is_ledger { self.replica.confirmed_for_singles() } else { confirmed };
-            resources.responder.release(host, confirmed, for_gateways);
-        }
+        self.as_leader(host, |_, cx| cx.release());
         Ok(any)
     }
 
@@ -563,8 +583,7 @@ impl<L: Leader> Server<L> {
             .collect();
         if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
             let index = self.replica.applied_index();
-            let mark = SignedMark::renew(None, L::key(&machine.core), &network, &self.replica);
-            self.unconfirmed_polls.push_back((index, gateway, Message::Polled { outcomes, mark }));
+            self.unconfirmed_polls.push_back(UnconfirmedPoll { index, gateway, outcomes });
         }
     }
 
@@ -573,9 +592,12 @@ impl<L: Leader> Server<L> {
         if self.replica.machine().is_none() {
             self.unconfirmed_polls.clear();
         }
-        let confirmed = self.replica.confirmed_index();
-        while let Some((_, gateway, answer)) = self.unconfirmed_polls.pop_front_if(|it| it.0 <= confirmed) {
-            answer.send(host, gateway);
+        let (network, mut marks) = (&self.newest.network, OwnMarks::default());
+        let tellable = Tellable::of(network, &self.replica).to_gateways;
+        while let Some(poll) = self.unconfirmed_polls.pop_front_if(|it| it.index <= tellable) {
+            marks.renew(&self.key, network, &self.replica);
+            Message::Polled { outcomes: poll.outcomes, mark: marks.covering(poll.index) }
+                .send(host, poll.gateway);
         }
     }
 
@@ -690,8 +712,8 @@ impl<L: Leader> Process for Server<L> {
                 lead.advance(cx)
             });
             if !self.drain(host)? {
-                let state = self.replica.machine().map(|(it, _)| (L::key(&it.core), &it.witness.marks));
-                self.marking.advance(host, &self.newest.network, &self.replica, state.unzip());
+                let logged = self.replica.machine().map(|(it, _)| &it.witness.marks);
+                self.marking.advance(host, &self.newest.network, &self.replica, &self.key, logged);
                 self.tell_time(host);
                 self.replica.end_turn();
                 return Ok(self.replica.wake_at_ms().min(wake_ms.unwrap_or(u64::MAX)));

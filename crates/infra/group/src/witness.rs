@@ -8,7 +8,7 @@
 //! something holds a mark that covers it.
 //!
 //! Unless a leader admits it, that replica waits until one witness *vouches*: a gateway that holds a mark, or
-//! a replica that is current in its own group. Gateways keep marks in memory alone, on purpose: the
+//! a replica that is current in its own group. A gateway vouches only by the marks that it has heard since it started: the
 //! backup that takes a group back would take back the disk of a gateway beside it too.
 //!
 //! A group that holds no mark of the asker may be newer than the asker's disk, and have seen nothing. It
@@ -25,11 +25,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Host;
-use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
-use sb_replica::{Machine, Mark, Replica, probe::Position};
+use sb_protocol::{GroupKey, Name, Network, NodeId};
+use sb_replica::{Machine, Mark, Replica};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupMachine, Message, RoleState, Route};
+use crate::{
+    Message, Route, SignedMark,
+    format::StoredWitness,
+    signed_mark::{OwnMarks, Tellable},
+};
 
 /// Between the marks that a leader sends to all its witnesses, whether or not it has told them anything.
 const MARK_EVERY_MS: u64 = 500;
@@ -47,80 +51,8 @@ pub(crate) const MAX_UNCHECKED_LEADS: usize = 128;
 /// So many of those go with each call of a gateway. A group that invents leads must not multiply its calls.
 const MAX_SHOWN_LEADS: usize = 3;
 
-/// A mark, with its group's signature.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedMark {
-    mark: Mark,
-    signature: GroupSignature,
-}
-
-impl SignedMark {
-    /// Signs a mark of `group` with its `key`.
-    pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
-        Self { mark, signature: key.sign(&digest(network, group, mark)) }
-    }
-
-    /// The mark of all that `replica` has applied. It is signed afresh only if that has grown since `last`.
-    pub(crate) fn renew<M: Machine>(
-        last: Option<Self>,
-        key: &GroupKey,
-        network: &Network,
-        replica: &Replica<M>,
-    ) -> Option<Self> {
-        let mark = replica.told_mark()?;
-        last.filter(|last| last.mark == mark)
-            .or_else(|| Some(Self::new(key, network, replica.id().group, mark)))
-    }
-
-    pub(crate) fn lead(&self) -> u64 {
-        self.mark.lead
-    }
-
-    pub(crate) fn epoch(&self) -> u64 {
-        self.mark.progress.epoch
-    }
-
-    pub(crate) fn is_signed_by(&self, network: &Network, group: Name) -> bool {
-        network.key(group).is_some_and(|key| key.signed(&digest(network, group, self.mark), &self.signature))
-    }
-
-    /// Whether the group of `replica` made it, and it may not be of the past that `replica` has applied. Of a lead
-    /// that is too old to tell, only what lies within `end` counts as that.
-    pub(crate) fn is_forgotten_by<C: RoleState>(
-        &self,
-        network: &Network,
-        replica: &Replica<GroupMachine<C>>,
-        end: Position,
-    ) -> bool {
-        let Position { term, index } = self.mark.progress.position;
-        let is_unsure = self.is_too_old_for(replica) && (term > end.term || index > end.index);
-        (is_unsure || !replica.accounts_for(&self.mark)) && self.is_signed_by(network, replica.id().group)
-    }
-
-    pub(crate) fn is_in_the_past_of<M: Machine>(&self, replica: &Replica<M>) -> bool {
-        replica.accounts_for(&self.mark)
-    }
-
-    /// Whether neither `replica` nor its role remembers the lead.
-    pub(crate) fn is_too_old_for<C: RoleState>(&self, replica: &Replica<GroupMachine<C>>) -> bool {
-        replica.is_too_old(&self.mark)
-            && !replica.machine().is_some_and(|(it, _)| it.core.remembers(&self.mark))
-    }
-
-    fn later(self, other: Self) -> Self {
-        std::cmp::max_by_key(self, other, |it| it.mark.progress)
-    }
-}
-
 /// The newest mark of each group.
 pub type Marks = BTreeMap<Name, SignedMark>;
-
-fn digest(network: &Network, group: Name, Mark { progress, lead }: Mark) -> Hash {
-    let mut hasher = Hasher::new("mark");
-    hasher.name(network.name).name(group);
-    hasher.number(progress.epoch).number(progress.position.term).number(progress.position.index);
-    hasher.number(lead).finish()
-}
 
 /// What a replica's own state shows of the witness that it asks. By this a witness group that holds no mark
 /// of the asker tells "it made none that I could have logged" from "I am too new to have seen any".
@@ -204,15 +136,16 @@ impl WitnessMessage {
 
 /// The marks that a gateway, or a group, keeps for other groups.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredWitness", into = "StoredWitness")]
 pub struct Witness {
     pub(crate) marks: Marks,
     /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be
     /// behind. These can stop a group, but are no ground for vouching. The oldest is first.
-    told: BTreeMap<Name, Vec<SignedMark>>,
+    pub(crate) told: BTreeMap<Name, Vec<SignedMark>>,
     /// The leads of those marks that have asked for the others, since their group had restarted.
-    askers: BTreeMap<Name, BTreeSet<u64>>,
+    pub(crate) askers: BTreeMap<Name, BTreeSet<u64>>,
     /// The epoch of its own group's last override, and the groups that it witnessed then. It may have lost their marks.
-    last_loss: (u64, BTreeSet<Name>),
+    pub(crate) last_loss: (u64, BTreeSet<Name>),
 }
 
 impl Witness {
@@ -248,23 +181,11 @@ impl Witness {
 
     /// Keeps the mark that has come with a `message` of `group`, if any. Call it before acting on the message.
     pub fn overhear(&mut self, network: &Network, group: Name, message: &Message) {
-        let (signed, is_leaders) = match *message {
-            Message::Answer { stamp, .. } | Message::Notice { stamp, .. } | Message::Pong { stamp, .. } => {
-                (stamp.mark, true)
-            }
-            Message::Polled { mark, .. } => (mark, false),
-            _ => return,
-        };
-        self.note(network, group, signed, is_leaders);
+        self.note(network, group, message.mark(), !matches!(message, Message::Polled { .. }));
     }
 
-    pub(crate) fn note(
-        &mut self,
-        network: &Network,
-        group: Name,
-        signed: Option<SignedMark>,
-        is_leaders: bool,
-    ) {
+    /// Keeps a mark of `group`. One that is not straight from its leader is no ground for vouching.
+    pub fn note(&mut self, network: &Network, group: Name, signed: Option<SignedMark>, is_leaders: bool) {
         let Some(signed) = signed.filter(|_| network.members(group).is_some()) else { return };
         self.keep(group, signed, is_leaders, None);
     }
@@ -305,7 +226,8 @@ impl Witness {
         self.marks.get(&group).into_iter().chain(told).copied()
     }
 
-    pub(crate) fn all(&self, group: Name) -> impl Iterator<Item = SignedMark> {
+    /// All the marks that it holds of `group`.
+    pub fn all(&self, group: Name) -> impl Iterator<Item = SignedMark> {
         self.marks.get(&group).into_iter().chain(self.told.get(&group).into_iter().flatten()).copied()
     }
 
@@ -415,8 +337,8 @@ impl Hearing {
 /// A replica's dealings with its own group's witnesses.
 #[derive(Default)]
 pub(crate) struct Marking {
-    /// The last mark that it sent as leader.
-    signed: Option<SignedMark>,
+    /// The last marks that it sent as leader.
+    sent: OwnMarks,
     marked_at_ms: u64,
     ask_at_ms: u64,
     questions: usize,
@@ -433,7 +355,8 @@ impl Marking {
         host: &mut dyn Host,
         network: &Network,
         replica: &Replica<M>,
-        (key, logged): (Option<&GroupKey>, Option<&Marks>),
+        key: &GroupKey,
+        logged: Option<&Marks>,
     ) {
         let (me, now_ms) = (replica.id(), host.uptime_ms());
         let gateways = network.gateways.iter().copied().map(NodeId::gateway);
@@ -465,17 +388,34 @@ impl Marking {
                 WitnessMessage::Ask { nonce, acquaintance }.send(host, witness);
             }
         }
-        let Some((mark, key)) = replica.mark().zip(key) else { return self.signed = None };
-        if self.signed.is_none_or(|last| last.mark.lead != mark.lead)
-            || now_ms >= self.marked_at_ms + MARK_EVERY_MS
-        {
-            let signed = SignedMark::new(key, network, me.group, mark);
-            (self.signed, self.marked_at_ms) = (Some(signed), now_ms);
+        if !replica.is_leading() {
+            return self.sent = OwnMarks::default();
+        }
+        let lead_of = |mark: Option<Mark>| mark.map(|it| it.lead);
+        let is_unprotected = Tellable::of(network, replica).is_unprotected();
+        let has_new_lead = self.sent.archived.map(|it| it.lead()) != lead_of(replica.told_mark())
+            || is_unprotected
+                && self.sent.for_gateways().map(|it| it.lead()) != lead_of(replica.applied_mark());
+        if has_new_lead || now_ms >= self.marked_at_ms + MARK_EVERY_MS {
+            self.sent.renew(key, network, replica);
+            self.marked_at_ms = now_ms;
             let followers = replica.healthy_peers().into_iter().map(|number| NodeId { number, ..me });
-            for witness in witnesses(network, me.group).chain(followers) {
-                WitnessMessage::Keep { signed, replaces: None }.send(host, witness);
+            let both = [self.sent.archived, self.sent.unprotected].map(|it| of_present_lead(it, replica));
+            let direct =
+                witnesses(network, me.group).map(|witness| (witness, self.sent_to(witness, replica)));
+            for (to, signed) in direct.chain(followers.flat_map(|to| both.map(|it| (to, it)))) {
+                signed
+                    .into_iter()
+                    .for_each(|signed| WitnessMessage::Keep { signed, replaces: None }.send(host, to));
             }
         }
+    }
+
+    fn sent_to<M: Machine>(&self, witness: NodeId, replica: &Replica<M>) -> Option<SignedMark> {
+        of_present_lead(
+            if witness.is_gateway() { self.sent.for_gateways() } else { self.sent.archived },
+            replica,
+        )
     }
 
     /// Takes a witness's sworn answer, and lets the replica go on once it has had enough of them.
@@ -534,9 +474,10 @@ impl Marking {
         (route, shown): (&Route, SignedMark),
     ) -> Option<bool> {
         let (witness, group, now_ms) = (route.peer, replica.id().group, host.uptime_ms());
-        if replica.accounts_for(&shown.mark) {
-            let renewal =
-                self.signed.map(|signed| WitnessMessage::Keep { signed, replaces: Some(shown.mark) });
+        if shown.is_in_the_past_of(replica) {
+            let renewal = self
+                .sent_to(witness, replica)
+                .map(|signed| WitnessMessage::Keep { signed, replaces: Some(shown.mark) });
             renewal.into_iter().for_each(|renewal| renewal.send_by(host, route));
             return Some(true);
         }
@@ -554,6 +495,12 @@ impl Marking {
     }
 }
 
+/// Until the archives have an entry of its own lead, a leader has no mark by which witnesses could know that lead.
+fn of_present_lead<M: Machine>(signed: Option<SignedMark>, replica: &Replica<M>) -> Option<SignedMark> {
+    let lead = replica.applied_mark()?.lead;
+    signed.filter(|it| it.lead() == lead && it.position().term == replica.term())
+}
+
 /// Passes on a mark that the `leader` of this replica's group has sent it for their witnesses, or that
 /// another group has sent it for that leader to keep.
 pub(crate) fn relay(
@@ -564,13 +511,16 @@ pub(crate) fn relay(
     keep: &WitnessMessage,
 ) {
     if route.peer == leader {
-        witnesses(network, leader.group).for_each(|witness| keep.clone().send(host, witness));
+        let is_archived =
+            matches!(keep, WitnessMessage::Keep { signed, .. } if signed.unprotected_in.is_none());
+        let told = witnesses(network, leader.group).filter(|it| is_archived || it.is_gateway());
+        told.for_each(|witness| keep.clone().send(host, witness));
     } else {
         route.refer(host, leader, &Message::WitnessMessage(keep.clone()));
     }
 }
 
-fn witnesses(network: &Network, group: Name) -> impl Iterator<Item = NodeId> {
+pub(crate) fn witnesses(network: &Network, group: Name) -> impl Iterator<Item = NodeId> {
     let replicas = witness_groups(network, group)
         .flat_map(|(group, members)| members.iter().map(move |&number| NodeId { group, number }));
     network.gateways.iter().copied().map(NodeId::gateway).chain(replicas)

@@ -26,7 +26,7 @@ use std::sync::Arc;
 pub use leader::BuilderLeader;
 pub use link::{CheckedVote, Link, Offer};
 use sb_execution::Rulebook;
-use sb_group::{Configuration, SealCheck, Server};
+use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
@@ -52,7 +52,11 @@ pub struct BuilderConfig {
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
     let BuilderConfig { replica, file, seal_check, key, rulebook } = config;
-    let setup =
-        BuilderSetup { network: file.network.name, group: replica.id.group, key, rulebook: rulebook.clone() };
-    Server::new(host, disk, (replica, file, seal_check), (setup, rulebook))
+    let setup = BuilderSetup {
+        network: file.network.name,
+        group: replica.id.group,
+        key: key.clone(),
+        rulebook: rulebook.clone(),
+    };
+    Server::new(host, disk, ServerConfig { replica, file, seal_check, key }, (setup, rulebook))
 }

@@ -226,7 +226,7 @@ impl Gateway {
                 }
                 self.conclude(host, group, tag, Some(response), repeated);
             }
-            CallEvent::Outcomes(outcomes) => {
+            CallEvent::Outcomes { outcomes, .. } => {
                 outcomes.into_iter().for_each(|(id, status)| self.tell(id, status))
             }
             CallEvent::WatchesLost(name) => self.group(name).watches.doubt_all(),

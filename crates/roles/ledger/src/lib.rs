@@ -25,7 +25,7 @@ use std::{io, sync::Arc};
 pub use leader::{LedgerLeader, LedgerSettings};
 pub use policy::{BlockSize, Order, Policy, StandardPolicy};
 use sb_execution::Rulebook;
-use sb_group::{Configuration, SealCheck, Server};
+use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
@@ -64,6 +64,18 @@ pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> 
     let (ledger, network) = (replica.id.group, &file.network);
     let rules = rulebook.of(network, ledger).cloned();
     let rules = rules.ok_or_else(|| Fatal::Mismatch(format!("this program has no rules for {ledger}")))?;
-    let setup = LedgerSetup { network: network.name, ledger, slot_ms: network.slot_ms, key, rules, genesis };
-    Server::new(host, disk, (replica, file, seal_check), (setup, LedgerSettings { rulebook, policy }))
+    let setup = LedgerSetup {
+        network: network.name,
+        ledger,
+        slot_ms: network.slot_ms,
+        key: key.clone(),
+        rules,
+        genesis,
+    };
+    Server::new(
+        host,
+        disk,
+        ServerConfig { replica, file, seal_check, key },
+        (setup, LedgerSettings { rulebook, policy }),
+    )
 }

@@ -1,4 +1,5 @@
 //! The group layer's part of a recovery, and of a restore.
 
 pub(crate) mod given_up;
+pub(crate) mod message;
 pub(crate) mod status;

@@ -55,9 +55,18 @@ pub enum CallEvent<T> {
         /// The [session](Stamp::session) of the leader that has answered, mixed with the number of its lead. A ledger's
         /// leader keeps the first on snapshots, and renews the second. So all answers with the same one are of one history.
         session: u64,
+        /// The mark that covers the answer.
+        mark: Option<SignedMark>,
     },
     /// Watched bundles have become final. An outcome may be told twice.
-    Outcomes(Vec<(BundleId, Status)>),
+    Outcomes {
+        /// Their home.
+        group: Name,
+        /// Their final statuses.
+        outcomes: Vec<(BundleId, Status)>,
+        /// The mark that covers them.
+        mark: Option<SignedMark>,
+    },
     /// Some outcome from this group may never be told: watch all its pending bundles again.
     WatchesLost(Name),
     /// The group's leader answers pings, but all calls to it have been getting lost. They are still sent again.
@@ -291,14 +300,15 @@ impl<T> Caller<T> {
                     response,
                     repeated,
                     session: stamp.session ^ stamp.mark.map_or(0, |it| it.lead()),
+                    mark: stamp.mark,
                 });
             }
             Message::Notice { stamp, outcomes } => {
                 group.watches_lost |=
                     group.hear(stamp, now_ms).is_some_and(|seen| stamp.notices > seen.saturating_add(1));
-                self.hear_outcomes(from.group, outcomes);
+                self.hear_outcomes(from.group, outcomes, stamp.mark);
             }
-            Message::Polled { outcomes, .. } => return self.hear_outcomes(from.group, outcomes),
+            Message::Polled { outcomes, mark } => return self.hear_outcomes(from.group, outcomes, mark),
             Message::Pong { term, stamp, forgotten, can_serve, mut pulse } => {
                 answers::trim(&mut pulse, &self.network);
                 let pinged_ms = forgotten.last().and_then(|it| it.checked_sub(TIME_SERIAL));
@@ -373,9 +383,14 @@ impl<T> Caller<T> {
     }
 
     /// Nobody has to trust a group about a bundle that it is not the home of.
-    fn hear_outcomes(&mut self, group: Name, mut outcomes: Vec<(BundleId, Status)>) {
+    fn hear_outcomes(
+        &mut self,
+        group: Name,
+        mut outcomes: Vec<(BundleId, Status)>,
+        mark: Option<SignedMark>,
+    ) {
         outcomes.retain(|(id, status)| status.is_ending() && self.network.home(id) == Some(group));
-        self.events.push_back(CallEvent::Outcomes(outcomes));
+        self.events.push_back(CallEvent::Outcomes { group, outcomes, mark });
     }
 
     /// Sends the calls `again`, and those that have been waiting for a leader.

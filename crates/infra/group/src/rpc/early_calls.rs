@@ -5,6 +5,7 @@
 
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
+use sb_replica::{Machine, Replica};
 
 use crate::{Message, Pulse, Route, rpc::responder::Responder};
 
@@ -18,15 +19,15 @@ pub(crate) struct EarlyCalls {
 }
 
 impl EarlyCalls {
-    /// Tells the callers of `group` that this replica has won `term`.
-    pub(crate) fn open(
+    /// Tells the callers of its group that `replica` has won its term.
+    pub(crate) fn open<M: Machine>(
         host: &mut dyn Host,
         network: &Network,
-        group: Name,
-        term: u64,
+        replica: &Replica<M>,
         pulse: &Pulse,
     ) -> Self {
-        let responder = Responder::new(host);
+        let (group, term) = (replica.id().group, replica.term());
+        let responder = Responder::new(host, replica.generation());
         for caller in callers(network, group) {
             // No majority has confirmed this state yet, so a builder must not take any block for settled.
             let height = if caller.peer.is_gateway() { pulse.height } else { 0 };

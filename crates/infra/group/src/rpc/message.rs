@@ -12,7 +12,7 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, SignedMark, TimeReading, WitnessMessage};
+use crate::{Configuration, RecoveryMessage, SignedMark, TimeReading, WitnessMessage};
 
 /// A message between roles.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -53,11 +53,29 @@ pub enum Message {
     Newer(Arc<Configuration>),
     /// A witness tells a replica its time.
     Time(TimeReading),
+    /// Between a replica that recovers its group and the witnesses.
+    Recovery(RecoveryMessage),
 }
 
 impl Message {
     /// The most ids in one [`Message::Poll`].
     pub const MAX_POLLED_IDS: usize = 4096;
+
+    /// The stamp of a leader's message to a caller.
+    pub fn stamp(&self) -> Option<&Stamp> {
+        match self {
+            Self::Answer { stamp, .. } | Self::Notice { stamp, .. } | Self::Pong { stamp, .. } => Some(stamp),
+            _ => None,
+        }
+    }
+
+    /// The mark that covers it, if a group has sent it.
+    pub fn mark(&self) -> Option<SignedMark> {
+        match self {
+            Self::Call { mark, .. } | Self::Polled { mark, .. } => *mark,
+            _ => self.stamp()?.mark,
+        }
+    }
 
     /// Sends it.
     pub fn send(&self, host: &mut dyn Host, to: NodeId) {
@@ -68,11 +86,14 @@ impl Message {
 /// Lets a caller see that a notice was lost, or that its watches went with an old leader.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
+    /// That of the leader's group. Replicas that a recovery has left behind may go on, and in any term.
+    pub generation: u64,
     /// Drawn afresh for each spell as leader.
     pub session: u64,
     /// How many notices this caller has been sent in the session.
     pub notices: u64,
     /// Covers all that the message tells, so that its receiver would notice if the group lost that.
+    /// If it is [unprotected](SignedMark::unprotected_in), a gateway notes the message on disk before it passes it on.
     pub mark: Option<SignedMark>,
 }
 

@@ -1,7 +1,7 @@
 //! A leader's callers: the calls that it owes an answer, and the outcomes that it owes a notice.
 //!
 //! A leader's state may have diverged from its group's. So an answer or a notice is held until a majority
-//! has had the state that it was made from, and is lost with the lead if that never comes.
+//! has had the state that it was made from, and the archives have its log. It is lost with the lead if that never comes.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +10,11 @@ use sb_host::{Host, Point};
 use sb_protocol::{BundleId, NodeId, Status};
 use smallvec::SmallVec;
 
-use crate::{Message, Pulse, Response, Route, SignedMark, Stamp, overload::reads::CALLER_ALLOWANCE};
+use crate::{
+    Message, Pulse, Response, Route, SignedMark, Stamp,
+    overload::reads::CALLER_ALLOWANCE,
+    signed_mark::{OwnMarks, Tellable},
+};
 
 /// How many calls are remembered, to know a message that the network has repeated.
 const MAX_REMEMBERED_CALLS: usize = 8192;
@@ -50,8 +54,8 @@ impl RecentCalls {
 
 #[derive(Default)]
 struct Open {
-    /// The stamp that its answer is to carry, if not that of the moment when it is sent.
-    stamp: Option<Stamp>,
+    /// The count of notices that its answer is to carry, if not that of the moment when it is sent.
+    notices: Option<u64>,
     /// What it has been charged, if it is a read.
     cost: usize,
     /// That of the mark which came with it.
@@ -64,9 +68,10 @@ enum Held {
 }
 
 pub(crate) struct Responder {
+    generation: u64,
     session: u64,
-    /// Goes into every stamp. [`Context::renew_mark`](crate::Context::renew_mark) keeps it up to date.
-    pub(crate) mark: Option<SignedMark>,
+    /// For the stamps. [`Context::renew_mark`](crate::Context::renew_mark) keeps them up to date.
+    pub(crate) marks: OwnMarks,
     /// For each caller, in order, with the index of the state that each was made from. Such a call is still open.
     held: BTreeMap<NodeId, VecDeque<(u64, Held)>>,
     /// The points that are reached when what is held up to that index has been sent.
@@ -82,10 +87,11 @@ pub(crate) struct Responder {
 }
 
 impl Responder {
-    pub(crate) fn new(host: &mut dyn Host) -> Self {
+    pub(crate) fn new(host: &mut dyn Host, generation: u64) -> Self {
         Self {
             session: host.random(),
-            mark: None,
+            generation,
+            marks: OwnMarks::default(),
             held: BTreeMap::new(),
             points: VecDeque::new(),
             open: HashMap::new(),
@@ -123,9 +129,10 @@ impl Responder {
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller
     /// that a notice sent in between has overtaken it.
     pub(crate) fn stamp_now(&mut self, call: Call) {
-        let (mut stamp, held) = (self.stamp(call.from), self.held.get(&call.from).into_iter().flatten());
-        stamp.notices += held.filter(|(_, held)| matches!(held, Held::Notice(_))).count() as u64;
-        self.open.entry(call).and_modify(|open| open.stamp = Some(stamp));
+        let held = self.held.get(&call.from).into_iter().flatten();
+        let held = held.filter(|(_, held)| matches!(held, Held::Notice(_))).count() as u64;
+        let notices = self.notices.get(&call.from).map_or(held, |sent| sent + held);
+        self.open.entry(call).and_modify(|open| open.notices = Some(notices));
     }
 
     /// Answers `call` once the state at `index` is confirmed.
@@ -140,15 +147,21 @@ impl Responder {
 
     /// Answers `call` now, unless it was made to an earlier leader.
     pub(crate) fn answer_unconfirmed(&mut self, host: &mut dyn Host, call: Call, response: Response) {
-        if let Some(stamp) = self.close(call) {
+        self.send_answer(host, 0, call, response);
+    }
+
+    fn send_answer(&mut self, host: &mut dyn Host, index: u64, call: Call, response: Response) {
+        if let Some(Open { notices, .. }) = self.close(call) {
+            let mut stamp = self.stamp(call.from, index);
+            stamp.notices = notices.unwrap_or(stamp.notices);
             self.routes[&call.from].send(host, &Message::Answer { serial: call.serial, stamp, response });
         }
     }
 
-    fn close(&mut self, call: Call) -> Option<Stamp> {
-        let Open { stamp, cost, .. } = self.open.remove(&call)?;
-        self.charged.entry(call.from).and_modify(|charged| *charged -= cost);
-        Some(Stamp { mark: self.mark, ..stamp.unwrap_or_else(|| self.stamp(call.from)) })
+    fn close(&mut self, call: Call) -> Option<Open> {
+        let open = self.open.remove(&call)?;
+        self.charged.entry(call.from).and_modify(|charged| *charged -= open.cost);
+        Some(open)
     }
 
     /// Reaches `point` once all that is held up to `index` has been sent.
@@ -156,23 +169,31 @@ impl Responder {
         self.points.push_back((index, point));
     }
 
-    /// Sends all that was made from states up to the index `confirmed`.
-    pub(crate) fn release(&mut self, host: &mut dyn Host, confirmed: u64, for_gateways: u64) {
+    /// Whether [`Responder::release`] has anything to do.
+    pub(crate) fn has_due(&self, tellable: Tellable) -> bool {
+        self.points.front().is_some_and(|it| it.0 <= tellable.to_groups)
+            || self.held.iter().any(|(&to, held)| held.front().is_some_and(|it| it.0 <= tellable.to(to)))
+    }
+
+    /// Sends all that was made from states that are `tellable`.
+    pub(crate) fn release(&mut self, host: &mut dyn Host, tellable: Tellable) {
         let mut due = Vec::new();
         for (&caller, held) in &mut self.held {
-            let confirmed = if caller.is_gateway() { for_gateways } else { confirmed };
-            due.extend(std::iter::from_fn(|| Some((caller, held.pop_front_if(|it| it.0 <= confirmed)?.1))));
+            due.extend(std::iter::from_fn(|| {
+                Some((caller, held.pop_front_if(|it| it.0 <= tellable.to(caller))?))
+            }));
         }
-        for (caller, held) in due {
+        for (caller, (index, held)) in due {
             match held {
-                Held::Answer(call, response) => self.answer_unconfirmed(host, call, response),
+                Held::Answer(call, response) => self.send_answer(host, index, call, response),
                 Held::Notice(outcomes) => {
                     *self.notices.entry(caller).or_default() += 1;
-                    self.routes[&caller].send(host, &Message::Notice { stamp: self.stamp(caller), outcomes });
+                    let stamp = self.stamp(caller, index);
+                    self.routes[&caller].send(host, &Message::Notice { stamp, outcomes });
                 }
             }
         }
-        while let Some((_, point)) = self.points.pop_front_if(|it| it.0 <= confirmed) {
+        while let Some((_, point)) = self.points.pop_front_if(|it| it.0 <= tellable.to_groups) {
             host.reach(point);
         }
     }
@@ -186,13 +207,22 @@ impl Responder {
         pulse: Pulse,
     ) {
         awaited.retain(|&serial| !self.open.contains_key(&Call { from: to.peer, serial }));
-        let stamp = self.stamp(to.peer);
+        let stamp = self.stamp(to.peer, 0);
         to.send(host, &Message::Pong { term, stamp, forgotten: awaited, can_serve, pulse });
     }
 
-    fn stamp(&self, caller: NodeId) -> Stamp {
+    /// For a message that was made from the state at `index`.
+    fn stamp(&self, caller: NodeId, index: u64) -> Stamp {
         let notices = self.notices.get(&caller).copied().unwrap_or(0);
-        Stamp { session: self.session, notices, mark: self.mark }
+        // A gateway would take the mark of an earlier lead for one that this lead has yet to check.
+        let is_of_this_lead =
+            |it: &SignedMark| self.marks.unprotected.is_none_or(|own| own.lead() == it.lead());
+        let mark = if caller.is_gateway() {
+            self.marks.covering(index).filter(is_of_this_lead)
+        } else {
+            self.marks.archived
+        };
+        Stamp { generation: self.generation, session: self.session, notices, mark }
     }
 
     pub(crate) fn watch(&mut self, gateway: NodeId, id: BundleId) {

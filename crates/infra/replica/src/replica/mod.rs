@@ -329,6 +329,11 @@ impl<M: Machine> Replica<M> {
         !self.config.archives.is_empty()
     }
 
+    /// Rises with each recovery.
+    pub fn generation(&self) -> u64 {
+        self.consensus.members().generation
+    }
+
     /// Rises with each override.
     pub fn epoch(&self) -> u64 {
         self.consensus.members().epoch

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use sb_execution::Rulebook;
 use sb_group::{Call, CallEvent, Caller, Gauge, Leader, Message, Pulse, Request, Response, RoleState, Route};
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, Refusal, Status, WaitingFor};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Network, Refusal, Status, WaitingFor};
 use sb_replica::{ProposalId, probe::Position};
 
 use self::{
@@ -150,7 +150,7 @@ impl Leader for BuilderLeader {
                     self.answered(cx, (group, session), tag, &request, response)
                 }
                 CallEvent::Pulse(ledger) => self.note_pulse(cx, ledger),
-                CallEvent::Outcomes(_) | CallEvent::WatchesLost(_) | CallEvent::CallsLost(_) => {}
+                CallEvent::Outcomes { .. } | CallEvent::WatchesLost(_) | CallEvent::CallsLost(_) => {}
             }
         }
     }
@@ -228,10 +228,6 @@ impl Leader for BuilderLeader {
 
     fn is_pruned_elsewhere(cx: &Context, id: &BundleId) -> bool {
         cx.core().is_pruned_on_ledgers(id, cx.overridden())
-    }
-
-    fn key(queue: &BuilderState) -> &GroupKey {
-        &queue.setup.key
     }
 
     fn pulse(queue: &BuilderState) -> Pulse {

@@ -16,7 +16,7 @@ use sb_execution::{Rulebook, View, failure_on};
 use sb_group::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Trouble, Verdicts};
 use sb_host::Point;
 use sb_protocol::{
-    Bundle, BundleId, Certificate, CheckedBundle, GroupKey, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
+    Bundle, BundleId, Certificate, CheckedBundle, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
 };
 use sb_replica::ProposalId;
 
@@ -196,10 +196,6 @@ impl Leader for LedgerLeader {
 
     fn waiting_for(&self, _: &Context, _: &BundleId) -> WaitingFor {
         WaitingFor::Slot
-    }
-
-    fn key(chain: &LedgerState) -> &GroupKey {
-        &chain.key
     }
 
     fn is_recovering(cx: &Context) -> bool {

@@ -1,0 +1,39 @@
+//! The stored form of the marks that a group keeps. It is never told an unprotected one, so none has that field.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_protocol::{GroupSignature, Name};
+use sb_replica::Mark;
+use serde::{Deserialize, Serialize};
+
+use crate::{SignedMark, Witness};
+
+type StoredMark = (Mark, GroupSignature);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredWitness {
+    marks: BTreeMap<Name, StoredMark>,
+    told: BTreeMap<Name, Vec<StoredMark>>,
+    askers: BTreeMap<Name, BTreeSet<u64>>,
+    last_loss: (u64, BTreeSet<Name>),
+}
+
+impl From<Witness> for StoredWitness {
+    fn from(Witness { marks, told, askers, last_loss }: Witness) -> Self {
+        let store = |it: SignedMark| (it.mark, it.signature);
+        let told = convert(told, |marks| marks.into_iter().map(store).collect());
+        Self { marks: convert(marks, store), told, askers, last_loss }
+    }
+}
+
+impl From<StoredWitness> for Witness {
+    fn from(StoredWitness { marks, told, askers, last_loss }: StoredWitness) -> Self {
+        let load = |(mark, signature)| SignedMark { mark, signature, unprotected_in: None };
+        let told = convert(told, |marks| marks.into_iter().map(load).collect());
+        Self { marks: convert(marks, load), told, askers, last_loss }
+    }
+}
+
+fn convert<A, B>(map: BTreeMap<Name, A>, each: impl Fn(A) -> B) -> BTreeMap<Name, B> {
+    map.into_iter().map(|(group, value)| (group, each(value))).collect()
+}

@@ -1,0 +1,174 @@
+//! A group's signed word of how far it has come.
+
+use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId};
+use sb_replica::{Machine, Mark, Replica, probe::Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupMachine, RoleState};
+
+/// A mark, with its group's signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedMark {
+    pub(crate) mark: Mark,
+    pub(crate) signature: GroupSignature,
+    /// The ledger's generation, if the archives may lack what it marks. Only gateways are told such marks, and only
+    /// such marks can be given up by a recovery.
+    pub(crate) unprotected_in: Option<u64>,
+}
+
+impl SignedMark {
+    /// Signs a mark of `group` with its `key`.
+    pub fn new(key: &GroupKey, network: &Network, group: Name, mark: Mark) -> Self {
+        Signer { key, network, group }.sign(mark, None)
+    }
+
+    /// What is signed.
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    /// The generation in which it was made, if it is unprotected.
+    pub fn unprotected_in(&self) -> Option<u64> {
+        self.unprotected_in
+    }
+
+    /// The random number of its lead.
+    pub fn lead(&self) -> u64 {
+        self.mark.lead
+    }
+
+    /// The last entry that it covers.
+    pub fn position(&self) -> Position {
+        self.mark.progress.position
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        self.mark.progress.epoch
+    }
+
+    pub(crate) fn is_signed_by(&self, network: &Network, group: Name) -> bool {
+        let digest = digest(network, group, self.mark, self.unprotected_in);
+        network.key(group).is_some_and(|key| key.signed(&digest, &self.signature))
+    }
+
+    /// Whether the group of `replica` made it, and it may not be of the past that `replica` has applied. Of a lead
+    /// that is too old to tell, only what lies within `end` counts as that.
+    pub(crate) fn is_forgotten_by<C: RoleState>(
+        &self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        end: Position,
+    ) -> bool {
+        let Position { term, index } = self.mark.progress.position;
+        let is_unsure = self.is_too_old_for(replica) && (term > end.term || index > end.index);
+        (is_unsure || !replica.accounts_for(&self.mark)) && self.is_signed_by(network, replica.id().group)
+    }
+
+    /// Whether neither `replica` nor its role remembers the lead.
+    pub(crate) fn is_too_old_for<C: RoleState>(&self, replica: &Replica<GroupMachine<C>>) -> bool {
+        replica.is_too_old(&self.mark)
+            && !replica.machine().is_some_and(|(it, _)| it.core.remembers(&self.mark))
+    }
+
+    /// Whether `replica` has applied what it marks, or a recovery that has given that up.
+    pub(crate) fn is_in_the_past_of<M: Machine>(&self, replica: &Replica<M>) -> bool {
+        replica.accounts_for(&self.mark) || self.unprotected_in.is_some_and(|it| it < replica.generation())
+    }
+
+    /// The one that has come further, or else the one that is archived.
+    pub fn later(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |it| (it.mark.progress, it.unprotected_in.is_none()))
+    }
+}
+
+/// Signs in the name of one group.
+#[derive(Clone, Copy)]
+pub struct Signer<'a> {
+    /// The group's key.
+    pub key: &'a GroupKey,
+    /// Its network.
+    pub network: &'a Network,
+    /// Its name.
+    pub group: Name,
+}
+
+impl Signer<'_> {
+    /// Signs `mark`, as archived or as unprotected in a generation.
+    pub fn sign(self, mark: Mark, unprotected_in: Option<u64>) -> SignedMark {
+        let signature = self.key.sign(&digest(self.network, self.group, mark, unprotected_in));
+        SignedMark { mark, signature, unprotected_in }
+    }
+}
+
+/// The marks that a replica gives out.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct OwnMarks {
+    /// Of what is both applied and archived.
+    pub(crate) archived: Option<SignedMark>,
+    /// Of all that is applied, while a ledger tells its gateways more than is archived.
+    pub(crate) unprotected: Option<SignedMark>,
+}
+
+impl OwnMarks {
+    /// Signs those that have changed.
+    pub(crate) fn renew<M: Machine>(&mut self, key: &GroupKey, network: &Network, replica: &Replica<M>) {
+        let signer = Signer { key, network, group: replica.id().group };
+        let renew = |last: Option<SignedMark>, mark: Option<Mark>, unprotected_in| {
+            let is_current = |it: &SignedMark| (Some(it.mark), it.unprotected_in) == (mark, unprotected_in);
+            last.filter(is_current).or_else(|| Some(signer.sign(mark?, unprotected_in)))
+        };
+        let ahead = replica.applied_mark().filter(|_| Tellable::of(network, replica).is_unprotected());
+        self.archived = renew(self.archived, replica.told_mark(), None);
+        self.unprotected = renew(self.unprotected, ahead, Some(replica.generation()));
+    }
+
+    /// The one that covers all that gateways may have been told.
+    pub(crate) fn for_gateways(&self) -> Option<SignedMark> {
+        self.unprotected.or(self.archived)
+    }
+
+    /// The one for an answer that was made from the state at `index`, and may be sent.
+    pub(crate) fn covering(&self, index: u64) -> Option<SignedMark> {
+        self.archived.filter(|it| it.position().index >= index).or(self.for_gateways())
+    }
+}
+
+/// The indexes up to which a replica's states may be told.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Tellable {
+    /// What a majority has confirmed, and the archives have.
+    pub(crate) to_groups: u64,
+    /// More than that, once a ledger's patience with its archives has run out.
+    pub(crate) to_gateways: u64,
+}
+
+impl Tellable {
+    pub(crate) fn of<M: Machine>(network: &Network, replica: &Replica<M>) -> Self {
+        let (to_groups, is_ledger) =
+            (replica.confirmed_index(), network.ledger(replica.id().group).is_some());
+        Self { to_groups, to_gateways: if is_ledger { replica.confirmed_for_singles() } else { to_groups } }
+    }
+
+    pub(crate) fn to(self, node: NodeId) -> u64 {
+        if node.is_gateway() { self.to_gateways } else { self.to_groups }
+    }
+
+    pub(crate) fn is_unprotected(self) -> bool {
+        self.to_gateways > self.to_groups
+    }
+}
+
+fn digest(
+    network: &Network,
+    group: Name,
+    Mark { progress, lead }: Mark,
+    unprotected_in: Option<u64>,
+) -> Hash {
+    let mut hasher = Hasher::new(unprotected_in.map_or("mark", |_| "unprotected mark"));
+    hasher.name(network.name).name(group);
+    hasher.number(progress.epoch).number(progress.position.term).number(progress.position.index).number(lead);
+    if let Some(generation) = unprotected_in {
+        hasher.number(generation);
+    }
+    hasher.finish()
+}
