@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_group::{Configuration, MemberHint};
 use sb_host::{Fatal, Host, Process};
 use sb_ledger::Policy;
@@ -10,7 +11,7 @@ use sb_protocol::{Name, NodeId};
 use tokio::sync::oneshot;
 
 use crate::NetworkFile;
-use crate::admin::{Health, NodeStatus, Operation, RoleStatus};
+use crate::admin::{ExportJob, Health, NodeStatus, Operation, RoleStatus};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
 use crate::policy::PolicySource;
@@ -42,6 +43,11 @@ pub trait Hosted: Process + 'static {
     /// Begins an operation on its group.
     fn operate(&mut self, _host: &mut dyn Host, _operation: Operation) -> Result<(), String> {
         Err("this node is not a replica".into())
+    }
+
+    /// Answers a backup. Only an archive has anything for one.
+    fn export(&mut self, _request: ExportRequest) -> ExportJob {
+        Box::new(|| ExportAnswer::Lacks("this node is not an archive".into()))
     }
 
     /// Takes another policy. Only a ledger has a use for one.

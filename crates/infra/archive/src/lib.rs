@@ -2,6 +2,8 @@
 
 mod archive;
 mod config;
+pub mod cut;
+pub mod export;
 mod status;
 
 pub use archive::Archive;

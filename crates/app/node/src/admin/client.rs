@@ -16,7 +16,7 @@ use super::{NodeStatus, Operation, Request, read_line, write_line};
 use crate::tls::Purpose;
 use crate::{Credentials, Endpoint, NetworkFile, Strike, Switches};
 
-type Stream = BufReader<TlsStream<TcpStream>>;
+pub(super) type Stream = BufReader<TlsStream<TcpStream>>;
 
 /// Why a node did not do what the operator asked.
 #[derive(Debug, thiserror::Error)]
@@ -128,7 +128,7 @@ impl Admin {
         Ok(self.open(node, request).await?.1)
     }
 
-    async fn open<T: DeserializeOwned>(
+    pub(super) async fn open<T: DeserializeOwned>(
         &self,
         node: NodeId,
         request: &Request,

@@ -1,12 +1,14 @@
 //! The admin port: mutual TLS for the operator alone, then one line of JSON each way for each request.
 
 mod client;
+mod export;
 mod server;
 
 use std::collections::BTreeMap;
 use std::io;
 
 pub use client::{Admin, AdminError, Trap};
+pub use export::{ExportConnection, ExportJob};
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
 pub use sb_replica::{MemberStatus, Operation, ReplicaStatus, Standing};
@@ -33,6 +35,8 @@ pub enum Request {
     Propose(NetworkFile),
     /// Begins an operation on its group.
     Operate(Operation),
+    /// Turns the connection into one on which a backup reads an archive: see [`ExportConnection`].
+    Export,
     /// Ends the process, for its supervisor to start it again.
     Exit,
     /// Replaces a lab node's fault switches.

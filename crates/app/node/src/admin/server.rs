@@ -48,6 +48,11 @@ impl<P: Hosted> AdminServer<P> {
                 return write_line(&mut stream, &Ok::<_, String>(status)).await;
             }
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
+            Request::Export => {
+                stream.get_ref().get_ref().0.set_nodelay(true)?;
+                write_line(&mut stream, &Ok::<_, String>(())).await?;
+                return super::export::serve(stream, &self.remote).await;
+            }
             Request::Reload => self.reload(None).await,
             Request::Publish(file) => self.reload(Some(file)).await,
             Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
