@@ -9,7 +9,6 @@ Its keys are drawn here, and protect nothing.
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
