@@ -24,6 +24,22 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable>
     }
 }
 
+/// Ten bytes that are no valid number, so that nothing of format 8 begins with them, and then the format.
+const FORMAT_TAG: [u8; 11] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 9];
+
+/// A value to store, with the format that it is in.
+pub fn tagged<T: Serialize>(value: T) -> impl Serialize {
+    (FORMAT_TAG, value)
+}
+
+/// The value that [`tagged`] was given, or what `from_format_8` makes of `bytes` that have no tag.
+pub fn decode_tagged<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    from_format_8: impl FnOnce(&'a [u8]) -> Result<T, Undecodable>,
+) -> Result<T, Undecodable> {
+    bytes.strip_prefix(&FORMAT_TAG).map_or_else(|| from_format_8(bytes), decode)
+}
+
 /// As [`decode`], but gives up after `max_pieces`: each byte of a number is one, and each string of bytes.
 ///
 /// Time and memory follow the pieces, and not the length. A block's 100 MB are one piece, but as a list of

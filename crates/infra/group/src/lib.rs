@@ -54,6 +54,7 @@ pub use context::{Context, Leader};
 pub use health::{Gauge, ServerStatus};
 pub use machine::{Change, Command, FIRST_FREE_STREAM, GroupMachine, RoleState};
 pub use member_hint::MemberHint;
+pub use migrate::{Format8, Unfinished};
 pub use overload::{
     admission::FULL_ENTRY_WEIGHT,
     fair_queue::{FairQueue, Turn},

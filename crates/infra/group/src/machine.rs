@@ -8,7 +8,7 @@ use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Configuration, Deadline, OutsideTime, SealCheck, Statuses, Tidy, Witness, migrate,
+    Configuration, Deadline, Format8, OutsideTime, SealCheck, Statuses, Tidy, Unfinished, Witness, migrate,
     recovery::given_up::GivenUp,
     statuses::Late,
     time::running::{Horizon, RunningTime, TimeBounds},
@@ -34,6 +34,11 @@ pub trait RoleState: Sized + Send + 'static {
 
     /// A copy of all its state that is not in the store. Bundles are shared with it, and not copied.
     fn head(&self) -> impl Serialize + Send + 'static;
+
+    /// Says why a data directory of format 8 cannot be opened, if it cannot.
+    fn check_format_8(_stored: &Format8<Self::Command>) -> Result<(), Unfinished> {
+        Ok(())
+    }
 
     /// The bundle `id`, if it was saved and is not final.
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
@@ -117,6 +122,16 @@ pub enum Command<C> {
         /// If not, any other id that has been alive since the last entry may be lost too.
         is_complete: bool,
     },
+}
+
+impl<C> Command<C> {
+    /// The role's own command, if it is one.
+    pub fn own(&self) -> Option<&C> {
+        match self {
+            Self::Own(command) | Self::OwnWithMarks(command, _) => Some(command),
+            _ => None,
+        }
+    }
 }
 
 /// What a core may use while it applies a command.

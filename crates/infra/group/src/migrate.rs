@@ -1,10 +1,59 @@
 //! Reading what format 8 has stored.
 
-use sb_protocol::wire;
+use std::fmt;
 
-use crate::{machine::Head, recovery::given_up::GivenUp};
+use sb_protocol::{BundleId, Name, wire};
+
+use crate::{Command, machine::Head, recovery::given_up::GivenUp};
 
 /// A head of format 8 ends where one of format 9 goes on with what has been given up.
 pub(crate) fn head(bytes: &[u8]) -> Result<(Head<'_>, GivenUp), wire::Undecodable> {
     Ok((wire::decode(bytes)?, GivenUp::default()))
+}
+
+/// What a data directory of format 8 holds of a role whose commands are `C`.
+pub struct Format8<'a, C> {
+    /// The role's head in the checkpoint.
+    pub head: &'a [u8],
+    /// The commands that the log has after it.
+    pub commands: Vec<Command<C>>,
+    /// The group's last epoch. Each override raised it.
+    pub epoch: u64,
+}
+
+/// What only the release that wrote a data directory of format 8 can finish.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+pub enum Unfinished {
+    /// An override that had not ended by the last checkpoint.
+    Override,
+    /// A builder group has restarted, and has not heard from this `ledger` since.
+    Restart { ledger: Name },
+    /// An override has lost the ledger's part of the bundle `id`, and that part has failed at each try since.
+    LostPart { id: BundleId },
+}
+
+impl fmt::Display for Unfinished {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (what, until) = match self {
+            Self::Override => (
+                "an override that had not ended by its last checkpoint".into(),
+                "wait until `status` shows no trouble (if `retentionS` is set, also until 10 minutes after the override)",
+            ),
+            Self::Restart { ledger } => (
+                format!("a restart since which its builder group has not heard from {ledger}"),
+                "give every host the newest network file, wait until `status` shows no trouble",
+            ),
+            Self::LostPart { id } => (
+                format!("a lost part of the bundle {id} that has not landed again"),
+                "send what that part lacks, such as its payer's funds, wait until `status` shows no trouble",
+            ),
+        };
+        write!(
+            f,
+            "this data directory has {what}, which only the release that wrote it can finish. Nothing in it was \
+             changed. Start every node with that release, {until}, let them run for one more minute, stop them, and \
+             upgrade again. If the rest of this group already runs the new release, replace this replica instead"
+        )
+    }
 }

@@ -30,7 +30,7 @@ use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
-pub use state::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, FailedPart, LinkHistory};
+pub use state::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, FailedPart, LinkHistory, Opening};
 
 /// One replica of a builder group.
 pub type Builder = Server<BuilderLeader>;

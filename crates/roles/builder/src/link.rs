@@ -1,11 +1,7 @@
 //! One link, and the commit rule: a bundle is committed exactly when all its ledgers voted for it,
 //! and every bundle that they say it comes after is committed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    sync::OnceLock,
-};
+use std::{collections::BTreeMap, mem, sync::OnceLock};
 
 use sb_protocol::{
     Base, BundleId, Certificate, CheckedBundle, CommitProof, Decision, GroupKey, GroupSignature, Hash,
@@ -13,6 +9,8 @@ use sb_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::state::Ancestry;
 
 /// Why a bundle of a link was decided as it was.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -23,6 +21,13 @@ pub(crate) enum Fate {
     Missed,
     /// A bundle that it comes after is void.
     LenderVoid,
+}
+
+impl Fate {
+    /// Whether it is void though no ledger has vetoed it.
+    pub(crate) fn is_missed(self) -> bool {
+        matches!(self, Self::Missed | Self::LenderVoid)
+    }
 }
 
 /// A vote that passed [`Link::check_vote`]. A ledger refuses a whole certificate for one bad vote, so no
@@ -66,14 +71,12 @@ enum Ballot {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-struct Candidate {
-    ledger: Name,
-    base: Base,
-    /// The number of the ledger's link before this one, or 0.
-    before: u64,
-    last_break: Break,
+pub(crate) struct Candidate {
+    pub(crate) ledger: Name,
+    pub(crate) base: Base,
+    pub(crate) ancestry: Ancestry,
     /// As places in [`Link::bundles`].
-    parts: Vec<u32>,
+    pub(crate) parts: Vec<u32>,
     undecided: usize,
     ballot: Ballot,
     /// Of its certificate, once all its parts are decided. Every replica makes it, and they compare it.
@@ -86,18 +89,10 @@ struct Candidate {
     commits: OnceLock<Commits>,
 }
 
-/// Where a ledger has changed its leader, that one's clock has leapt, or its chain has not grown by a block a slot. It may
-/// have gone on from other disks or snapshots there, unnoticed. All its votes from one break to the next are of one history.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Break {
-    /// The number of the ledger's last link before it, or 0.
-    pub(crate) before: u64,
-    /// That of its first link after it.
-    pub(crate) after: u64,
-    /// The slot less the height, from then on.
-    lag: u64,
-    /// That of the leader that has voted since, or 0.
-    session: u64,
+impl Candidate {
+    pub(crate) fn is_awaited(&self) -> bool {
+        matches!(self.ballot, Ballot::Awaited)
+    }
 }
 
 /// What the receipts that rest on one certificate have in common.
@@ -124,17 +119,17 @@ pub struct Offer {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Link {
     group: Name,
-    /// Its group's epoch and counter.
+    /// Rises with each link of its group.
     pub number: u64,
     /// The slot of all its bases.
     pub slot: u64,
     bundles: Vec<Linked>,
     /// The place of the first bundle that may spend what those before it credit.
-    first_chained: u32,
+    pub(crate) first_chained: u32,
     /// For each undecided bundle that does so, the bundles that its votes so far say it comes after.
     after: BTreeMap<u32, Vec<u32>>,
     /// By name.
-    candidates: Vec<Candidate>,
+    pub(crate) candidates: Vec<Candidate>,
 }
 
 impl Link {
@@ -148,8 +143,7 @@ impl Link {
         let candidate = |(ledger, base)| Candidate {
             ledger,
             base,
-            before: 0,
-            last_break: Break::default(),
+            ancestry: Ancestry::default(),
             parts: Vec::new(),
             undecided: 0,
             ballot: Ballot::Awaited,
@@ -177,48 +171,6 @@ impl Link {
             link.bundles.push(Linked { id: bundle.id, ledgers, accepted: 0, decision: Decision::Open });
         }
         link
-    }
-
-    /// Takes the place of its ledgers' `last_links`.
-    pub(crate) fn follow(&mut self, last_links: &mut BTreeMap<Name, u64>) {
-        for candidate in self.candidates.iter_mut().filter(|it| !it.parts.is_empty()) {
-            candidate.before = last_links.insert(candidate.ledger, self.number).unwrap_or(0);
-        }
-    }
-
-    /// Takes over each ledger's last break, or becomes it. It must [follow](Self::follow) first.
-    pub(crate) fn note_breaks(&mut self, last_breaks: &mut BTreeMap<Name, Break>) {
-        for candidate in self.candidates.iter_mut().filter(|it| !it.parts.is_empty()) {
-            let lag = candidate.base.slot.wrapping_sub(candidate.base.height);
-            let new = Break { before: candidate.before, after: self.number, lag, session: 0 };
-            let last = last_breaks.entry(candidate.ledger).or_insert(new);
-            if last.lag != lag {
-                *last = new;
-            }
-            candidate.last_break = *last;
-        }
-    }
-
-    /// Becomes the last break of `ledger`, if its vote is awaited and comes from another `session` than its last one.
-    pub(crate) fn note_voter(&mut self, ledger: Name, session: u64, last_breaks: &mut BTreeMap<Name, Break>) {
-        let Some(place) = self.place_of(ledger) else { return };
-        let Candidate { before, last_break, parts, ballot, .. } = &mut self.candidates[place];
-        if matches!(ballot, Ballot::Awaited) && !parts.is_empty() && last_break.session != session {
-            *last_break = Break { before: *before, after: self.number, session, ..*last_break };
-            last_breaks.insert(ledger, *last_break);
-        }
-    }
-
-    /// The last break in the chain of `ledger` before it, if it has parts of that ledger.
-    pub(crate) fn last_break_on(&self, ledger: Name) -> Option<Break> {
-        let candidate = &self.candidates[self.place_of(ledger)?];
-        (!candidate.parts.is_empty()).then_some(candidate.last_break)
-    }
-
-    /// The number of the last link before it that has parts of `ledger`, or 0. If it has none itself, the link before it.
-    pub(crate) fn before_on(&self, ledger: Name) -> u64 {
-        let candidate = self.place_of(ledger).map(|place| &self.candidates[place]);
-        candidate.filter(|it| !it.parts.is_empty()).map_or(self.number - 1, |it| it.before)
     }
 
     fn place_of(&self, ledger: Name) -> Option<usize> {
@@ -256,8 +208,7 @@ impl Link {
 
     /// The candidates whose votes could still decide something.
     pub fn offers(&self) -> impl Iterator<Item = Offer> {
-        let awaited =
-            self.candidates.iter().filter(|it| matches!(it.ballot, Ballot::Awaited) && it.undecided > 0);
+        let awaited = self.candidates.iter().filter(|it| it.is_awaited() && it.undecided > 0);
         awaited.map(|Candidate { ledger, base, parts, .. }| Offer {
             ledger: *ledger,
             base: *base,
@@ -300,7 +251,7 @@ impl Link {
     /// Returns the bundles that this decides.
     pub(crate) fn record(&mut self, ledger: Name, mut vote: Option<CheckedVote>) -> Vec<(BundleId, Fate)> {
         let mut fates = Vec::new();
-        let awaited = |&place: &usize| matches!(self.candidates[place].ballot, Ballot::Awaited);
+        let awaited = |&place: &usize| self.candidates[place].is_awaited();
         let Some(place) = self.place_of(ledger).filter(awaited) else { return fates };
         let after = vote.iter_mut().flat_map(|vote| mem::take(&mut vote.0.after));
         for (part, earlier) in after.filter(|_| !Bug::CommitWithoutCredit.is_planted()) {
@@ -351,37 +302,6 @@ impl Link {
         (0..self.bundles.len()).filter_map(|index| self.decide(index, fate(&self.bundles[index]))).collect()
     }
 
-    /// The bundles with this decision.
-    pub(crate) fn ids(&self, decision: Decision) -> impl Iterator<Item = BundleId> {
-        self.bundles.iter().filter(move |bundle| bundle.decision == decision).map(|bundle| bundle.id)
-    }
-
-    /// Whether any bundle may come after another.
-    pub(crate) fn has_chained(&self) -> bool {
-        (self.first_chained as usize) < self.bundles.len()
-    }
-
-    /// The bundles that have a part on `ledger`.
-    pub(crate) fn parts_on(&self, ledger: Name) -> impl Iterator<Item = BundleId> {
-        self.decisions_on(ledger).map(|(id, _)| id)
-    }
-
-    fn decisions_on(&self, ledger: Name) -> impl Iterator<Item = (BundleId, Decision)> {
-        let parts = self.place_of(ledger).into_iter().flat_map(|place| &self.candidates[place].parts);
-        parts.map(|&at| &self.bundles[at as usize]).map(|bundle| (bundle.id, bundle.decision))
-    }
-
-    /// The committed bundles that have a part on `ledger`, each with its other ledgers.
-    pub(crate) fn committed_on(&self, ledger: Name) -> Vec<(BundleId, Vec<Name>)> {
-        let parts = self.place_of(ledger).into_iter().flat_map(|place| &self.candidates[place].parts);
-        let bundles = parts.map(|&at| &self.bundles[at as usize]);
-        let others = |bundle: &Linked| {
-            let all = bundle.ledgers.iter().map(|&place| self.candidates[usize::from(place)].ledger);
-            all.filter(|&other| other != ledger).collect()
-        };
-        bundles.filter(|it| it.decision == Decision::Committed).map(|it| (it.id, others(it))).collect()
-    }
-
     /// Rule 4: the first decision stands.
     fn decide(&mut self, index: usize, fate: Fate) -> Option<(BundleId, Fate)> {
         let bundle = Some(&mut self.bundles[index]).filter(|bundle| bundle.decision == Decision::Open)?;
@@ -405,42 +325,23 @@ impl Link {
     /// The last certificate of `ledger`, once its parts are all decided. This takes no key: if the link has been
     /// damaged in memory since it was signed, no ledger believes the result.
     pub fn certificate(&self, ledger: Name) -> Option<Certificate> {
-        self.certificate_with(&BTreeSet::new(), ledger, self.candidates[self.place_of(ledger)?].signature?)
+        self.certificate_with(ledger, self.candidates[self.place_of(ledger)?].signature?)
     }
 
     /// Signs the decisions so far on the parts of `ledger`. This is for the replicated state, and not for a leader alone.
     pub fn sign(&self, network: Name, key: &GroupKey, ledger: Name) -> Option<Certificate> {
-        self.sign_without(&BTreeSet::new(), network, key, ledger)
-    }
-
-    /// The same, as an instalment that leaves the `withheld` bundles open.
-    pub(crate) fn sign_without(
-        &self,
-        withheld: &BTreeSet<BundleId>,
-        network: Name,
-        key: &GroupKey,
-        ledger: Name,
-    ) -> Option<Certificate> {
-        let unsigned = self.certificate_with(withheld, ledger, GroupSignature::default())?;
+        let unsigned = self.certificate_with(ledger, GroupSignature::default())?;
         Some(Certificate { signature: key.sign(&unsigned.digest(network)), ..unsigned })
     }
 
     /// Those decisions, with the votes that `ledger` needs to check them.
-    fn certificate_with(
-        &self,
-        withheld: &BTreeSet<BundleId>,
-        ledger: Name,
-        signature: GroupSignature,
-    ) -> Option<Certificate> {
+    fn certificate_with(&self, ledger: Name, signature: GroupSignature) -> Option<Certificate> {
         let place = self.place_of(ledger)?;
         let mut parts = Vec::with_capacity(self.candidates[place].parts.len());
         let mut shared = vec![Vec::new(); self.candidates.len()];
         for (part, &index) in (0..).zip(&self.candidates[place].parts) {
             let bundle = &self.bundles[index as usize];
-            parts.push((
-                bundle.id,
-                if withheld.contains(&bundle.id) { Decision::Open } else { bundle.decision },
-            ));
+            parts.push((bundle.id, bundle.decision));
             let voters =
                 bundle.ledgers.iter().enumerate().filter(|(bit, _)| bundle.accepted & (1 << bit) != 0);
             voters.for_each(|(_, &voter)| shared[usize::from(voter)].push(part));

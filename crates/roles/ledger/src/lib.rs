@@ -29,10 +29,7 @@ use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
-pub use state::{
-    BadCertificate, Candidate, Delivery, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState, LostParts,
-    Retired,
-};
+pub use state::{BadCertificate, Candidate, Delivery, LedgerCommand, LedgerEvent, LedgerSetup, LedgerState};
 
 /// One replica of a ledger.
 pub type Ledger = Server<LedgerLeader>;

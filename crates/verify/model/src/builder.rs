@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use sb_builder::{BuilderCommand, BuilderSetup, BuilderState, Link, Offer};
+use sb_builder::{BuilderCommand, BuilderSetup, BuilderState, Link, Offer, Opening};
 use sb_execution::Rulebook;
 use sb_group::{Command, RoleState};
 use sb_protocol::{Base, Decision, LinkAt, Name, wire};
@@ -45,7 +45,7 @@ impl Builder {
         let (height, slot) = (slot, self.scenario.slot_at(slot));
         let ledgers = bundles.into_iter().flat_map(|it| it.bundle.ledgers());
         let bases = ledgers.map(|ledger| (ledger, Base { height, slot, ..Base::default() })).collect();
-        BuilderCommand::Open { epoch: 0, slot, turns, chained, bases }
+        BuilderCommand::Open(Opening { slot, turns, chained, bases })
     }
 
     /// Whether it may yet open a link in `slot`.
@@ -78,7 +78,7 @@ impl Builder {
 
 impl Role for Builder {
     fn fingerprint(&self) -> Vec<u8> {
-        wire::encode(&(self.log.core().head_without_tail(), &self.slots, self.fates()))
+        wire::encode(&(self.log.core().head_without_retention(), &self.slots, self.fates()))
     }
 
     fn fates(&self) -> Vec<Fate> {
@@ -108,10 +108,7 @@ impl Role for Builder {
     }
 
     fn after(&self, made: &Move) -> Result<(Rc<dyn Role>, Sent), Promise> {
-        // It is as if the ledgers had settled everything at once, so that a void bundle may fail at any time.
-        let all = self.scenario.network.ledgers.iter().map(|ledger| (ledger.name, u64::MAX));
-        let release = BuilderCommand::Release(all.collect());
-        let own = |command| self.log.with(0, [command, release.clone()].map(Command::Own));
+        let own = |command| self.log.with(0, [Command::Own(command)]);
         let (log, slot) = match made {
             &Move::Open { slot, ref bundles } => (own(self.open(slot, bundles)), Some(slot)),
             &Move::Close { slot } => {
@@ -129,11 +126,11 @@ impl Role for Builder {
                 let vote = vote.and_then(|(voted_on, vote)| (voted_on == number).then_some(vote));
                 let vote =
                     vote.zip(self.log.core().recent(number).filter(|link| !link.is_decided())).map(check);
-                (own(BuilderCommand::Vote { number, ledger, session: 0, vote }), Some(slot))
+                (own(BuilderCommand::Vote { number, ledger, vote }), Some(slot))
             }
             &Move::Fail { bundle } => {
                 let cancel = Command::Cancel(self.scenario.sent[bundle].id);
-                (self.log.with(0, [cancel, Command::Own(release.clone())]), None)
+                (self.log.with(0, [cancel]), None)
             }
             Move::Expire => (
                 self.log.with(

@@ -35,8 +35,6 @@ pub(crate) struct Monitor {
     caught_up_ms: BTreeMap<NodeId, u64>,
     /// Each group's voters as its last leader had them, and when those were first seen.
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
-    /// When each overridden ledger was last seen to wait for its lost parts, while a group that it needs was not healthy.
-    kept_waiting_ms: BTreeMap<Name, u64>,
 }
 
 impl Monitor {
@@ -55,7 +53,6 @@ impl Monitor {
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);
-            world.network.ledgers.iter().for_each(|ledger| self.note_recovery(world, ledger.name));
         }
     }
 
@@ -114,34 +111,6 @@ impl Monitor {
         }
     }
 
-    /// Once the groups that it needs are healthy, its wait excuses nothing.
-    fn note_recovery(&mut self, world: &World, ledger: Name) {
-        let role = world.leader(ledger).and_then(|id| world.node(id).role());
-        if !role.is_some_and(|role| role.is_recovering()) {
-            return;
-        }
-        let is_ailing = |group| {
-            !self.has_had_majority(world, group, world.now_ms) || world.plan.lying_group() == Some(group)
-        };
-        if Self::needed_by(world, ledger).into_iter().any(is_ailing) {
-            self.kept_waiting_ms.insert(ledger, world.now_ms);
-        }
-    }
-
-    /// The groups that an overridden `ledger` waits for: each builder group, and each ledger that one of those has not
-    /// cleared since a restart. One that was overridden too may ask every ledger.
-    fn needed_by(world: &World, ledger: Name) -> Vec<Name> {
-        let needs_all = world.overrides.iter().any(|&(group, _)| world.network.builder(group).is_some());
-        let builders =
-            world.network.builders.iter().filter_map(|it| world.node(world.leader(it.name)?).role());
-        let is_needed = |&group: &Name| {
-            needs_all
-                || world.network.builder(group).is_some()
-                || builders.clone().any(|it| it.has_not_cleared(group))
-        };
-        world.network.groups().filter(|&it| it != ledger).filter(is_needed).collect()
-    }
-
     fn well_since_ms(&self, world: &World, id: NodeId) -> Option<u64> {
         // One that has left the file is no longer looked at, and its leader may have died before the look that shows it gone.
         let undisturbed_ms = world.node(id).undisturbed_since_ms.filter(|_| world.network.has_node(id))?;
@@ -151,7 +120,6 @@ impl Monitor {
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
     pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
         self.has_had_majority(world, group, sent.sent_ms)
-            && self.kept_waiting_ms.get(&group).is_none_or(|at_ms| at_ms + LOOK_EVERY_MS < sent.sent_ms)
             && world.plan.lying_group() != Some(group)
             && !sent.hindrance.excuses(world.now_ms)
     }
@@ -203,7 +171,6 @@ pub(crate) fn unrest(world: &World) -> Option<String> {
             None if !status.pulse.open.is_empty() => {
                 format!("the links {:?} to be decided", status.pulse.open)
             }
-            None if role.is_recovering() => "its lost parts".into(),
             None if role.keys_held() > 0 => format!("{} holds to end", role.keys_held()),
             None => return None,
         };
@@ -219,24 +186,6 @@ mod tests {
 
     use super::*;
     use crate::Story;
-
-    #[test]
-    fn an_overridden_ledger_is_excused_only_by_the_ledgers_that_a_builder_group_must_hear() {
-        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2)]);
-        let [ledger, down, up, builder] = Vec::from_iter(network.groups()).try_into().unwrap();
-        let mut story = Story::start(0, network, Story::genesis(1, 1));
-        story.wait_ms(3000);
-        assert_eq!(Monitor::needed_by(&story.world, ledger), [builder]);
-
-        story.members(down).into_iter().for_each(|id| story.kill(id));
-        story.members(builder).into_iter().for_each(|id| story.kill(id));
-        story.members(builder).into_iter().for_each(|id| story.boot(id));
-        story.wait_ms(3000);
-        assert_eq!(Monitor::needed_by(&story.world, ledger), [down, builder]);
-
-        story.world.overrides.push((builder, 1000));
-        assert!(Monitor::needed_by(&story.world, ledger).contains(&up));
-    }
 
     #[test]
     fn two_voters_of_three_are_healthy_though_the_file_still_lists_a_fourth() {

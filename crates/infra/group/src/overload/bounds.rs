@@ -82,9 +82,11 @@ impl Request {
                 is_builder && *number <= MAX_AMOUNT && parts.len() <= max_parts(network)
             }
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
-            Self::Pass { .. } | Self::StagedBefore { .. } | Self::Marks | Self::Delivered { .. } => {
-                is_builder
-            }
+            Self::Pass { .. }
+            | Self::OpenLinks
+            | Self::StagedBefore { .. }
+            | Self::Marks
+            | Self::Delivered { .. } => is_builder,
             Self::Bodies(ids) => is_builder && ids.len() <= Self::MAX_RESTORED_WEIGHT,
             Self::Restore { certificate, ids, bundles, .. } => {
                 is_builder

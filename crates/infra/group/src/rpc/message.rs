@@ -178,6 +178,8 @@ pub enum Request {
     /// A builder that was overridden into this `epoch` to a ledger: the unexpired bundles that it had staged before, and
     /// that have not landed there. They come in pages, the first `from` (0, 0).
     StagedBefore { epoch: u64, from: (u32, u32) },
+    /// Builder to a ledger: the links that it has open. The builder may prune the others.
+    OpenLinks,
 }
 
 impl Request {
@@ -192,7 +194,7 @@ impl Request {
                 | Self::Offer { .. }
                 | Self::Pass { .. }
                 | Self::Settle(_)
-                | Self::Release { .. }
+                | Self::OpenLinks
                 | Self::Restore { .. }
                 | Self::Delivered { .. }
                 | Self::Rerun(_)
@@ -262,7 +264,7 @@ pub enum Response {
     Overridden { epoch: u64 },
     /// To `RestoredFrom`: the `certificate`, if one was found before the `next` key. That is 0 if none is left.
     Restored { certificate: Option<Box<Certificate>>, next: u64 },
-    /// To `Release`.
+    /// To `OpenLinks`.
     OpenLinks(OpenLinks),
     /// To `Rerun`, one for each bundle.
     Reran(Vec<Option<Failure>>),

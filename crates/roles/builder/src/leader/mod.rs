@@ -2,7 +2,6 @@
 
 mod certificates;
 mod overload;
-mod recovery;
 mod slot;
 mod staging;
 
@@ -11,12 +10,11 @@ use std::sync::Arc;
 use sb_execution::Rulebook;
 use sb_group::{Call, CallEvent, Caller, Gauge, Leader, Message, Pulse, Request, Response, RoleState, Route};
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Network, Refusal, Status, WaitingFor};
-use sb_replica::{ProposalId, probe::Position};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Name, Refusal, Status, WaitingFor};
+use sb_replica::ProposalId;
 
 use self::{
     certificates::Certificates,
-    recovery::{after_override::Reconciler, after_restart::RestartCheck, lost_parts::LostParts},
     slot::{Slot, clock::SlotClock, simulation::Recheck},
     staging::Staging,
 };
@@ -39,16 +37,10 @@ pub(crate) enum Asked {
     Offer,
     Pass,
     Settle,
-    Release,
-    /// About the links from before an override.
-    Inherit(recovery::after_override::Question),
-    /// Whether a restart has made the group forget anything.
-    Marks,
+    OpenLinks,
     Judge(Recheck),
     /// Whether these parts fail by its own rules.
     Rerun(Vec<FailedPart>),
-    /// About the parts that this ledger has lost by an override of its own.
-    LostParts(Name),
 }
 
 /// A builder group's leader.
@@ -58,9 +50,6 @@ pub struct BuilderLeader {
     slot_clock: SlotClock,
     slot: Slot,
     certificates: Certificates,
-    reconciler: Reconciler,
-    restart_check: RestartCheck,
-    lost_parts: LostParts,
     revision: u64,
 }
 
@@ -72,11 +61,10 @@ impl Leader for BuilderLeader {
         let id = cx.id();
         let mut ledgers = Caller::new(cx.host, cx.network.clone(), id);
         ledgers.set_mark(cx.mark());
-        if cx.core().epoch() < cx.epoch() {
-            // Before anything can expire, or be cancelled.
-            let ledgers = cx.network.ledgers.iter().map(|ledger| ledger.name).collect();
-            cx.propose(BuilderCommand::Inquire { epoch: cx.epoch(), ledgers });
-        } else if cx.core().undecided().is_some() {
+        if cx.core().needs_upgrade() {
+            cx.propose(BuilderCommand::Upgrade);
+        }
+        if cx.core().undecided().is_some() {
             cx.host.reach(Point::OfferedAgain);
         }
         Self {
@@ -85,25 +73,8 @@ impl Leader for BuilderLeader {
             slot_clock: SlotClock::new(),
             slot: Slot::new(cx),
             certificates: Certificates::default(),
-            reconciler: Reconciler::default(),
-            restart_check: RestartCheck::default(),
-            lost_parts: LostParts::default(),
             revision: cx.network.revision,
         }
-    }
-
-    /// The inquiry that follows an override does all that, and more.
-    fn resume(
-        queue: &BuilderState,
-        network: &Network,
-        (epoch, end): (u64, Position),
-    ) -> Option<BuilderCommand> {
-        let ledgers = network.ledgers.iter().map(|ledger| ledger.name);
-        (queue.epoch() == epoch).then(|| BuilderCommand::Resume { ledgers: ledgers.collect(), end })
-    }
-
-    fn awaits_marks(queue: &BuilderState, ledger: Name) -> bool {
-        queue.first_uncleared(ledger).is_some()
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
@@ -146,8 +117,8 @@ impl Leader for BuilderLeader {
         self.ledgers.receive(cx.host, from, message);
         while let Some(event) = self.ledgers.next_event() {
             match event {
-                CallEvent::Answer { group, tag, request, response, session, .. } => {
-                    self.answered(cx, (group, session), tag, &request, response)
+                CallEvent::Answer { group, tag, request, response, .. } => {
+                    self.answered(cx, group, tag, &request, response)
                 }
                 CallEvent::Pulse(ledger) => self.note_pulse(cx, ledger),
                 CallEvent::Outcomes { .. } | CallEvent::WatchesLost(_) | CallEvent::CallsLost(_) => {}
@@ -155,7 +126,7 @@ impl Leader for BuilderLeader {
         }
     }
 
-    fn applied(&mut self, cx: &mut Context, event: BuilderEvent, proposal_id: Option<ProposalId>) {
+    fn applied(&mut self, cx: &mut Context, event: BuilderEvent, _: Option<ProposalId>) {
         self.ledgers.set_mark(cx.mark());
         match event {
             BuilderEvent::Opened => self.slot.opened(cx, &mut self.ledgers),
@@ -175,7 +146,7 @@ impl Leader for BuilderLeader {
             BuilderEvent::Certified { ledger, certificate } => {
                 self.certificates.certified(cx, &mut self.ledgers, ledger, certificate.map(|it| *it));
             }
-            BuilderEvent::Other => self.lost_parts.applied(cx, proposal_id),
+            BuilderEvent::Other => {}
         }
     }
 
@@ -192,18 +163,12 @@ impl Leader for BuilderLeader {
         self.follow_network(cx);
         let confirmed = cx.confirmed_index();
         self.ledgers.confirm(cx.host, confirmed);
-        if cx.core().epoch() < cx.epoch() {
-            return self.ledgers.advance(cx.host);
-        }
-        self.reconciler.advance(cx, &mut self.ledgers);
-        self.restart_check.advance(cx, &mut self.ledgers);
         cx.shift_slots(self.slot_clock.shift_ms(cx));
         let round_ms = self.slot.advance(cx, &mut self.ledgers, &mut self.staging);
         self.staging.sweep(cx);
         self.certificates.advance(cx, &mut self.ledgers);
         self.staging.send(cx, &mut self.ledgers);
-        let search_ms = self.lost_parts.advance(cx, &mut self.ledgers);
-        round_ms.min(search_ms).min(self.ledgers.advance(cx.host))
+        round_ms.min(self.ledgers.advance(cx.host))
     }
 
     fn waiting_for(&self, cx: &Context, id: &BundleId) -> WaitingFor {
@@ -218,16 +183,8 @@ impl Leader for BuilderLeader {
         }
     }
 
-    fn may_fail(&mut self, cx: &Context, id: &BundleId) -> bool {
-        self.staging.may_fail(cx, id)
-    }
-
     fn may_have_lost(cx: &Context, id: &BundleId) -> bool {
-        cx.core().epoch() < cx.epoch() || cx.core().may_have_lost(id)
-    }
-
-    fn is_pruned_elsewhere(cx: &Context, id: &BundleId) -> bool {
-        cx.core().is_pruned_on_ledgers(id, cx.overridden())
+        cx.core().old_losses().may_include_bundle(id)
     }
 
     fn pulse(queue: &BuilderState) -> Pulse {
@@ -270,36 +227,28 @@ impl BuilderLeader {
     fn answered(
         &mut self,
         cx: &mut Context,
-        (ledger, session): (Name, u64),
+        ledger: Name,
         asked: Asked,
         request: &Request,
         response: Response,
     ) {
-        if let (Asked::Read(_) | Asked::Pass, &Response::Overridden { epoch }) = (&asked, &response) {
-            self.lost_parts.asked(ledger, epoch);
-        }
         match (asked, request) {
             (Asked::Stage(ids, weight), _) => {
-                let declined = self.staging.answered(cx, ledger, (&ids, weight), response);
+                let declined = self.staging.answered(ledger, &ids, weight, response);
                 self.slot.admission.declined(ledger, declined);
             }
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.slot.was_read(cx, (ledger, place), response),
             (Asked::Offer, &Request::Offer { number, base, ref parts, .. }) => {
-                self.slot.voted(cx, &mut self.ledgers, (ledger, number, base, parts), (session, response));
+                self.slot.voted(cx, &mut self.ledgers, (ledger, number, base, parts), response);
             }
             (Asked::Judge(doubtful), _) => {
-                let parts = doubtful.judge(cx, &mut self.staging, ledger, response);
+                let parts = doubtful.judge(cx, ledger, response);
                 self.slot.failures.fail(cx, &mut self.ledgers, parts);
             }
             (Asked::Rerun(parts), _) => self.slot.failures.reran(cx, ledger, parts, response),
-            (Asked::Settle, _) => self.certificates.answered(cx, ledger, &response),
-            (Asked::Release, _) => certificates::released(cx, ledger, response),
-            (Asked::LostParts(loser), _) => self.lost_parts.answered(cx, loser, (ledger, request), response),
-            (Asked::Marks, _) => self.restart_check.answered(cx, &self.ledgers, ledger, response),
-            (Asked::Inherit(question), _) => {
-                self.reconciler.answered(cx, &mut self.ledgers, (ledger, question, request), response);
-            }
+            (Asked::Settle, _) => self.certificates.answered(cx, ledger),
+            (Asked::OpenLinks, _) => certificates::released(cx, ledger, response),
             _ => {}
         }
     }

@@ -4,9 +4,6 @@
 //! signatures is spread over the slot, and a ledger that is behind with them delays those bundles
 //! alone, never a seal.
 //!
-//! Nor does a bundle fail, except by expiry, until one of its ledgers has staged it. That ledger remembers its id, so if an
-//! override makes the group forget the failure, and the bundle is sent again, it does not land.
-//!
 //! A new leader first asks which of the bundles that it finds in the log the ledgers have. Checking
 //! them all again would take much of the slot that it has just been elected in.
 
@@ -26,7 +23,7 @@ use super::{
     certificates::is_in_arrears,
     slot::deferrals::{Account, credited},
 };
-use crate::{BuilderCommand, BuilderState, FailedPart};
+use crate::BuilderState;
 
 /// The most weight that may be pending on a ledger that is down. Each ledger has its own bound, so
 /// that one in trouble never crowds out the rest.
@@ -60,8 +57,6 @@ struct Tracked {
     /// Since when some ledger has lacked it.
     lacking_since_ms: u64,
     is_declined: bool,
-    /// Whether any ledger has ever staged it.
-    is_remembered: bool,
     /// Whether it counts against [`MAX_EXCUSED`].
     is_excused: bool,
 }
@@ -89,7 +84,6 @@ struct Outbox {
     in_flight: usize,
     /// The weight of the pending bundles that touch the ledger.
     backlog: Load,
-    /// After an override, a ledger counts as down until it has answered the inquiry.
     up_since_ms: Option<u64>,
 }
 
@@ -151,8 +145,7 @@ impl Staging {
         self.outboxes.iter().map(|(&ledger, outbox)| (ledger, outbox.backlog.total()))
     }
 
-    /// Starts on bundles that are being saved, without waiting for the log. One that the log will leave out as
-    /// expired must reach no ledger, since after an override the group would take it for one that it had saved.
+    /// Starts on bundles that are being saved, without waiting for the log.
     pub(crate) fn add(&mut self, cx: &Context, bundles: &[Arc<CheckedBundle>]) {
         let now_ms = cx.host.uptime_ms();
         for bundle in bundles {
@@ -190,7 +183,6 @@ impl Staging {
                 renew_at_ms: 0,
                 lacking_since_ms: now_ms,
                 is_declined: false,
-                is_remembered: false,
                 is_excused: false,
             },
         );
@@ -317,34 +309,6 @@ impl Staging {
         }
     }
 
-    /// Whether one of its ledgers remembers the pending bundle `id`. If not, sends it, even if it was held back.
-    pub(crate) fn may_fail(&mut self, cx: &Context, id: &BundleId) -> bool {
-        if self.tracked.get(id).is_some_and(|it| it.is_remembered) {
-            return true;
-        }
-        if let Some(bundle) = cx.core().bundle(id) {
-            let now_ms = cx.host.uptime_ms();
-            if !self.tracked.contains_key(id) {
-                self.track(cx.network, bundle, now_ms, Way::AskFirst);
-            }
-            self.keep(cx.network, bundle, now_ms, true);
-        }
-        false
-    }
-
-    /// Keeps those of the `failures` that may be logged now. The others are found again in the next slot, by its draft
-    /// or by its screening.
-    pub(crate) fn retain_those_that_may_fail(&mut self, cx: &Context, failures: &mut Vec<FailedPart>) {
-        for FailedPart { id, ledger, .. } in
-            failures.extract_if(.., |it| !self.may_fail(cx, &it.id)).collect::<Vec<_>>()
-        {
-            let mut ledgers = self.tracked.get(&id).into_iter().flat_map(|it| &it.ledgers);
-            if ledgers.any(|it| self.outboxes[it].is_screened()) {
-                self.to_screen.entry(ledger).or_default().push(id);
-            }
-        }
-    }
-
     /// Once a second, drops what was never saved, and what ended while its ledger was down.
     pub(crate) fn sweep(&mut self, cx: &Context) {
         let time_ms = cx.time_ms();
@@ -387,7 +351,7 @@ impl Staging {
         let now_ms = cx.host.uptime_ms();
         for (&ledger, outbox) in &mut self.outboxes {
             let is_up = ledgers.leader(cx.host, ledger).is_some();
-            let serves = is_up && !cx.core().is_unheard(ledger) && !is_in_arrears(cx, ledger);
+            let serves = is_up && !is_in_arrears(cx, ledger);
             outbox.up_since_ms = serves.then(|| outbox.up_since_ms.unwrap_or(now_ms));
             while is_up && !outbox.to_recall.is_empty() {
                 let bundles: Vec<_> =
@@ -407,30 +371,20 @@ impl Staging {
         }
     }
 
-    /// Returns how many of `ids` the ledger did not keep. Those that it had before the override are never linked.
+    /// Returns how many of `ids` the ledger did not keep.
     pub(crate) fn answered(
         &mut self,
-        cx: &mut Context,
         ledger: Name,
-        (ids, weight): (&[BundleId], usize),
+        ids: &[BundleId],
+        weight: usize,
         response: Response,
     ) -> usize {
         self.outboxes.get_mut(&ledger).expect("it was sent to").in_flight -= weight;
-        let (kept, before) = match response {
-            Response::Staged(kept) => (kept, Vec::new()),
-            Response::StagedAgain { kept, before } if cx.epoch() > 0 => (kept, before),
-            _ => Default::default(),
-        };
-        let mut sent_again = Vec::new();
+        let kept = if let Response::Staged(kept) = response { kept } else { Vec::new() };
         for (index, id) in ids.iter().enumerate() {
             if let Some(tracked) = self.tracked.get_mut(id) {
-                let is_old = before.get(index) == Some(&true);
-                tracked.arrived(ledger, kept.get(index) == Some(&true) && !is_old);
-                sent_again.extend(is_old.then_some(*id));
+                tracked.arrived(ledger, kept.get(index) == Some(&true));
             }
-        }
-        if !sent_again.is_empty() {
-            cx.propose(BuilderCommand::SentAgain(sent_again));
         }
         ids.len() - kept.iter().take(ids.len()).filter(|&&is_kept| is_kept).count()
     }
@@ -493,7 +447,7 @@ impl Tracked {
         let bit = 1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers");
         self.on_the_way &= !bit;
         if is_kept {
-            (self.staged, self.is_remembered) = (self.staged | bit, true);
+            self.staged |= bit;
         } else {
             self.is_declined = true;
         }

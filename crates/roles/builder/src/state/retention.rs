@@ -6,7 +6,7 @@
 //! The record log is pruned from its start, so one link that must stay would keep all later ones. The links of a ledger
 //! that is late are therefore set aside in the checkpoint's head, and the record log is pruned past them.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use sb_group::{Change, OpenLinks, Request};
 use sb_protocol::{Name, wire};
@@ -86,13 +86,10 @@ impl BuilderState {
         self.decided.put(change.store, link.number, record.into());
     }
 
-    /// Whether `shown` is what `ledger` has worked out, and lets go of some link. One that is not cleared may have settled
-    /// other links of the same numbers.
+    /// Whether `shown` is what `ledger` has worked out, and lets go of some link.
     pub(crate) fn is_news(&self, ledger: Name, shown: &OpenLinks) -> bool {
         let mut runs = self.head.kept.get(&ledger).into_iter().flat_map(|it| &it.0);
-        shown.is_of(ledger)
-            && self.first_uncleared(ledger).is_none()
-            && runs.any(|(&first, run)| run.is_settled(first, self.setup.group, shown))
+        shown.is_of(ledger) && runs.any(|(&first, run)| run.is_settled(first, self.setup.group, shown))
     }
 
     pub(super) fn let_go(&mut self, change: &mut Change, ledger: Name, shown: &OpenLinks) {
@@ -103,7 +100,7 @@ impl BuilderState {
         let Kept(runs) = kept.get_mut(&ledger).expect("it has runs");
         let settled = runs.extract_if(.., |&first, run| run.is_settled(first, self.setup.group, shown));
         let (newest, _) = settled.last().expect("it is news");
-        // The ledger may never reach the heights of earlier links, if it has lied or has been overridden. But they were
+        // The ledger may never reach the heights of earlier links, if it has lied. But they were
         // decided before that one was opened, so its next list has all of them that it has voted for and not settled.
         for (_, run) in runs.range_mut(..newest) {
             run.height = run.height.min(shown.height.saturating_add(1));
@@ -145,6 +142,11 @@ impl BuilderState {
         Ok((!links.is_empty()).then_some(BuilderCommand::SetAside { ledger, links }))
     }
 
+    /// Its [head](sb_group::RoleState::head), without what only pruning needs.
+    pub fn head_without_retention(&self) -> impl Serialize {
+        Head { kept: BTreeMap::new(), ..self.head.clone() }
+    }
+
     /// How many links are kept for `ledger`, as far as they can be told apart.
     pub(crate) fn kept_for(&self, ledger: Name) -> usize {
         self.head.kept.get(&ledger).map_or(0, |it| it.0.len())
@@ -160,26 +162,5 @@ impl BuilderState {
         let Head { kept, aside, open, last, .. } = &self.head;
         let kept = kept.values().filter_map(|it| Some(it.in_record_log(aside).next()?.0));
         kept.chain(open.keys().copied()).fold(last.0 + 1, u64::min)
-    }
-
-    /// The numbers of the links that some ledger may not have settled, in order. Only the last range has no end,
-    /// and no link in question is in it. Those that ledgers have `open` may be of a history that this group has lost.
-    pub(crate) fn needed(&self, open: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
-        let named = self.head.aside.keys().copied().chain(open);
-        let mut needed: Vec<_> = named.map(|number| number..number.saturating_add(1)).collect();
-        let in_record_log = self.first_needed_record();
-        needed.extend(self.in_question().map(|it| 0..it.end));
-        let recent = in_record_log.max(self.in_question().map_or(0, |it| it.end));
-        needed.retain(|it| it.start < recent);
-        needed.sort_by_key(|it| it.start);
-        needed.dedup_by(|next, before| {
-            let overlaps = next.start <= before.end;
-            if overlaps {
-                before.end = before.end.max(next.end);
-            }
-            overlaps
-        });
-        needed.push(recent..u64::MAX);
-        needed
     }
 }

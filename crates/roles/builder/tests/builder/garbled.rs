@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link};
+use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link, Opening};
 use sb_execution::{Range, Rulebook, View, kinds::Money};
 use sb_group::{Command, GroupMachine, OpenLinks, SealCheck, Tidy};
 use sb_host::MemoryDisk;
@@ -38,14 +38,18 @@ impl Replica {
 
     /// `A` is of this `kind`.
     fn with_open_link_on(kind: Name, rulebook: Rulebook) -> Self {
+        let mut network = Network { retention_s: Some(RETENTION_S), ..network() };
+        network.ledgers[0].kind = kind;
+        Self::with_open_link_in(network, rulebook)
+    }
+
+    fn with_open_link_in(network: Network, rulebook: Rulebook) -> Self {
         let steps = [A, B].map(|it| Step::transfer(it, Address([1; 20]), Address([7; 20]), 1)).into();
         let bundle = Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() };
-        let id = bundle.id(&network()).unwrap();
+        let id = bundle.id(&network).unwrap();
         let setup = BuilderSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
         let mut store = Store::create(Arc::new(MemoryDisk::new()), StoreConfig::TINY).unwrap();
         let mut machine = GroupMachine::genesis(&(setup, SealCheck::accept_all()), &mut store).unwrap();
-        let mut network = Network { retention_s: Some(RETENTION_S), ..network() };
-        network.ledgers[0].kind = kind;
         machine.run(&mut store, 0, Command::Configure(Arc::new(Arc::new(network).into())));
         let bundle = CheckedBundle { id, bundle, signatures: Default::default() };
         machine.run(&mut store, 0, Command::Save(vec![bundle.into()]));
@@ -53,7 +57,7 @@ impl Replica {
             Self { machine, store, id },
             [A, B].map(|it| (it, Base { height: 1, ..Base::default() })).into(),
         );
-        replica.log(BuilderCommand::Open { epoch: 0, slot: 0, turns: vec![0], chained: Vec::new(), bases });
+        replica.log(BuilderCommand::Open(Opening { slot: 0, turns: vec![0], chained: Vec::new(), bases }));
         replica
     }
 
@@ -75,12 +79,7 @@ impl Replica {
     fn vote(&self, ledger: Name, peer: Name) -> BuilderCommand {
         let shares = vec![Share { peer, accepted: root([self.id]) }];
         let vote = Vote::sign(&key(), (NETWORK, ledger, self.link().at(ledger).unwrap()), Vec::new(), shares);
-        BuilderCommand::Vote {
-            number: 1,
-            ledger,
-            session: 0,
-            vote: self.link().check_vote(&network(), ledger, vote),
-        }
+        BuilderCommand::Vote { number: 1, ledger, vote: self.link().check_vote(&network(), ledger, vote) }
     }
 
     fn with_committed_link() -> Self {
@@ -138,7 +137,7 @@ fn no_wrong_byte_in_a_checked_vote_fails_a_bundle_that_was_only_put_off() {
     let signer = (NETWORK, B, sound.link().at(B).unwrap());
     let vote = Vote::sign(&key(), signer, vec![(0, Veto::NotNow)], Vec::new());
     let vote = Some(sound.link().check_vote(&network(), B, vote).unwrap());
-    for command in garbled(&BuilderCommand::Vote { number: 1, ledger: B, session: 0, vote }) {
+    for command in garbled(&BuilderCommand::Vote { number: 1, ledger: B, vote }) {
         let mut replica = Replica::with_open_link();
         replica.log(command);
         assert_eq!(
@@ -165,7 +164,6 @@ fn status_after_failing(kind: Name, rulebook: Rulebook, balance: u64) -> Status 
     let views = [balance, 0].map(|it| View::Counter(Range { low: it, high: it })).to_vec();
     let part = wire::encode(&(replica.id, A, views, Failure::at(1, A, Reason::RuleBroken)));
     replica.log(BuilderCommand::Close { number: 1 });
-    replica.log(BuilderCommand::Release(vec![(A, 2), (B, 2)]));
     replica.log(BuilderCommand::Fail(vec![wire::decode(&part).unwrap()]));
     replica.machine.statuses.in_memory(&replica.id).unwrap()
 }
@@ -219,9 +217,7 @@ fn a_link_that_a_leader_releases_too_soon_is_not_called_lost() {
     let at = replica.link().at(A).unwrap();
     let shown = |height, open| BuilderCommand::LetGo { ledger: A, shown: OpenLinks::new(A, height, open) };
     assert!(certificate_long_after(shown(at.height, Vec::new())).unwrap().is_of_lost_link(), "it is pruned");
-    for sound in
-        [shown(at.height, vec![at]), shown(at.height - 1, Vec::new()), BuilderCommand::Release(vec![(A, 1)])]
-    {
+    for sound in [shown(at.height, vec![at]), shown(at.height - 1, Vec::new())] {
         for command in garbled(&sound).chain([sound.clone()]) {
             assert_eq!(certificate_long_after(command), replica.link().certificate(A));
         }
@@ -239,14 +235,41 @@ fn no_wrong_byte_in_a_link_that_a_leader_sets_aside_replaces_its_record() {
 
 /// Its leader has only to pass on what every replica signs.
 #[test]
-fn a_replica_signs_the_instalments_of_a_link_that_a_restart_has_interrupted() {
-    let mut replica = Replica::with_committed_link();
-    let (at, whole) = (replica.link().at(A).unwrap(), replica.link().certificate(A));
-    replica.log(BuilderCommand::Resume { ledgers: LEDGERS.into(), end: Default::default() });
-    replica.log(BuilderCommand::Clear(A));
+fn a_replica_signs_the_instalments_of_an_open_link() {
+    let mut replica = Replica::with_open_link();
+    let at = replica.link().at(A).unwrap();
+    replica.log(replica.vote(A, B));
     let instalment = replica.certify(at).unwrap();
     assert!(instalment.verify(&network()).is_some());
     assert_eq!(instalment.parts, [(replica.id, Decision::Open)]);
-    replica.log(BuilderCommand::Clear(B));
+    replica.log(replica.vote(B, A));
+    let whole = Replica::with_committed_link().link().certificate(A);
     assert_eq!((replica.certify(at), replica.link().certificate(A)), (None, whole));
+}
+
+/// `B` has settled the link and may prune it, so the builder's log has the only proof for `A`.
+#[test]
+fn a_link_from_before_the_retention_can_be_shown_though_it_is_not_released_for_over_a_day() {
+    let mut replica =
+        Replica::with_open_link_in(Network { retention_s: None, ..network() }, Rulebook::standard());
+    replica.log(replica.vote(A, B));
+    replica.log(replica.vote(B, A));
+    let proof = replica.link().certificate(A).unwrap();
+    assert!(proof.ids(Decision::Committed).eq([&replica.id]), "the test needs a payment");
+    let revised = Network { revision: network().revision + 1, retention_s: Some(RETENTION_S), ..network() };
+    replica.machine.run(&mut replica.store, 0, Command::Configure(Arc::new(Arc::new(revised).into())));
+    let mut minutes = 1..;
+    let mut shown_25_hours_after = |ledger| {
+        replica.log(BuilderCommand::LetGo { ledger, shown: OpenLinks::new(ledger, 1, Vec::new()) });
+        for minute in minutes.by_ref().take(25 * 60) {
+            let tidy = Command::Tidy(Tidy { ran_ms: 60_000, ..Tidy::default() });
+            replica.machine.run(&mut replica.store, minute * 60_000, tidy);
+        }
+        match replica.machine.core.link_history(&replica.store).get(1).unwrap() {
+            Found::Present(link) => link.certificate(A),
+            _ => None,
+        }
+    };
+    assert_eq!(shown_25_hours_after(B), Some(proof), "nothing shows that it was committed");
+    assert_eq!(shown_25_hours_after(A), None, "it is pruned once both have settled it");
 }

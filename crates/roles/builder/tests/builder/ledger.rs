@@ -180,11 +180,10 @@ impl Ledger {
                 self.certificates.push(certificate.clone());
                 Response::Done
             }
-            Request::Release { .. } => {
+            Request::OpenLinks => {
                 let Pulse { height, open, .. } = self.pulse(time_ms);
                 Response::OpenLinks(OpenLinks::new(self.id.group, height, open))
             }
-            Request::Marks => Response::Marks { marks: Vec::new(), is_recovering: false },
             _ => Response::Done,
         })
     }

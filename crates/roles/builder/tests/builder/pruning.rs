@@ -120,13 +120,11 @@ fn a_ledger_that_takes_links_and_never_shows_their_blocks_keeps_only_its_own_fro
     assert_the_liar_keeps_only_its_own_links(stage);
 }
 
-// Known issue: a ledger that lies can stop the pruning of links.
 #[test]
-#[should_panic(expected = "the others' link is still kept")]
-fn a_ledger_that_never_shows_its_marks_after_a_restart_keeps_only_its_own_links_from_being_pruned() {
+fn a_ledger_that_never_shows_its_open_links_after_a_restart_keeps_only_its_own_from_being_pruned() {
     let mut stage = with_short_slots();
     stage.ledger(LEDGERS[2]).lie = Box::new(|request, response| {
-        if matches!(request, Request::Marks) {
+        if matches!(request, Request::OpenLinks) {
             *response = Response::Trouble(Trouble::Unavailable);
         }
     });
@@ -149,7 +147,7 @@ fn a_ledger_that_has_hidden_its_blocks_takes_bundles_again_once_it_is_mended() {
     }
 }
 
-/// Every base is a million blocks too high. A ledger that is overridden on an old backup has been that high, too.
+/// Every base is a million blocks too high.
 #[test]
 fn a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them() {
     let ([_, b, c], mut stage) = (LEDGERS, with_short_slots());
@@ -183,17 +181,11 @@ fn a_busy_ledger_that_is_often_down_takes_bundles_as_soon_as_it_is_back() {
     }
 }
 
-/// An overridden ledger is cleared only after all the others, so an honest one can take many links before that.
 #[test]
-fn a_busy_ledger_that_is_cleared_late_goes_on_taking_bundles() {
+fn a_busy_ledger_goes_on_taking_bundles_though_another_was_down_at_a_restart() {
     for phase_ms in [0, 1700, 3400] {
         let ([down, b, c], mut stage) = (LEDGERS, with_short_slots());
         stage.ledger(down).is_up = false;
-        stage.ledger(c).lie = Box::new(|_, response| {
-            if let Response::Marks { is_recovering, .. } = response {
-                *is_recovering = true;
-            }
-        });
         stage.replace_builder();
         stage.wait_ms(phase_ms);
         keep_the_last_ledger_busy(&mut stage, 200);
@@ -226,21 +218,17 @@ fn a_busy_ledger_that_has_lost_many_blocks_goes_on_taking_bundles() {
     }
 }
 
-/// The last ledger takes about so many `links` while it is not cleared, loses so many blocks, and is then cleared.
-fn cleared_after_losing(links: usize, lost: u64) -> Stage {
+/// The builder restarts while a ledger is down. The last ledger takes about so many `links`, and goes back so many blocks.
+fn restart_and_lose(links: usize, lost: u64) -> Stage {
     let ([down, _, c], mut stage) = (LEDGERS, with_short_slots());
-    let recover = |lost: u64| {
-        move |_: &Request, response: &mut Response| match response {
-            Response::Marks { is_recovering, .. } => *is_recovering = true,
-            Response::Base { base, .. } => base.height -= lost,
-            _ => {}
-        }
-    };
     stage.ledger(down).is_up = false;
-    stage.ledger(c).lie = Box::new(recover(0));
     stage.replace_builder();
     keep_the_last_ledger_busy(&mut stage, links);
-    stage.ledger(c).lie = Box::new(recover(lost));
+    stage.ledger(c).lie = Box::new(move |_, response| {
+        if let Response::Base { base, .. } = response {
+            base.height -= lost;
+        }
+    });
     stage.ledger(c).pulse_lie = Box::new(move |pulse| pulse.height -= lost);
     stage.ledger(down).elect();
     stage.wait_ms(LONG_MS);
@@ -255,26 +243,11 @@ fn assert_the_last_ledger_is_not_slowed(stage: &mut Stage) {
     }
 }
 
-// Known issue: a ledger that loses many blocks before it is cleared is slowed.
 #[test]
-#[should_panic(expected = "an honest ledger is slowed")]
-fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_goes_on_taking_bundles() {
-    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 50_000));
-}
-
-/// Its turn comes within 200 s, long before it has as many blocks again.
-#[test]
-fn a_busy_ledger_that_loses_many_blocks_before_it_is_cleared_is_slowed_only_until_its_next_turn() {
-    let ([_, b, c], mut stage) = (LEDGERS, cleared_after_losing(130, 50_000));
-    let id = stage.save([c, b]).unwrap();
-    assert!(stage.waits_ms(id) > 1000, "the test needs a ledger that is slowed");
-    stage.wait_ms(200_000 + LONG_MS);
-    assert_the_last_ledger_is_not_slowed(&mut stage);
-}
-
-#[test]
-fn a_busy_ledger_that_loses_few_blocks_before_it_is_cleared_goes_on_taking_bundles() {
-    assert_the_last_ledger_is_not_slowed(&mut cleared_after_losing(200, 100));
+fn a_busy_ledger_that_loses_blocks_after_a_restart_goes_on_taking_bundles() {
+    for (links, lost) in [(200, 50_000), (130, 50_000), (200, 100)] {
+        assert_the_last_ledger_is_not_slowed(&mut restart_and_lose(links, lost));
+    }
 }
 
 /// Its height has been lowered by a later link, and the ledger's list still keeps it.

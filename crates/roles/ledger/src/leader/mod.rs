@@ -2,32 +2,24 @@
 
 mod admission;
 mod readers;
-mod recovery;
 mod slot;
 mod staging;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use sb_execution::{Rulebook, View, failure_on};
 use sb_group::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Trouble, Verdicts};
 use sb_host::Point;
-use sb_protocol::{
-    Bundle, BundleId, Certificate, CheckedBundle, Hash, LinkAt, Name, NodeId, Refusal, WaitingFor,
-};
+use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, Hash, NodeId, Refusal, WaitingFor};
 use sb_replica::ProposalId;
 
 use self::{
     admission::Admission,
     readers::Readers,
-    recovery::{Restoring, is_recovering},
     slot::{Offer, Slot},
     staging::Staging,
 };
-use crate::{BadCertificate, LedgerCommand, LedgerEvent, LedgerState, Policy, Retired};
+use crate::{BadCertificate, LedgerCommand, LedgerEvent, LedgerState, Policy};
 
 type Context<'a> = sb_group::Context<'a, LedgerLeader>;
 
@@ -46,14 +38,9 @@ pub struct LedgerLeader {
     slot: Slot,
     staging: Staging,
     readers: Readers,
-    restoring: Restoring,
     admission: Admission,
     /// Calls to settle, whose commands are on their way through the log, each with its certificate's digest.
     settling: Vec<(ProposalId, Hash, Call)>,
-    /// Each builder group whose retired replicas are on their way through the log.
-    retiring: BTreeMap<Name, Option<ProposalId>>,
-    /// The release of each builder group that is on its way through the log.
-    releasing: BTreeMap<Name, Option<ProposalId>>,
     refused_certificates: LogLimit,
 }
 
@@ -62,27 +49,21 @@ impl Leader for LedgerLeader {
     type Settings = LedgerSettings;
 
     fn new(cx: &mut Context) -> Self {
-        if cx.core().epoch() < cx.epoch() {
-            let builders = cx.network.builders.iter().map(|builder| builder.name).collect();
-            // The survivor's clock may be the one that the lost replicas outvoted.
-            let slot = cx.time_ms().max(cx.outside_time().gateways_from_ms.unwrap_or(0)) / cx.network.slot_ms;
-            cx.propose(LedgerCommand::Overridden { epoch: cx.epoch(), slot, builders });
+        if cx.core().needs_upgrade() {
+            cx.propose(LedgerCommand::Upgrade);
         }
         Self {
             slot: Slot::new(cx),
             staging: Staging::default(),
             readers: Readers::default(),
-            restoring: Restoring::default(),
             admission: Admission::new(cx),
             settling: Vec::new(),
-            retiring: BTreeMap::new(),
-            releasing: BTreeMap::new(),
             refused_certificates: LogLimit::default(),
         }
     }
 
     fn has_room(&mut self, cx: &Context, bundle: &Bundle) -> bool {
-        !is_recovering(cx) && self.admission.fits(bundle, cx.settings.policy.block_size().singles)
+        self.admission.fits(bundle, cx.settings.policy.block_size().singles)
     }
 
     fn admit(&mut self, cx: &mut Context, single: &CheckedBundle) -> Result<(), Refusal> {
@@ -112,17 +93,9 @@ impl Leader for LedgerLeader {
 
     fn request(&mut self, cx: &mut Context, call: Call, request: Request) {
         match request {
-            _ if is_outdated(cx, call) => cx.answer(call, Response::Trouble(Trouble::Unavailable)),
             Request::Stage { bundles, forget } => self.staging.take(cx, call, bundles, forget),
             Request::Rerun(parts) => rerun(cx, call, parts),
-            Request::StagedBefore { epoch, from } => staging::list_earlier(cx, call, epoch, from),
             Request::Recall(ids) => staging::recall(cx, call, &ids),
-            Request::Read { slot, .. } | Request::Pass { slot } if is_recovering(cx) => {
-                let (group, epoch) = (call.from.group, cx.epoch());
-                let is_awaited = cx.core().epoch() < epoch || cx.core().awaits(group, epoch);
-                self.slot.pass(cx, call.from, slot);
-                cx.answer(call, if is_awaited { Response::Overridden { epoch } } else { Response::Missed });
-            }
             Request::Read { slot, keys, extra_ms } => self.slot.read(cx, call, (slot, extra_ms), keys),
             Request::Offer { number, base, parts, chained } => {
                 self.slot.offer(cx, call, base, Offer { number, parts, chained })
@@ -131,21 +104,8 @@ impl Leader for LedgerLeader {
                 self.slot.pass(cx, call.from, slot);
                 cx.answer(call, Response::Done);
             }
-            Request::Settle(_) | Request::Restore { .. } | Request::Delivered { .. }
-                if is_retired(cx, call) =>
-            {
-                cx.answer(call, Response::Trouble(Trouble::Unavailable))
-            }
             Request::Settle(certificate) => self.settle(cx, call, certificate),
-            Request::Release { needed } => self.release(cx, call, needed),
-            Request::SectionBefore { ref retired, .. } | Request::RestoredFrom { ref retired, .. }
-                if !self.shut_out(cx, call, retired) =>
-            {
-                cx.answer(call, Response::Trouble(Trouble::Unavailable));
-            }
-            Request::Lacks { epoch, .. } | Request::Restore { epoch, .. } | Request::Delivered { epoch } => {
-                self.restoring.serve(cx, call, epoch, request);
-            }
+            Request::OpenLinks => cx.answer(call, Response::OpenLinks(cx.core().shown.clone())),
             request => self.readers.serve(cx, call, request),
         }
     }
@@ -166,10 +126,7 @@ impl Leader for LedgerLeader {
                 (0..held).for_each(|_| cx.host.reach(Point::Held));
                 return self.slot.was_cut(cx);
             }
-            LedgerEvent::Released => return self.releasing.retain(|_, releasing| *releasing != proposal_id),
-            LedgerEvent::Retired => return self.retiring.retain(|_, retiring| *retiring != proposal_id),
-            LedgerEvent::Overridden => return,
-            LedgerEvent::Restored { is_taken } => self.restoring.applied(cx, proposal_id, is_taken),
+            LedgerEvent::Other => return,
             LedgerEvent::Sealed => self.slot.was_sealed(cx),
             // What was logged may not be what was sent, so this is no verdict on the caller.
             LedgerEvent::Refused => {
@@ -198,10 +155,6 @@ impl Leader for LedgerLeader {
         WaitingFor::Slot
     }
 
-    fn is_recovering(cx: &Context) -> bool {
-        is_recovering(cx)
-    }
-
     fn pulse(chain: &LedgerState) -> Pulse {
         Pulse {
             slot: chain.sealed_slot(),
@@ -224,24 +177,6 @@ impl Leader for LedgerLeader {
     }
 
     fn trouble(&self, chain: &LedgerState) -> Option<String> {
-        if let Some(id) = self.restoring.denied.values().next() {
-            return Some(format!(
-                "it was overridden, and waits until its policy allows its lost part of {id}"
-            ));
-        }
-        let awaited: Vec<_> = chain.awaited_groups().map(|group| group.to_string()).collect();
-        if !awaited.is_empty() {
-            return Some(format!(
-                "it was overridden, and takes nothing new until it has its lost parts from {}",
-                awaited.join(", ")
-            ));
-        }
-        if let Some(first) = chain.owed().next() {
-            let count = chain.owed().len();
-            return Some(format!(
-                "{count} of the parts that an override lost cannot land yet, and the first is of {first}"
-            ));
-        }
         let (bytes, cap_bytes) = (chain.state_bytes(), chain.state_cap_bytes());
         let percent = bytes * 100 / cap_bytes.max(1);
         (percent >= STATE_ALARM_PERCENT).then(|| {
@@ -261,53 +196,7 @@ fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Vec<View>)>) {
     cx.answer(call, Response::Reran(failures));
 }
 
-/// Whether an override has given up the maker of `call`. Once the network has been revised, that says which replicas are
-/// shut out. So a thief's word ends with its revocation.
-fn is_retired(cx: &Context, call: Call) -> bool {
-    let is_stale = |revision| revision != cx.network.revision && cx.network.has_node(call.from);
-    let is_named = |it: &Retired| it.replicas.contains(&call.from.number) && !is_stale(it.revision);
-    cx.core().retired(call.from.group).is_some_and(is_named) || is_outdated(cx, call)
-}
-
-/// Whether `call` was made before its group's last override, by the word of a replica that has not been revoked since.
-fn is_outdated(cx: &Context, call: Call) -> bool {
-    cx.core().retired(call.from.group).is_some_and(|it| {
-        let teller = NodeId { number: it.teller, ..call.from };
-        cx.caller_epoch(call) < it.epoch
-            && (it.revision == cx.network.revision || cx.network.has_node(teller))
-    })
-}
-
 impl LedgerLeader {
-    /// Takes no more certificates from these `replicas` of the caller's group, and no calls of its earlier epochs. Says whether that is in the
-    /// log, for the next leader, and their last certificate has been applied: one that came after an answer could contradict the group's next.
-    fn shut_out(&mut self, cx: &mut Context, call: Call, replicas: &[u16]) -> bool {
-        let (NodeId { group, number: teller }, revision) = (call.from, cx.network.revision);
-        let replicas = BTreeSet::from_iter(replicas.iter().copied());
-        let retired = Retired { replicas, epoch: cx.caller_epoch(call), teller, revision };
-        if cx.core().retired(group) != Some(&retired) {
-            self.retiring
-                .entry(group)
-                .or_insert_with(|| cx.propose(LedgerCommand::Retire { group, retired }));
-            return false;
-        }
-        !self.settling.iter().any(|&(.., call)| is_retired(cx, call))
-    }
-
-    fn release(&mut self, cx: &mut Context, call: Call, needed: Vec<Range<u64>>) {
-        let group = call.from.group;
-        let (now_s, retention_s) = (cx.time_ms() / 1000, cx.network.retention_s.unwrap_or(u32::MAX));
-        let pruned_at_s = |link: LinkAt| now_s.max(cx.start_ms(link.slot) / 1000 + u64::from(retention_s));
-        let unreleased = cx.core().unreleased(group);
-        let heights = unreleased.unneeded(&needed, pruned_at_s);
-        if !heights.is_empty() || unreleased.has_unneeded_blocks(&needed) {
-            self.releasing
-                .entry(group)
-                .or_insert_with(|| cx.propose(LedgerCommand::Release { group, heights, needed }));
-        }
-        cx.answer(call, Response::OpenLinks(cx.core().shown.clone()));
-    }
-
     fn answer_settling(&mut self, cx: &mut Context, proposal_id: Option<ProposalId>, response: Response) {
         for (.., call) in self.settling.extract_if(.., |(settling, ..)| Some(*settling) == proposal_id) {
             cx.answer(call, response.clone());

@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    sync::Arc,
 };
 
 use sb_group::{BUNDLE_LOG, Call, FULL_ENTRY_WEIGHT, Request, Response, Trouble, Verdicts};
@@ -14,8 +13,8 @@ use sb_replica::ProposalId;
 use super::Context;
 use crate::{Delivery, LedgerCommand};
 
-/// A ledger remembers an id until it expires, so it keeps none that lives too long, even if the
-/// builder's clock were this far ahead. One that it remembers from before a step back costs it nothing more.
+/// A ledger remembers a landed id until it expires, so it keeps no bundle that lives too long, even if the
+/// builder's clock were this far ahead.
 const CLOCK_SLACK_S: u64 = 600;
 
 type Answers = Vec<(Call, Response)>;
@@ -57,41 +56,24 @@ impl Staging {
     }
 
     pub(super) fn checked(&mut self, cx: &mut Context, call: Call, verdicts: Verdicts) {
-        let epoch = cx.caller_epoch(call);
-        // A delivery is of one epoch.
-        if self.deliveries.get(&call.from.group).is_some_and(|it| !it.bundles.is_empty() && it.epoch != epoch)
-        {
-            self.flush(cx);
-        }
-        let was_staged = |verdict: &Result<Arc<CheckedBundle>, _>| {
-            verdict.as_ref().is_ok_and(|it| was_staged_before(cx, call, &it.id))
-        };
-        let before: Vec<_> = if epoch > 0 { verdicts.iter().map(was_staged).collect() } else { Vec::new() };
         let latest_expiry_s = cx.latest_expiry_s() + CLOCK_SLACK_S;
         // A group whose share is full may still renew what is kept, or it could never drain it.
         let is_full = cx.core().weight_staged_by(call.from.group) >= Request::staged_share(cx.network);
         let belongs = |CheckedBundle { id, bundle, .. }: &CheckedBundle| {
             cx.network.home(id) == Some(call.from.group)
                 && (!is_full || cx.core().staged(call.from.group, id).is_some())
-                && (u64::from(id.expiry_s()) <= latest_expiry_s || first_epoch(cx, call, id).is_some())
+                && u64::from(id.expiry_s()) <= latest_expiry_s
                 && bundle.part(cx.group).next().is_some()
                 && cx.settings.rulebook.check_part(cx.network, bundle, cx.group).is_ok()
         };
         let delivery = self.deliveries.entry(call.from.group).or_default();
-        delivery.epoch = epoch;
         let kept = verdicts.into_iter().map(|verdict| {
             let kept = verdict.ok().filter(|bundle| belongs(bundle));
             kept.as_ref().inspect(|bundle| tracing::debug!(target: BUNDLE_LOG, id = %bundle.id, "staging"));
             self.weight += kept.as_ref().map_or(0, |bundle| bundle.bundle.weight());
             kept.map(|bundle| delivery.bundles.push(bundle)).is_some()
         });
-        let kept = kept.collect();
-        let response = if before.contains(&true) {
-            Response::StagedAgain { kept, before }
-        } else {
-            Response::Staged(kept)
-        };
-        self.answers.push((call, response));
+        self.answers.push((call, Response::Staged(kept.collect())));
         self.flush_if_full(cx);
     }
 
@@ -125,33 +107,7 @@ impl Staging {
 /// Tells a builder group's new leader what its predecessor has staged.
 pub(super) fn recall(cx: &mut Context, call: Call, ids: &[BundleId]) {
     let (chain, time_ms) = (cx.core(), cx.time_ms());
-    let is_kept =
-        |id| chain.is_freshly_staged(call.from.group, id, time_ms) && !was_staged_before(cx, call, id);
+    let is_kept = |id| chain.is_freshly_staged(call.from.group, id, time_ms);
     let kept = ids.iter().map(is_kept).collect();
     cx.answer(call, Response::Staged(kept));
-}
-
-/// Tells an overridden builder group which bundles it may have forgotten. Those that are still staged count as of
-/// second 0, so that one which is dropped meanwhile is on a later page.
-pub(super) fn list_earlier(cx: &mut Context, call: Call, epoch: u64, from: (u32, u32)) {
-    let group = call.from.group;
-    let staged = (from.0 == 0).then(|| cx.core().staged_from(group, from.1)).into_iter().flatten();
-    let staged = staged.map(|(place, id, epoch)| ((0, place), id, Some(epoch)));
-    let mut all = staged.chain(cx.statuses().dropped_from(from.max((1, 0))));
-    let page = all.by_ref().take(Request::MAX_IDS);
-    let earlier = page.filter_map(|(_, id, first)| (first? < epoch).then_some(id));
-    let ids = earlier.filter(|id| cx.network.home(id) == Some(group)).collect();
-    let next = all.next().map(|(at, ..)| at);
-    drop(all);
-    cx.answer(call, Response::StagedBefore { ids, next });
-}
-
-/// Whether the caller's group had staged the bundle `id` before its last override.
-fn was_staged_before(cx: &Context, call: Call, id: &BundleId) -> bool {
-    first_epoch(cx, call, id).is_some_and(|epoch| epoch < cx.caller_epoch(call))
-}
-
-/// The epoch in which the caller's group first staged the bundle `id`, if the ledger remembers that.
-fn first_epoch(cx: &Context, call: Call, id: &BundleId) -> Option<u64> {
-    cx.statuses().dropped_epoch(id).or_else(|| cx.core().staged_epoch(call.from.group, id))
 }

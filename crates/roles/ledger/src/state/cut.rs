@@ -7,27 +7,17 @@ use sb_execution::{Effect, Effects, Fates, Halt, Key, State, Trial, Verdict, run
 use sb_group::Change;
 use sb_protocol::{Base, CheckedBundle, Decision, Failure, Reason, Status, root, sabotage::Bug};
 
-use super::{IndexMap, LedgerState, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
+use super::{LedgerState, MAX_OWN_WEIGHT, Section, Unsealed, WARM_BATCH};
 
 /// The section that a cut is making.
-pub(crate) struct OwnSection {
-    pub(super) height: u64,
-    pub(super) bundles: Vec<Arc<CheckedBundle>>,
+struct OwnSection {
+    bundles: Vec<Arc<CheckedBundle>>,
     /// What counts against [`MAX_OWN_WEIGHT`].
-    pub(super) weight: usize,
-    /// Whether a lost part has had its first turn in it, or an owed one depends on an open part.
-    pub(super) is_restoring: bool,
+    weight: usize,
     room: Room,
     fates: OnceCell<Fates>,
     /// The cells of open parts that it has written.
     overwritten: BTreeMap<Key, Bytes>,
-}
-
-impl OwnSection {
-    /// Whether a lost part may not join it, in a block of this `size`. Even a ledger that takes no singles must get on.
-    pub(super) fn is_full(&self, size: usize) -> bool {
-        self.weight >= MAX_OWN_WEIGHT || self.bundles.len() >= size.max(1)
-    }
 }
 
 impl LedgerState {
@@ -49,19 +39,13 @@ impl LedgerState {
         }
         let start_ms = slot * self.slot_ms;
         let mut own = OwnSection {
-            height,
             bundles: Vec::with_capacity(self.head.singles.len()),
             weight: 0,
-            is_restoring: false,
             room: Room::for_singles(&self.state),
             fates: OnceCell::new(),
             overwritten: BTreeMap::new(),
         };
-        let singles = if self.restore(change, &mut own, max_singles as usize) {
-            mem::take(&mut self.head.singles)
-        } else {
-            IndexMap::default()
-        };
+        let singles = mem::take(&mut self.head.singles);
         let mut held = 0;
         // These have steps of their own, so that the search for a failure's reason keeps no single from landing.
         let fates_for_reasons = OnceCell::new();
@@ -104,10 +88,6 @@ impl LedgerState {
             }
         }
 
-        if !singles.is_empty() {
-            self.retry_owed(change, &mut own, max_singles as usize);
-        }
-        self.end_recovery_if_done(&own);
         if !own.overwritten.is_empty() {
             self.supersede(&own.overwritten);
         }
@@ -120,7 +100,7 @@ impl LedgerState {
         held
     }
 
-    pub(super) fn land(
+    fn land(
         &mut self,
         change: &mut Change,
         own: &mut OwnSection,
@@ -139,7 +119,7 @@ impl LedgerState {
     }
 
     /// `None` if it has not been shown to succeed in every fate of the open parts, nor to depend on them.
-    pub(super) fn run_single(
+    fn run_single(
         &self,
         single: &CheckedBundle,
         OwnSection { room, fates, .. }: &mut OwnSection,

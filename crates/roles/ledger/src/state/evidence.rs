@@ -1,12 +1,7 @@
 //! The builder groups' signed decisions, kept so that one that tells two ledgers different things can be shown to have.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
-use hashbrown::HashSet;
-use sb_group::{OpenPart, SealedSection};
 use sb_protocol::{BundleId, Certificate, Decision, GroupSignature, LinkAt, Name};
 use serde::{Deserialize, Serialize};
 
@@ -80,15 +75,6 @@ impl Evidence {
     }
 }
 
-/// What `certificate` commits besides the parts that have `landed`. Only a lie, or a second history, leaves any.
-pub(super) fn unapplied(
-    certificate: &Certificate,
-    landed: impl Iterator<Item = BundleId>,
-) -> BTreeSet<BundleId> {
-    let landed: HashSet<_> = landed.collect();
-    certificate.ids(Decision::Committed).copied().filter(|id| !landed.contains(id)).collect()
-}
-
 /// The evidence on one section of a finished block.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shelved {
@@ -107,17 +93,6 @@ impl Section {
         Some(evidence.made.get_or_init(|| evidence.certificate(self.link, ledger, accepted).into()).clone())
     }
 
-    /// What its last `certificate` commits, and has not landed.
-    pub(super) fn unapplied(&self, certificate: &Certificate) -> BTreeSet<BundleId> {
-        let landed =
-            || self.parts.iter().filter(|it| it.decision == Decision::Committed).map(|it| it.bundle.id);
-        // Unless a decision was taken back, it commits all that has landed.
-        if self.disowned.is_none() && landed().count() == certificate.ids(Decision::Committed).count() {
-            return BTreeSet::new();
-        }
-        unapplied(certificate, landed())
-    }
-
     pub(super) fn shelve_evidence(&mut self) -> Option<Shelved> {
         let places = self.parts.iter().map(|part| part.index).collect();
         Some(Shelved {
@@ -130,33 +105,6 @@ impl Section {
 }
 
 impl LedgerState {
-    /// The last section of `group` below that `height` and `number`, of those in unfinished blocks.
-    pub(crate) fn unfinished_section(&self, group: Name, height: u64, number: u64) -> Option<SealedSection> {
-        let mut sections = self.head.unsettled.range(..height).rev().flat_map(|(_, sections)| sections);
-        let section = sections.find(|it| it.link.group == group && it.link.number < number)?;
-        let open = section.open_parts().map(|part| OpenPart {
-            id: part.bundle.id,
-            place: part.index,
-            ledgers: part.bundle.bundle.ledgers().into_iter().collect(),
-            lenders: part.loans.iter().map(|loan| section.parts[loan.lender as usize].bundle.id).collect(),
-        });
-        let settled = self.unshelved_certificate(section.link.height, group, false).map(|it| (*it).clone());
-        let unapplied = settled.as_ref().map(|it| section.unapplied(it)).unwrap_or_default();
-        Some(SealedSection::new(section.link, settled, unapplied, open.collect()))
-    }
-
-    /// How many parts the largest of those has.
-    pub(crate) fn largest_unfinished_section(&self, group: Name) -> usize {
-        let sections = self.head.unsettled.values().flatten().filter(|it| it.link.group == group);
-        sections.map(|it| it.parts.len()).max().unwrap_or(0)
-    }
-
-    /// The parts accepted from `link` that are not void, if its block is unfinished.
-    pub(crate) fn standing(&self, link: LinkAt) -> Option<Vec<BundleId>> {
-        let parts = self.section(link)?.parts.iter().filter(|part| part.decision != Decision::Void);
-        Some(parts.map(|part| part.bundle.id).collect())
-    }
-
     /// The last certificate settled on the link of `group` at `height`, or the one that it has `disowned`, if
     /// that block is unfinished. The history has the others.
     pub(crate) fn unshelved_certificate(

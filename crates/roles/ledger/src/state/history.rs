@@ -3,22 +3,18 @@
 //! A block is fixed in three moments, and each piece is shelved at its own: the own section at the
 //! cut, the header at the seal, and the linked sections when the last part is settled.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_group::SealedSection;
 use sb_group::{Cache, FIRST_FREE_STREAM, Trouble};
 use sb_protocol::{
-    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkAt, LinkedSection, Name, PartProof,
+    BYTES_PER_WEIGHT, Bundle, BundleId, Certificate, CheckedBundle, LinkedSection, Name, PartProof,
     SignedHeader, Tree, wire,
 };
 use sb_store::{Found, RecordLog, RecordLogReader, Store, StoreError, StreamId};
 use serde::de::DeserializeOwned;
 
-use super::evidence::{Shelved, unapplied};
-
-/// A key of a restored part's certificate is the height at which it was delivered, and so many bits that count within that.
-const RESTORED_BITS: u32 = 20;
+use super::evidence::Shelved;
 
 /// Each record log goes by height.
 pub(crate) struct History {
@@ -26,8 +22,6 @@ pub(crate) struct History {
     own: RecordLog,
     linked: RecordLog,
     evidence: RecordLog,
-    /// The certificates by which lost parts were restored, each with the key of its builder group's last before it, or 0.
-    restored: RecordLog,
     opened: Opened,
 }
 
@@ -53,16 +47,17 @@ fn ids_of(bundles: &[Arc<CheckedBundle>]) -> Vec<BundleId> {
     bundles.iter().map(|bundle| bundle.id).collect()
 }
 
+pub(super) fn open_record_log(store: &mut Store, number: u8) -> Result<RecordLog, StoreError> {
+    RecordLog::open(store, StreamId(FIRST_FREE_STREAM + 8 + 4 * number))
+}
+
 impl History {
     pub(crate) fn open(store: &mut Store) -> Result<Self, StoreError> {
-        let mut record_log =
-            |number: u8| RecordLog::open(store, StreamId(FIRST_FREE_STREAM + 8 + 4 * number));
         Ok(Self {
-            headers: record_log(0)?,
-            own: record_log(1)?,
-            linked: record_log(2)?,
-            evidence: record_log(3)?,
-            restored: record_log(4)?,
+            headers: open_record_log(store, 0)?,
+            own: open_record_log(store, 1)?,
+            linked: open_record_log(store, 2)?,
+            evidence: open_record_log(store, 3)?,
             opened: Opened::default(),
         })
     }
@@ -86,31 +81,17 @@ impl History {
         self.linked.put(store, height, wire::encode(sections).into());
     }
 
-    /// Returns its key, which is above the `last` of any builder group.
-    pub(crate) fn put_restored(
-        &mut self,
-        store: &mut Store,
-        (height, last): (u64, u64),
-        record: (Certificate, u64),
-    ) -> u64 {
-        let key = (height << RESTORED_BITS).max(last + 1);
-        self.restored.put(store, key, wire::encode(&record).into());
-        key
-    }
-
     /// Drops the blocks below `height`.
     pub(crate) fn prune_below(&mut self, store: &mut Store, height: u64) {
         for record_log in [&mut self.headers, &mut self.own, &mut self.linked, &mut self.evidence] {
             record_log.prune_below(store, height);
         }
-        self.restored.prune_below(store, height << RESTORED_BITS);
     }
 
     pub(crate) fn reader(&self, store: &Store) -> HistoryReader {
-        let [headers, own, linked, evidence, restored] =
-            [&self.headers, &self.own, &self.linked, &self.evidence, &self.restored]
-                .map(|record_log| record_log.reader(store));
-        HistoryReader { headers, own, linked, evidence, restored, opened: self.opened.clone() }
+        let [headers, own, linked, evidence] = [&self.headers, &self.own, &self.linked, &self.evidence]
+            .map(|record_log| record_log.reader(store));
+        HistoryReader { headers, own, linked, evidence, opened: self.opened.clone() }
     }
 }
 
@@ -132,7 +113,6 @@ pub(crate) struct HistoryReader {
     own: RecordLogReader,
     linked: RecordLogReader,
     evidence: RecordLogReader,
-    restored: RecordLogReader,
     opened: Opened,
 }
 
@@ -178,46 +158,12 @@ impl HistoryReader {
         Ok(evidence.ok_or(Miss::Trouble(Trouble::NotFound))?.certificate(link, ledger, accepted))
     }
 
-    /// The section of `link`, whose block is finished.
-    pub(crate) fn settled_section(&self, link: LinkAt, ledger: Name) -> Result<SealedSection, Miss> {
-        let certificate = self.certificate((link.height, link.group), ledger, false)?;
-        let unapplied = unapplied(&certificate, self.landed(link)?.into_iter());
-        Ok(SealedSection::new(link, Some(certificate), unapplied, Vec::new()))
-    }
-
-    /// A certificate by which parts were restored, and the key of its builder group's last before it.
-    pub(crate) fn restored(&self, key: u64) -> Result<Option<(Certificate, u64)>, StoreError> {
-        Ok(match self.restored.get(key)? {
-            Found::Present(record) => Some(decode(&record)),
-            Found::Absent | Found::Pruned => None,
-        })
-    }
-
-    /// The height of the last cut before the delivery of the certificate with this `key`.
-    pub(crate) fn delivered_at(key: u64) -> u64 {
-        key >> RESTORED_BITS
-    }
-
-    /// The singles and the restored parts that have landed in the block at `height`.
-    pub(crate) fn own_ids(&self, height: u64) -> Result<Vec<BundleId>, Miss> {
-        Ok(ids_of(&decoded::<Vec<_>>(&self.own, height)?))
-    }
-
-    /// The parts that have landed by `link`, whose block is finished.
-    pub(crate) fn landed(&self, link: LinkAt) -> Result<Vec<BundleId>, Miss> {
-        let seal = self.header(link.height)?;
-        let place = seal.header.links.iter().position(|it| it.group == link.group);
-        let place = place.filter(|_| seal.header.link_of(link.group).is_some_and(|it| it.0 == link));
-        let place = place.ok_or(Miss::Trouble(Trouble::NotFound))?;
-        Ok(self.sections(&seal, false)?[place].landed.clone())
-    }
-
     /// The body of the bundle `id`, and the proof that it is in the block at `height`.
     pub(crate) fn prove(&self, id: BundleId, height: u64) -> Result<(Bundle, PartProof), Miss> {
         let block = self.header(height)?;
         let is_linked = |sections: &Arc<Vec<Section>>| sections.iter().any(|it| it.landed.contains(&id));
         let linked = id.single_on().is_none().then(|| self.sections(&block, false)).transpose()?;
-        // A restored part is in the own section.
+        // A part that format 8 has restored is in the own section.
         let sections = linked.filter(is_linked).map_or_else(|| self.sections(&block, true), Ok)?;
         let place = |ids: &[BundleId]| ids.iter().position(|&other| other == id);
         let found = sections.iter().find_map(|section| {
@@ -226,14 +172,6 @@ impl HistoryReader {
         });
         let (bundle, proof) = found.expect("an applied bundle is in its block");
         Ok((bundle, PartProof { block, proof }))
-    }
-
-    /// The bundles of several parts that have landed in the block at `height`.
-    pub(crate) fn bundles(&self, height: u64) -> Result<BTreeMap<BundleId, Arc<CheckedBundle>>, Miss> {
-        let seal = self.header(height)?;
-        let (own, linked) = (self.sections(&seal, true)?, self.sections(&seal, false)?);
-        let all = own.iter().chain(&*linked).flat_map(|section| &section.bundles);
-        Ok(all.filter(|it| it.id.single_on().is_none()).map(|it| (it.id, it.clone())).collect())
     }
 
     /// A block's own section, or else its linked ones.
@@ -263,7 +201,7 @@ fn record(record_log: &RecordLogReader, key: u64) -> Result<Bytes, Miss> {
     }
 }
 
-fn decoded<T: DeserializeOwned>(record_log: &RecordLogReader, key: u64) -> Result<T, Miss> {
+pub(super) fn decoded<T: DeserializeOwned>(record_log: &RecordLogReader, key: u64) -> Result<T, Miss> {
     Ok(decode(&record(record_log, key)?))
 }
 

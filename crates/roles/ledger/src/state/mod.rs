@@ -2,30 +2,27 @@
 
 mod cut;
 mod evidence;
+mod format;
 mod history;
+mod migrate;
 mod recent;
-mod recovery;
 mod seal;
 mod settle;
 mod staged;
 mod values;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use self::seal::goes_by_offers;
+pub use format::{Candidate, Delivery, LedgerCommand};
 use hashbrown::HashSet;
 pub(crate) use history::{HistoryReader, Miss};
-pub use recovery::lost_parts::LostParts;
 use sb_execution::{Effects, Holds, Key, Loan, Rules, State, View};
-use sb_group::{Change, Deadline, OpenLinks, OutsideTime, Request, RoleState};
+use sb_group::{Change, Deadline, Format8, OpenLinks, Request, RoleState, Unfinished};
 use sb_host::MAX_MESSAGE_BYTES;
 use sb_protocol::{
-    AsOf, BYTES_PER_WEIGHT, Base, BundleId, Certificate, CheckedBundle, Decision, Failure, GroupKey,
-    GroupSignature, Hash, LinkAt, Name, Reason, SignedHeader, Status, Veto, Vote, wire,
+    AsOf, BYTES_PER_WEIGHT, Base, BundleId, CheckedBundle, Decision, Failure, GroupKey, Hash, LinkAt, Name,
+    Reason, SignedHeader, Status, Vote, wire,
 };
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
@@ -34,8 +31,8 @@ pub use settle::BadCertificate;
 use self::{
     evidence::Evidence,
     history::History,
+    migrate::{Replay, Restored},
     recent::Recent,
-    recovery::{lost_parts::Recovery, unreleased::Unreleased},
     staged::Staged,
     values::{HeldState, Values},
 };
@@ -71,72 +68,6 @@ pub struct LedgerSetup {
     pub genesis: GenesisSource,
 }
 
-/// One builder group's offer, with the policy's verdict on it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Candidate {
-    /// The builder group.
-    pub group: Name,
-    /// The number of its link.
-    pub number: u64,
-    /// The parts, as offered.
-    pub parts: Vec<BundleId>,
-    /// Those that the policy turned down, as indices into `parts`.
-    pub vetoes: Vec<(u32, Veto)>,
-    /// The others, in the order in which to run them.
-    pub order: Vec<u32>,
-    /// The rest, which are run last and as offered, and may spend what those before them credit.
-    pub chained: Vec<u32>,
-}
-
-/// What one builder group has sent ahead.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Delivery {
-    /// Checked bundles, to keep until they are offered.
-    pub bundles: Vec<Arc<CheckedBundle>>,
-    /// Bundles that will not be offered after all.
-    pub forget: Vec<BundleId>,
-    /// The group's epoch when it sent the `bundles`.
-    pub epoch: u64,
-}
-
-/// What an overridden builder group has said no longer speaks for it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Retired {
-    /// The replicas that it has given up.
-    pub(crate) replicas: BTreeSet<u16>,
-    /// Its present epoch. Even the survivor's calls of earlier ones are given up.
-    pub(crate) epoch: u64,
-    /// The replica that said so, and the revision of the network at that time.
-    pub(crate) teller: u16,
-    pub(crate) revision: u64,
-}
-
-/// What a ledger's leader writes to the log. One that comes too late changes nothing.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each variant's comment names its fields")]
-pub enum LedgerCommand {
-    /// Takes what each builder group has sent ahead.
-    Stage(BTreeMap<Name, Delivery>),
-    /// Starts the block at `height`, in `slot`, with up to `max_singles`. One that depends on an open part waits
-    /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails. The `outside_time` bears on expiry.
-    Cut { height: u64, slot: u64, max_singles: u32, patient_from_ms: u64, outside_time: OutsideTime },
-    /// Ends the block at `height` with up to `max_parts` from the `candidates`, in their order.
-    Seal { height: u64, max_parts: u32, candidates: Vec<Candidate> },
-    /// Applies a certificate's decisions. Each replica checks it for itself.
-    Settle(Certificate),
-    /// Keeps the certificates of `group` at these `heights` for no longer than their blocks, and no block for
-    /// a link whose number is not `needed`.
-    Release { group: Name, heights: Vec<u64>, needed: Vec<Range<u64>> },
-    /// The ledger was overridden into this `epoch`, and may have lost blocks up to this `slot`. It waits for these `builders`.
-    Overridden { epoch: u64, slot: u64, builders: Vec<Name> },
-    /// Shuts out what the overridden builder `group` has `retired`.
-    Retire { group: Name, retired: Retired },
-    /// Takes lost parts to run again, unless there has been a cut since their check.
-    Restore(LostParts),
-    /// The builder `group` has delivered all that was lost by the override into this `epoch`.
-    Delivered { group: Name, epoch: u64 },
-}
-
 /// What a [`LedgerCommand`] came to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
@@ -151,14 +82,8 @@ pub enum LedgerEvent {
     Settled { link: LinkAt, void: usize, open: usize },
     /// A certificate failed its check, and changed nothing.
     Refused,
-    /// Certificates were released.
-    Released,
-    /// An override was noted.
-    Overridden,
-    /// Replicas of a builder group were shut out.
-    Retired,
-    /// A builder group's word on lost parts was applied, and `is_taken` unless it came too late.
-    Restored { is_taken: bool },
+    /// Nothing that the leader waits for.
+    Other,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -214,29 +139,14 @@ struct Head {
     staged: BTreeMap<Name, Staged>,
     /// The number and the base of each builder group's last sealed link, and the vote on it.
     votes: BTreeMap<Name, (u64, Base, Vote)>,
-    /// By builder group.
-    unreleased: BTreeMap<Name, Arc<Unreleased>>,
-    /// No bundle that has expired here expires later, even if the time has gone back since.
-    expired_through_s: u32,
-    /// No bundle of a pruned block expires later, whatever the time has been.
-    pruned_through_s: u32,
-    /// The blocks below this height are pruned.
-    pruned_below: u64,
     /// The digests of the certificates settled since the tip.
     settled: Vec<Hash>,
     /// Covers the writes since the tip.
     effects: Hash,
-    /// The epoch of the ledger's last override, and the slot in which it went on.
-    overridden: Option<(u64, u64)>,
-    recovery: Option<Recovery>,
-    /// The lost parts that have failed so far, oldest first.
-    owed: IndexMap<BundleId, Arc<CheckedBundle>>,
-    /// Whether one of those could have landed in the last cut, had the block had room. Then it takes no bundles.
-    is_owed_due: bool,
-    /// The key and the signature of the last certificate by which each builder group has had parts restored.
-    restored: BTreeMap<Name, (u64, GroupSignature)>,
-    /// By builder group.
-    retired: BTreeMap<Name, Retired>,
+    /// The key of each builder group's last record in [`Restored`].
+    last_restored: BTreeMap<Name, u64>,
+    /// Present while the log is of format 8.
+    replay: Option<Replay>,
 }
 
 /// A ledger's state and chain.
@@ -250,6 +160,7 @@ pub struct LedgerState {
     state: HeldState,
     open_parts: HashSet<BundleId>,
     history: History,
+    restored: Restored,
     /// Singles that have been cut. Freeing them is left for a quieter moment.
     spent: Vec<IndexMap<BundleId, Waiting>>,
     pub(crate) recent: Recent,
@@ -267,7 +178,9 @@ impl RoleState for LedgerState {
         if head.is_none() {
             values.load(store, setup.rules.opening(&(setup.genesis)()?, setup.ledger));
         }
-        let head: Head = head.map_or_else(Head::default, |head| wire::decode(head).expect("a checked head"));
+        let head: Head = head.map_or_else(Head::default, |head| {
+            wire::decode_tagged(head, migrate::head).expect("a checked head")
+        });
         let (mut holds, mut open_parts) = (Holds::default(), HashSet::new());
         for section in head.unsettled.values().flatten() {
             for part in section.open_parts() {
@@ -287,6 +200,7 @@ impl RoleState for LedgerState {
             state: HeldState { values, holds },
             open_parts,
             history,
+            restored: Restored::open(store)?,
             spent: Vec::new(),
             recent: Recent::default(),
             shown: OpenLinks::new(ledger, 0, Vec::new()),
@@ -296,7 +210,11 @@ impl RoleState for LedgerState {
     }
 
     fn head(&self) -> impl Serialize + Send + 'static {
-        self.head.clone()
+        wire::tagged(self.head.clone())
+    }
+
+    fn check_format_8(stored: &Format8<LedgerCommand>) -> Result<(), Unfinished> {
+        migrate::check(stored)
     }
 
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle> {
@@ -320,35 +238,32 @@ impl RoleState for LedgerState {
     }
 
     fn earliest_open_expiry_s(&self) -> Option<u32> {
-        // Nobody knows yet which ids are lost, and a pruned one could not be told from one that has landed.
-        if self.is_recovering() { Some(0) } else { self.open_parts.iter().map(BundleId::expiry_s).min() }
+        self.open_parts.iter().map(BundleId::expiry_s).min()
     }
 
     fn tidy(&mut self, change: &mut Change, prune_before: u64) {
-        self.head.staged.values_mut().for_each(|staged| staged.tidy(change));
-        self.head.expired_through_s = self.head.expired_through_s.max(change.latest_passed_expiry_s());
-        self.head.pruned_through_s = self.head.pruned_through_s.max(change.latest_prunable_expiry_s());
-        for unreleased in self.head.unreleased.values_mut() {
-            Arc::make_mut(unreleased).drop_expiries_through(self.head.expired_through_s);
+        for (&group, staged) in &mut self.head.staged {
+            for id in staged.tidy(change) {
+                self.head.replay.iter().for_each(|replay| replay.note_dropped(change, group, id));
+            }
         }
         self.spent.clear();
         self.state.values.tidy(change.store);
 
-        // A block stays until it is whole, and while it has the only copy of a certificate that may be needed.
+        // A block stays until it is whole.
         let oldest_needed = self.head.unsettled.keys().next().copied().unwrap_or(self.height());
-        let prunable = self.head.unreleased.values().map(|it| it.prunable_below(prune_before, self.slot_ms));
-        let below = prunable.fold(oldest_needed.min(prune_before), u64::min);
-        self.head.pruned_below = self.head.pruned_below.max(below);
+        let below = oldest_needed.min(prune_before);
+        self.restored.prune_below(change.store, below);
         self.history.prune_below(change.store, below);
     }
 
     fn apply(&mut self, change: &mut Change, command: LedgerCommand) -> LedgerEvent {
         let event = match command {
             LedgerCommand::Stage(deliveries) => {
-                for (group, Delivery { bundles, forget, epoch }) in deliveries {
+                for (group, Delivery { bundles, forget }) in deliveries {
                     let staged = self.head.staged.entry(group).or_default();
-                    bundles.into_iter().for_each(|bundle| staged.insert(bundle, change.time_ms, epoch));
-                    forget.iter().for_each(|id| staged.forget(change, id));
+                    bundles.into_iter().for_each(|bundle| staged.insert(bundle, change.time_ms));
+                    forget.iter().for_each(|id| _ = staged.remove(id));
                 }
                 LedgerEvent::Staged
             }
@@ -361,28 +276,9 @@ impl RoleState for LedgerState {
                 LedgerEvent::Sealed
             }
             LedgerCommand::Settle(certificate) => self.settle(change, &certificate),
-            LedgerCommand::Release { group, heights, needed } => {
-                let unreleased = Arc::make_mut(self.head.unreleased.entry(group).or_default());
-                unreleased.release(&heights, &needed);
-                LedgerEvent::Released
-            }
-            LedgerCommand::Retire { group, retired } => {
-                self.head.retired.insert(group, retired);
-                LedgerEvent::Retired
-            }
-            LedgerCommand::Restore(parts) => {
-                LedgerEvent::Restored { is_taken: self.take_lost_parts(change, parts) }
-            }
-            LedgerCommand::Delivered { group, epoch } => {
-                self.end_delivery(group, epoch);
-                LedgerEvent::Restored { is_taken: true }
-            }
-            LedgerCommand::Overridden { epoch, slot, builders } => {
-                if self.epoch() < epoch {
-                    self.head.overridden = Some((epoch, slot));
-                    self.begin_recovery(builders);
-                }
-                LedgerEvent::Overridden
+            of_format_8 => {
+                self.replay(change, of_format_8);
+                LedgerEvent::Other
             }
         };
         self.state.values.fold_writes(&mut self.head.effects);
@@ -412,22 +308,6 @@ impl LedgerState {
     /// The last sealed block's slot, or 0.
     pub fn sealed_slot(&self) -> u64 {
         self.tip().map_or(0, |tip| tip.header.slot)
-    }
-
-    /// The epoch of the last override that the log has been told of.
-    pub(crate) fn epoch(&self) -> u64 {
-        self.head.overridden.map_or(0, |(epoch, _)| epoch)
-    }
-
-    /// What `group` has given up by its last override.
-    pub(crate) fn retired(&self, group: Name) -> Option<&Retired> {
-        self.head.retired.get(&group)
-    }
-
-    /// Whether an operator has accepted that the ledger may have lost its block of `link`. A slow clock may have dated the
-    /// override. But while the ledger awaits a group's lost parts, it has taken no link since, whatever the slot.
-    pub(crate) fn may_have_lost(&self, link: LinkAt) -> bool {
-        self.head.overridden.is_some_and(|(epoch, last)| link.slot <= last || self.awaits(link.group, epoch))
     }
 
     /// The base of the block that is cut and not yet sealed.
@@ -502,16 +382,6 @@ impl LedgerState {
         self.head.staged.get(&group)?.get(id)
     }
 
-    /// The epoch of `group` in which it first sent the bundle `id`, if that is staged.
-    pub(crate) fn staged_epoch(&self, group: Name, id: &BundleId) -> Option<u64> {
-        self.head.staged.get(&group)?.epoch(id)
-    }
-
-    /// The bundles that `group` has staged, from this `place` on, each with its place and that epoch.
-    pub(crate) fn staged_from(&self, group: Name, place: u32) -> impl Iterator<Item = (u32, BundleId, u64)> {
-        self.head.staged.get(&group).into_iter().flat_map(move |staged| staged.epochs_from(place))
-    }
-
     pub(crate) fn is_freshly_staged(&self, group: Name, id: &BundleId, time_ms: u64) -> bool {
         self.head.staged.get(&group).is_some_and(|staged| staged.is_fresh(id, time_ms))
     }
@@ -532,24 +402,6 @@ impl LedgerState {
     /// Whether the block is cut, and not yet wholly settled.
     pub(crate) fn is_unfinished(&self, height: u64) -> bool {
         self.is_unsealed(height) || self.head.unsettled.contains_key(&height)
-    }
-
-    pub(crate) fn unreleased(&self, group: Name) -> Arc<Unreleased> {
-        self.head.unreleased.get(&group).cloned().unwrap_or_default()
-    }
-
-    /// No bundle of `group` that has landed here, and whose certificate is gone, expires later.
-    pub(crate) fn forgotten_through_s(&self, group: Name) -> u32 {
-        let unexpired_s = self.unreleased(group).forgotten_expiry_s(self.head.pruned_below);
-        self.head.expired_through_s.max(unexpired_s.unwrap_or(0))
-    }
-
-    pub(crate) fn has_pruned(&self) -> bool {
-        self.head.pruned_below > 1
-    }
-
-    pub(crate) fn pruned_through_s(&self) -> u32 {
-        self.head.pruned_through_s
     }
 
     pub(crate) fn history(&self, store: &Store) -> HistoryReader {

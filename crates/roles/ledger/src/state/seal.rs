@@ -166,7 +166,7 @@ impl LedgerState {
         }
     }
 
-    /// The bundle `id`, if it is staged, has not expired and has never landed, and no lost part may need what it would spend.
+    /// The bundle `id`, if it is staged, has not expired and has never landed.
     fn fresh(
         &self,
         change: &Change,
@@ -175,9 +175,7 @@ impl LedgerState {
         start_ms: u64,
     ) -> Option<Arc<CheckedBundle>> {
         let is_new = change.is_new(id) || Bug::LinkOpenBundle.is_planted();
-        let may_land =
-            is_new && !self.is_recovering() && !self.head.is_owed_due && self.lost_part(id).is_none();
-        self.staged(group, id).filter(|_| may_land && !id.is_expired_at(start_ms)).cloned()
+        self.staged(group, id).filter(|_| is_new && !id.is_expired_at(start_ms)).cloned()
     }
 
     /// Opens a part, if it is not open already and succeeds whichever way the open ones go, or by borrowing.

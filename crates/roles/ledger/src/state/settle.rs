@@ -1,20 +1,15 @@
 //! Settling: checks a certificate, and lands or drops the open parts that it decides.
 //!
-//! A builder group may have lost its earlier decisions on a link, and have failed to recover them.
+//! A faulty builder group may take back its earlier decisions on a link.
 //! Its certificate then *disowns* the instalment that was settled before. The settled parts stay as they
 //! are, the open ones follow the new certificate, and both certificates are kept as proof. Such a
 //! certificate must leave nothing open, so that there are never more than two to keep.
-
-use std::sync::Arc;
 
 use sb_execution::{Effects, Loan};
 use sb_group::{BUNDLE_LOG, Change};
 use sb_protocol::{Certificate, Decision, Hash, LinkAt, LinkSummary, LinkedSection, Network, sabotage::Bug};
 
-use super::{
-    Evidence, LedgerEvent, LedgerState, SealedPart, Section, WARM_BATCH,
-    recovery::unreleased::latest_expiry_s,
-};
+use super::{Evidence, LedgerEvent, LedgerState, SealedPart, Section, WARM_BATCH};
 
 /// A certificate names so many bundles in the node's log at most. The block has the rest.
 const MAX_REPORTED_PARTS: usize = 20;
@@ -57,8 +52,7 @@ impl LedgerState {
             .verify(network)
             .filter(|_| certificate.ledger == self.ledger && section.is_advanced_by(&evidence))
             .ok_or(BadCertificate)?;
-        // A group that has restarted withholds decisions that it may have told before. Its certificate must not take
-        // the place of the one that proves them. A whole one will follow.
+        // A certificate that leaves out earlier decisions must not take the place of the one that proves them.
         let is_withheld =
             |it: &SealedPart| it.decision != Decision::Open && evidence.decision(it.index) == Decision::Open;
         Ok((!section.parts.iter().any(is_withheld)).then_some((digest, evidence)))
@@ -160,17 +154,6 @@ impl LedgerState {
             }
         }
         if sections.iter().all(|section| section.settled_at_ms.is_some()) {
-            for section in sections.iter() {
-                let unreleased = Arc::make_mut(self.head.unreleased.entry(section.link.group).or_default());
-                match change.has_retention().then(|| section.certificate(self.ledger, false)).flatten() {
-                    Some(certificate) => unreleased.keep(section.unapplied(&certificate), certificate),
-                    None => {
-                        let landed = section.parts.iter().filter(|it| it.decision == Decision::Committed);
-                        let expiry_s = latest_expiry_s(landed.map(|it| &it.bundle.id));
-                        unreleased.pass_over(section.link.number, link.height, expiry_s);
-                    }
-                }
-            }
             let evidence: Vec<_> = sections.iter_mut().filter_map(Section::shelve_evidence).collect();
             let sections: Vec<_> = sections.drain(..).map(Section::into_linked).collect();
             self.head.unsettled.remove(&link.height);

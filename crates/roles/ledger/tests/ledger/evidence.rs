@@ -188,28 +188,3 @@ fn a_builder_that_commits_on_one_ledger_and_tells_another_that_the_link_is_lost_
     assert_eq!(shown(&mut net, CASH, link.at(CASH)), Ok(lost(link.at(CASH), CASH)));
     assert!(shown(&mut net, TICKETS, link.at(TICKETS)).unwrap().ids(Committed).eq([&sale.id]));
 }
-
-#[test]
-fn a_ledger_vouches_only_to_the_links_own_group_and_only_for_parts_that_it_accepted_and_has_not_voided() {
-    let mut net = Net::start();
-    let unfunded = net.sign(&BOB, checkout(&BOB, 4));
-    let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
-    let link = net.link(&[&first, &unfunded, &second]);
-    let at = link.at(CASH);
-    let vouches = |net: &mut Net, from, link, id| {
-        matches!(
-            net.ask(from, CASH, Request::Vouch { link, peer: TICKETS, ids: vec![id] }),
-            Response::Vote(_)
-        )
-    };
-    for decisions in [[Open, Void, Void], [Committed, Void, Void]] {
-        assert_eq!(net.settle(CASH, link.certificate(CASH, &decisions)), Ok(()));
-        assert_eq!(
-            [&first, &unfunded, &second].map(|it| vouches(&mut net, BUILDER, at, it.id)),
-            [true, false, false]
-        );
-        assert!(!vouches(&mut net, BUILDER, LinkAt { number: at.number + 1, ..at }, first.id));
-        assert!(!vouches(&mut net, BUILDER, LinkAt { height: 0, ..at }, unfunded.id));
-        assert!(!vouches(&mut net, RIVAL, at, first.id) && !vouches(&mut net, gateway(), at, first.id));
-    }
-}

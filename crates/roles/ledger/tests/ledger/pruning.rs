@@ -1,8 +1,7 @@
 //! What is older than the retention reads as pruned, never as unknown, and never runs again.
 
-use sb_execution::Rulebook;
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{Decision::*, Network, PartStatus, Refusal, Status, Veto};
+use sb_protocol::{Decision::*, PartStatus, Refusal, Status, Veto};
 
 use crate::{cast::*, net::Net};
 
@@ -83,37 +82,4 @@ fn an_answer_that_waited_for_the_disk_shows_that_a_notice_has_overtaken_it() {
 
     assert!(net.status(&new).is_final());
     assert_eq!(net.node(CASH).notices_stamped(), 1);
-}
-
-// Known issue: a ledger that is down for a day must not stop the others' pruning for good.
-#[test]
-#[should_panic(expected = "nothing shows that it was committed")]
-fn a_link_from_before_the_retention_can_be_shown_though_it_is_not_released_for_over_a_day() {
-    let slow = Network { slot_ms: 60_000, ..network() };
-    let mut net = Net::start_on(Network { retention_s: None, ..slow.clone() }, &Rulebook::standard());
-    net.wait_ms(59_000);
-    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
-    let link = net.link(&[&sale]);
-    net.settle(CASH, link.certificate(CASH, &[Committed])).unwrap();
-    assert_eq!(link.vetoes(CASH), [], "the test needs a payment");
-    net.network = Network { revision: 2, ..slow }.into();
-    net.restart(CASH);
-
-    let height = link.at(CASH).height;
-    let mut is_shown_after = |minutes| {
-        net.hurry_to(CASH, height + minutes);
-        net.wait_ms(3000);
-        let section =
-            Request::SectionBefore { height: height + 1, numbers: 0..u64::MAX, retired: Vec::new() };
-        // The first call only has the ledger note who asks.
-        net.ask(BUILDER, CASH, section.clone());
-        net.wait_ms(100);
-        match net.ask(BUILDER, CASH, section) {
-            Response::Section(_) => true,
-            Response::Forgotten { .. } => false,
-            other => panic!("{other:?}"),
-        }
-    };
-    assert!(is_shown_after(23 * 60), "its block stays for a day");
-    assert!(is_shown_after(25 * 60), "nothing shows that it was committed");
 }

@@ -121,16 +121,6 @@ impl Role {
         Some(crc32fast::hash(&head))
     }
 
-    /// Whether it is a ledger that takes no new work yet, since an override.
-    pub(crate) fn is_recovering(&self) -> bool {
-        matches!(self, Self::Ledger(ledger) if ledger.core().is_some_and(sb_ledger::LedgerState::is_recovering))
-    }
-
-    /// Whether it is a builder group that has restarted, and has yet to hear from `ledger`.
-    pub(crate) fn has_not_cleared(&self, ledger: sb_protocol::Name) -> bool {
-        matches!(self, Self::Builder(builder) if builder.core().is_some_and(|it| it.uncleared().any(|it| it == ledger)))
-    }
-
     /// Whether it is a replica that has logged a mark of `group`, or a gateway that holds one.
     pub(crate) fn has_mark_of(&self, group: sb_protocol::Name) -> bool {
         match self {

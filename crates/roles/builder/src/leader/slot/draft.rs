@@ -97,8 +97,6 @@ impl Draft {
             let read_set_of = |ledger| self.read_set_of(cx, is_up, caps, ledger);
             let places: Option<SmallVec<[u16; 4]>> =
                 bundle.bundle.ledgers().into_iter().map(read_set_of).collect();
-            // One that waits for a ledger's word on an override is like one whose ledger is down.
-            let places = places.filter(|_| !cx.core().is_barred(turn, bundle));
             staging.keep(cx.network, bundle, now_ms, places.is_some());
             if places.is_none() {
                 self.awaited.extend(credited(&bundle.bundle));

@@ -27,7 +27,7 @@ use super::{
     overload::{admission::Admission, caps::Caps, extension::DeadlineExtension, held::Held},
     staging::Staging,
 };
-use crate::{BuilderCommand, CheckedVote, Offer};
+use crate::{BuilderCommand, CheckedVote, Offer, Opening};
 
 /// How much weight is drafted between two looks at what has arrived.
 const DRAFT_STEP: usize = 8192;
@@ -307,7 +307,7 @@ impl Slot {
         }
     }
 
-    fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &mut Staging) {
+    fn open(&mut self, cx: &mut Context, ledgers: &mut Ledgers, reading: Reading, staging: &Staging) {
         let Reading { awaited, mut copies, asked, mut awaited_credits, .. } = reading;
         for late in awaited.values() {
             self.caps.missed(late.ledger, late.load.total());
@@ -350,7 +350,7 @@ impl Slot {
         if !linked.is_empty() {
             self.opening = true;
             chained.iter().for_each(|_| cx.host.reach(Point::Chained));
-            cx.propose(BuilderCommand::Open { epoch: cx.epoch(), slot, turns: linked, chained, bases });
+            cx.propose(BuilderCommand::Open(Opening { slot, turns: linked, chained, bases }));
         } else {
             // Bundles that cannot land yet may fill the draft, and then no decision will widen it.
             self.caps.decided(self.weight, cx.since_ms(slot) * 100 / cx.network.slot_ms);
@@ -358,7 +358,6 @@ impl Slot {
                 self.admission.had_nothing_to_link();
             }
         }
-        staging.retain_those_that_may_fail(cx, &mut failed);
         if cx.network.has_time_to_confirm_bases() {
             self.failures.fail(cx, ledgers, failed);
         } else {
@@ -437,7 +436,7 @@ impl Slot {
         cx: &mut Context,
         ledgers: &mut Ledgers,
         (ledger, number, base, parts): (Name, u64, Base, &[BundleId]),
-        (session, response): (u64, Response),
+        response: Response,
     ) {
         if let Some(voting) = &mut self.voting
             && let Some(size) = voting.awaited.remove(&ledger)
@@ -455,7 +454,7 @@ impl Slot {
                 .drain(..)
                 .filter(|&late| late != ledger)
                 .for_each(|late| self.liveness.left_out(late));
-            cx.propose(BuilderCommand::Vote { number, ledger, session, vote: None });
+            cx.propose(BuilderCommand::Vote { number, ledger, vote: None });
             return;
         };
         self.caps.kept_up(ledger);
@@ -470,7 +469,7 @@ impl Slot {
             tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, ?veto, "vetoed");
             ids.push(id);
         }
-        cx.propose(BuilderCommand::Vote { number, ledger, session, vote: Some(vote) });
+        cx.propose(BuilderCommand::Vote { number, ledger, vote: Some(vote) });
         self.fail_if_held(cx, ledgers, ledger, base);
         self.judge(cx, ledgers, ledger, ids, Moment::Settled);
     }

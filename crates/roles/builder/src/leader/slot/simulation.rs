@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{deferrals::Short, draft::Drafted};
 use crate::{
     FailedPart,
-    leader::{Context, overload::held::Blocked, staging::Staging},
+    leader::{Context, overload::held::Blocked},
 };
 
 /// One ledger's base, as far as the slot's bundles touch it.
@@ -220,13 +220,7 @@ impl Recheck {
     }
 
     /// Those that are to fail on what `ledger` has shown.
-    pub(crate) fn judge(
-        self,
-        cx: &mut Context,
-        staging: &mut Staging,
-        ledger: Name,
-        response: Response,
-    ) -> Vec<FailedPart> {
+    pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Vec<FailedPart> {
         let Response::Seen { views, .. } = response else { return Vec::new() };
         let Some(state) = self.footprint.fill(views) else { return Vec::new() };
         let stopped = |(id, keys)| {
@@ -239,8 +233,7 @@ impl Recheck {
             };
             Some(FailedPart { id, ledger, views: state.views_of(keys), failure })
         };
-        let mut parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
-        staging.retain_those_that_may_fail(cx, &mut parts);
+        let parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
         if !parts.is_empty() {
             cx.host.reach(Point::JudgedAfterLink);
         }

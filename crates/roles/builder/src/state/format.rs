@@ -1,0 +1,63 @@
+//! The commands of a builder group's log. They are encoded by position, so a new one goes at the end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use sb_group::OpenLinks;
+use sb_protocol::{Base, BundleId, LinkAt, Name};
+use sb_replica::probe::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckedVote, FailedPart, Link};
+
+/// The next link, as its leader has simulated it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Opening {
+    /// The slot of its bases.
+    pub slot: u64,
+    /// The turns of its bundles.
+    pub turns: Vec<u64>,
+    /// The turns of those that follow them, and may spend what those before them credit.
+    pub chained: Vec<u64>,
+    /// What they were simulated on.
+    pub bases: BTreeMap<Name, Base>,
+}
+
+/// What a builder group's leader writes to the log. One that comes too late changes nothing.
+///
+/// Those whose names end in 8 are no longer written. The `migrate` module applies them from a log of format 8.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+#[rustfmt::skip]
+pub enum BuilderCommand {
+    Open8 { epoch: u64, opening: Opening },
+    Vote8 { number: u64, ledger: Name, session: u64, vote: Option<CheckedVote> },
+    /// Voids what is undecided in the link with this `number`.
+    Close { number: u64 },
+    /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
+    Fail(Vec<FailedPart>),
+    Release8(Vec<(Name, u64)>),
+    /// Keeps these `links`, which `ledger` may lack, apart from the record log.
+    SetAside { ledger: Name, links: Vec<Arc<Link>> },
+    Inquire8 { epoch: u64, ledgers: Vec<Name> },
+    Landed8 { number: u64, ids: Vec<BundleId> },
+    Heard8 { ledger: Name, open: BTreeSet<BundleId>, pruned_s: Option<u32>, time_ms: u64 },
+    Settled8 { ledgers: Vec<(Name, u64)>, first: u64 },
+    Confirm8,
+    SentAgain8(Vec<BundleId>),
+    Resume8 { ledgers: Vec<Name>, end: Position },
+    Clear8(Name),
+    /// Signs an instalment for `ledger` if that `link` is open, or that it is lost if it has been pruned.
+    Certify { ledger: Name, link: LinkAt },
+    /// Keeps no more links for `ledger` than it may lack, by what it has `shown`.
+    LetGo { ledger: Name, shown: OpenLinks },
+    Forgotten8(Vec<BundleId>),
+    /// The entries of format 8 end here.
+    Upgrade,
+    /// Opens the next link.
+    Open(Opening),
+    /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
+    Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+}

@@ -1,0 +1,67 @@
+//! The commands of a ledger's log. They are encoded by position, so a new one goes at the end.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use sb_group::OutsideTime;
+use sb_protocol::{BundleId, Certificate, CheckedBundle, LinkAt, Name, Veto};
+use serde::{Deserialize, Serialize};
+
+use super::migrate::Retired8;
+
+/// One builder group's offer, with the policy's verdict on it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Candidate {
+    /// The builder group.
+    pub group: Name,
+    /// The number of its link.
+    pub number: u64,
+    /// The parts, as offered.
+    pub parts: Vec<BundleId>,
+    /// Those that the policy turned down, as indices into `parts`.
+    pub vetoes: Vec<(u32, Veto)>,
+    /// The others, in the order in which to run them.
+    pub order: Vec<u32>,
+    /// The rest, which are run last and as offered, and may spend what those before them credit.
+    pub chained: Vec<u32>,
+}
+
+/// What one builder group has sent ahead.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Delivery {
+    /// Checked bundles, to keep until they are offered.
+    pub bundles: Vec<Arc<CheckedBundle>>,
+    /// Bundles that will not be offered after all.
+    pub forget: Vec<BundleId>,
+}
+
+/// What a ledger's leader writes to the log. One that comes too late changes nothing.
+///
+/// Those whose names end in 8 are no longer written. The `migrate` module applies them from a log of format 8.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment names its fields")]
+#[rustfmt::skip]
+pub enum LedgerCommand {
+    Stage8(BTreeMap<Name, (Delivery, u64)>),
+    /// Starts the block at `height`, in `slot`, with up to `max_singles`. One that depends on an open part waits
+    /// for the next cut if it was saved at or after `patient_from_ms`, and otherwise fails. The `outside_time` bears on expiry.
+    Cut { height: u64, slot: u64, max_singles: u32, patient_from_ms: u64, outside_time: OutsideTime },
+    /// Ends the block at `height` with up to `max_parts` from the `candidates`, in their order.
+    Seal { height: u64, max_parts: u32, candidates: Vec<Candidate> },
+    /// Applies a certificate's decisions. Each replica checks it for itself.
+    Settle(Certificate),
+    Release8 { group: Name, heights: Vec<u64>, needed: Vec<Range<u64>> },
+    Overridden8 { epoch: u64, slot: u64, builders: Vec<Name> },
+    Retire8 { group: Name, retired: Retired8 },
+    Restore8 {
+        epoch: u64,
+        height: u64,
+        link: LinkAt,
+        parts: Vec<(u32, Arc<CheckedBundle>)>,
+        certificate: Option<Certificate>,
+    },
+    Delivered8 { group: Name, epoch: u64 },
+    /// The entries of format 8 end here.
+    Upgrade,
+    /// Takes what each builder group has sent ahead.
+    Stage(BTreeMap<Name, Delivery>),
+}
