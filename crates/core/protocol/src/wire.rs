@@ -4,7 +4,7 @@ use postcard::de_flavors::{Flavor, Slice};
 use serde::{Deserialize, Serialize};
 
 /// The version of every message between nodes. Connections between different versions are refused.
-pub const WIRE_VERSION: u16 = 8;
+pub const WIRE_VERSION: u16 = 9;
 
 /// The bytes are not an encoding of the type asked for.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -17,8 +17,8 @@ pub struct ReplicaConfig {
     pub key: Option<PublicKey>,
     /// Whether its group has witnesses. If so, its peers' answers count only once one has vouched.
     pub has_witnesses: bool,
-    /// The numbers of the archives.
-    pub archives: Vec<u16>,
+    /// Whether a barrier waits only briefly for the archives, as a ledger's must for the sake of singles.
+    pub serves_unprotected: bool,
     /// Whether its group is being added to a network in service. If not, a founder takes the whole network for new.
     pub is_added: bool,
     /// A checkpoint is due when this much log has been applied since the last one.
@@ -27,6 +27,8 @@ pub struct ReplicaConfig {
     pub checkpoint_after_ms: u64,
     /// The most log that is kept behind the last checkpoint, for members that lag.
     pub retained_log_bytes: u64,
+    /// The most that is kept there for archives that are away. After that they must be seeded again.
+    pub unarchived_log_bytes: u64,
     /// A file of the log is closed when it has grown to this size.
     pub segment_bytes: u64,
     /// It is lengthened by this many zeros at a time, since an fsync that does not lengthen its file
@@ -49,11 +51,12 @@ impl ReplicaConfig {
             network,
             key: None,
             has_witnesses: false,
-            archives: Vec::new(),
+            serves_unprotected: false,
             is_added: false,
             checkpoint_after_bytes: 96 << 20,
             checkpoint_after_ms: 30_000,
             retained_log_bytes: 128 << 20,
+            unarchived_log_bytes: 1 << 30,
             segment_bytes: 16 << 20,
             runway_bytes: 128 << 10,
             message_bytes: 1 << 20,

@@ -43,6 +43,7 @@
 //! | `diverged` | nothing: it says that the store has been given up |
 
 mod applier;
+mod archival;
 pub mod archive;
 mod clock;
 mod config;
@@ -53,22 +54,21 @@ mod log;
 mod machine;
 mod membership;
 mod message;
+mod migrate;
 mod peer;
 pub mod probe;
 mod replica;
 mod samples;
-mod spike;
 mod status;
 mod wal;
 
-pub use applier::Transfer;
+pub use applier::{Checkpoint, Download, HeadDownload, Transfer};
+pub use archival::Generation;
 pub use config::ReplicaConfig;
-pub use lineage::Mark;
+pub use lineage::{Heard, Mark};
 pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
-pub use membership::Membership;
-pub use membership::{Operation, OperationError};
+pub use membership::{Membership, Operation, OperationError};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
-pub use spike::{ARCHIVES, Archive};
-pub use status::{MemberStatus, ReplicaStatus, Standing, Stoppage};
-pub use wal::{FORMAT_VERSION, found};
+pub use status::{MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage};
+pub use wal::{FORMAT_VERSION, found, record};

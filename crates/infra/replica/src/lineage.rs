@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use sb_protocol::{GroupSignature, Hash, Hasher, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -33,19 +34,34 @@ pub struct Mark {
     pub lead: u64,
 }
 
+impl Mark {
+    /// What `group` signs to make this mark.
+    pub fn digest(&self, network: Name, group: Name) -> Hash {
+        let Self { progress: Progress { epoch, position }, lead } = *self;
+        let mut hasher = Hasher::new("mark");
+        hasher.name(network).name(group).number(epoch).number(position.term).number(position.index);
+        hasher.number(lead).finish()
+    }
+}
+
+/// A mark that has come from another group, with something that this group may act on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    /// The other group.
+    pub group: Name,
+    /// How far it had come.
+    pub mark: Mark,
+    /// Its signature of [`Mark::digest`]. The hearer need not have checked it.
+    pub signature: GroupSignature,
+}
+
 /// Each lead's random number and last entry, oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lineage(VecDeque<(u64, Position)>, u64);
+pub(crate) struct Lineage(VecDeque<(u64, Position)>);
 
 impl Lineage {
-    /// The hash of the whole log.
-    pub(crate) fn hash(&self) -> u64 {
-        self.1
-    }
-
     /// Takes the next committed entry.
     pub(crate) fn extend(&mut self, entry: &Entry) {
-        self.1 = crate::spike::chain(self.1, entry);
         if let Payload::Lead(lead) = entry.payload {
             self.0.push_back((lead, entry.position));
             if self.renewed().count() > MAX_RENEWED {

@@ -1,5 +1,6 @@
 //! What a group replicates, and what its replica tells the role that owns it.
 
+use bytes::Bytes;
 use sb_store::{Store, StoreError};
 
 use crate::Mark;
@@ -25,6 +26,15 @@ pub trait Machine: Sized + Send + 'static {
 
     /// Learns that a new lead has begun, so the one before has ended at this mark.
     fn end_lead(&mut self, _last: Mark) {}
+
+    /// Learns that a recovery or a restore has begun this generation. Its commands follow.
+    fn begin_generation(&mut self, _generation: u64) {}
+
+    /// Says why a directory of format 8 cannot be opened, if it cannot. It gets the checkpoint's head, the newest
+    /// epoch and the commands after the checkpoint. The old program can still use a directory that is refused.
+    fn check_format_8(_head: &[u8], _epoch: u64, _commands: &[Bytes]) -> Result<(), String> {
+        Ok(())
+    }
 
     /// All state that is not in the store's structures, as it is now. It may be large, so it is encoded later, in a job.
     fn head(&self) -> EncodeHead;

@@ -7,11 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 /// A group's members, as one entry of the log sets them.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
-    /// Rises with each override.
+    /// How many overrides of format 8, which lost data, the group has had. It no longer rises.
     pub epoch: u64,
-    /// Rises with each recovery from the archives. No other group need know.
-    pub generation: u64,
-    /// The index of the last override's own entry. It gave up whatever others had committed from there on.
+    /// The index of the last such override's own entry. It gave up whatever others had committed from there on.
     pub overridden_at: u64,
     /// The index of the entry that sets these members; 0 on a replica that has not yet learnt of any.
     pub index: u64,
@@ -33,12 +31,12 @@ impl Membership {
 
     /// Greater for a newer membership.
     pub(crate) fn recency(&self) -> (u64, u64) {
-        (self.epoch + self.generation, self.index)
+        (self.epoch, self.index)
     }
 
     /// Whether a log that has `older` members, and is committed up to `commit`, holds what an override gave up.
     pub(crate) fn has_given_up(&self, older: &Self, commit: u64) -> bool {
-        (older.epoch, older.generation) < (self.epoch, self.generation) && commit >= self.overridden_at
+        older.epoch < self.epoch && commit >= self.overridden_at
     }
 
     /// The voters and the learners.
@@ -75,15 +73,19 @@ pub enum Operation {
     Ignore(u16),
     /// Passes the lead to this voter, or to the fittest.
     HandOver(Option<u16>),
-    /// Rule 9's override: this replica trusts its disk, and retires every other member. Whatever
-    /// only they held is lost, acknowledged or not. They must stay stopped.
+    /// Begins a recovery: this replica takes the log from the archives, and retires every other member. Its own
+    /// disk may be old, damaged or empty.
     Override,
     /// Erases the state of a replica that differs from its peers, and fetches theirs. Its log stays.
     Rebuild,
     /// Stands in for a witness, until the replica restarts: no disk of the group is from a backup.
     Vouch,
-    /// Gives a replica on an empty disk its group's opening state, to be overridden on. It counts as one that has lost its data.
-    Blank,
+    /// Lets the recovery go on though it loses singles that were told unprotected.
+    AcceptLoss,
+    /// Declares that a thief made the marks with this lead's number, so that they do not count against a recovery.
+    CallForged(u64),
+    /// Gives a checkpoint to every archive whose log ends before the entries that the leader still has.
+    Seed,
 }
 
 /// Why an [`Operation`] was refused.
@@ -114,8 +116,8 @@ pub enum OperationError {
     /// Nobody, or not the replica named, can take the lead.
     #[error("no such voter is reachable and in good standing")]
     NoFitSuccessor,
-    /// The override needs a state to carry on from.
-    #[error("this replica has no usable state to carry on from")]
+    /// The replica has only just started.
+    #[error("this replica has not yet read its disk")]
     NoState,
     /// The override is for a group that cannot go on without it.
     #[error("the group has a leader, so nothing needs overriding")]
@@ -123,7 +125,10 @@ pub enum OperationError {
     /// A state is erased only if there is reason to doubt it.
     #[error("this replica has neither diverged nor been stopped by a peer whose state differs")]
     NotDiverged,
-    /// Only a replica that has nothing, and has been offered nothing, goes back to the opening state.
-    #[error("this replica has data, or is fetching some")]
-    NotEmpty,
+    /// Without archives, a group can go on only from its own disks.
+    #[error("this replica's network file lists no archives for its group")]
+    NoArchives,
+    /// There is no loss to accept.
+    #[error("no recovery is under way on this replica")]
+    NoRecovery,
 }

@@ -87,6 +87,8 @@ pub(crate) struct Pong {
     pub(crate) foreseen_step_ms: i64,
     pub(crate) report: Report,
     pub(crate) digest: Option<Digest>,
+    /// Whether a recovery has given up part of the asker's committed log.
+    pub(crate) is_given_up: bool,
     /// From a leader: this entry was committed after the asker's start, and without it.
     pub(crate) admitted_at: Option<Position>,
     /// From a leader: the asker needs entries up to this index, which the leader no longer has.

@@ -23,6 +23,13 @@ pub struct Progress {
     pub position: Position,
 }
 
+impl Progress {
+    /// A fence is kept as progress to before the first entry of its generation. This is that entry's least term.
+    pub(crate) fn fence_term(&self) -> Option<u64> {
+        Some(self.position.term).filter(|_| self.position.index == 0)
+    }
+}
+
 /// What a replica has found out about losses. It is kept on disk, so that no restart ends a stop.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Evidence {
@@ -106,6 +113,9 @@ pub enum Loss {
          acknowledged what the other lacks"
     )]
     Forked,
+    /// The archives take no more from this generation.
+    #[error("a recovery has fenced its archives, and these replicas have no part in it")]
+    Fenced,
 }
 
 /// What the answers allow.
@@ -179,7 +189,8 @@ impl<'a> Probe<'a> {
         }
         let (last, witnessed) = (self.greatest(|answer| answer.last), self.witnessed());
         if witnessed > (Progress { epoch: members.epoch, position: last }) {
-            return Verdict::Stop(Loss::Missing { index: witnessed.position.index });
+            let missing = Loss::Missing { index: witnessed.position.index };
+            return Verdict::Stop(witnessed.fence_term().map_or(missing, |_| Loss::Fenced));
         }
         let commit = self.greatest(|answer| answer.heard_commit);
         if commit > self.greatest(|answer| answer.last.index) {

@@ -1,14 +1,17 @@
 //! What a replica says about itself to operators.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
-use sb_protocol::NodeId;
+use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     consensus::{Consensus, Local},
     probe::{Loss, Position},
 };
+
+/// Whether a recovery or a restore is right depends on what all the groups and archives hold, which no replica sees.
+const ADVICE: &str = "`superbuilder status` says how to recover the group";
 
 /// How far a replica has come since it started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,63 @@ pub enum Standing {
     Retired,
 }
 
+/// Whether a group could lose every disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protection {
+    /// No: the network file lists no archives for it.
+    NoArchives,
+    /// No: most archives have no checkpoint from which its log goes on. The leader gives them one.
+    NeedsSeeding,
+    /// Yes.
+    Protected,
+    /// Only singles could be lost: its newest entries are not archived, so its bundles wait.
+    Unprotected,
+}
+
+/// The last recovery that a replica has begun since it started.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Recovery {
+    /// The generation that it begins. It is 0 while [`RecoveryStep::Asking`], and final once the archives are fenced.
+    pub generation: u64,
+    /// How far it has come.
+    pub step: RecoveryStep,
+    /// Whether the operator has sent [`Operation::AcceptLoss`](crate::Operation::AcceptLoss).
+    pub is_loss_accepted: bool,
+}
+
+/// The steps of a recovery, in order. Each displays as what the recovery waits for.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RecoveryStep {
+    /// It asks the archives what they hold, and has changed nothing yet.
+    #[error("most archives to answer")]
+    Asking,
+    /// It has left its group, and shuts the earlier generations out of the archives.
+    #[error("most archives to grant a new generation")]
+    Fencing,
+    /// It finds out which archive's log to take.
+    #[error("most archives to agree on one log")]
+    Comparing,
+    /// It fetches that log, and a checkpoint if its own state will not do.
+    #[error("the checkpoint and the log from the archives")]
+    Fetching,
+    /// It has the whole log.
+    #[error("the log to be applied")]
+    Applying,
+    /// Its machine is at the end of the log. The role must now finish or refuse the recovery.
+    #[error("the other groups and the gateways to answer")]
+    Ready,
+    /// It has logged the new generation.
+    #[error("the new generation to be archived")]
+    Archiving,
+    /// No later recovery can take it back.
+    #[error("nothing")]
+    Done,
+    /// It has ended for this reason, and can be begun again.
+    #[error("{0}")]
+    Refused(String),
+}
+
 /// A replica's view of itself and its group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -49,8 +109,16 @@ pub struct ReplicaStatus {
     pub leader: Option<u16>,
     /// Its Raft term.
     pub term: u64,
-    /// Rises with each override that it knows to be committed.
+    /// See [`Membership::epoch`](crate::Membership::epoch).
     pub epoch: u64,
+    /// Rises with each recovery and each restore.
+    pub generation: u64,
+    /// Whether the archives keep up with its group. The leader knows best.
+    pub protection: Protection,
+    /// The last index that it knows most archives to have, or 0.
+    pub archived_index: u64,
+    /// The highest index of each other group's log that its own log rests on.
+    pub heard: BTreeMap<Name, u64>,
     /// The voters and learners, itself included.
     pub members: Vec<MemberStatus>,
     /// The last index in its log.
@@ -58,7 +126,7 @@ pub struct ReplicaStatus {
     /// The last that is on its disk.
     pub durable_index: u64,
     /// Where its log ends, less a tail that a peer's commit rules out. The replica with the greatest
-    /// loses least in an override: a later term counts before a longer log, as in an election.
+    /// has most that the archives may lack: a later term counts before a longer log, as in an election.
     pub sound_end: Position,
     /// The last index that it knows to be committed.
     pub commit_index: u64,
@@ -85,28 +153,13 @@ pub struct ReplicaStatus {
 pub struct Stoppage {
     /// What is known.
     pub loss: Loss,
-    /// The replica with which an override loses least, unless there are two histories. `None` if no replica has a state.
+    /// The replica that has most of what the archives may lack. `None` if no replica has a state.
     pub survivor: Option<NodeId>,
 }
 
 impl fmt::Display for Stoppage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "its group has stopped, because acknowledged data may be gone: {}. ", self.loss)?;
-        match self.survivor {
-            // The newest log may be of either history, and the other groups have gone on with only one.
-            _ if self.loss == Loss::Forked => write!(
-                f,
-                "Stop its replicas, start one on a disk of the history to keep, and run `superbuilder admin \
-                 override` on that one"
-            ),
-            Some(id) => {
-                write!(
-                    f,
-                    "Otherwise the only way on is `superbuilder admin override {id} --accept-data-loss`"
-                )
-            }
-            None => write!(f, "No replica has a state to go on from, so an override needs a backup first"),
-        }
+        write!(f, "its group has stopped, because acknowledged data may be gone: {}. {ADVICE}", self.loss)
     }
 }
 
@@ -140,6 +193,7 @@ pub(crate) fn members(consensus: &Consensus, me: u16, now_ms: u64) -> Vec<Member
 pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u64) -> Option<String> {
     let (unanswered, disputed_by) = (consensus.unanswered(), consensus.disputed_by());
     Some(match consensus.standing() {
+        _ if consensus.is_recovering() => format!("{}, in its recovery", consensus.recovery()?.step),
         Standing::Diverged => "an operator, since its state has diverged from its group's: give it the same \
                                program as its peers, then run `superbuilder admin rebuild` on it"
             .into(),
@@ -148,7 +202,7 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
              that is down, or correct the wrong ones and run `superbuilder admin rebuild` on them"
         ),
         Standing::Good if consensus.leader().is_some() => return None,
-        _ if consensus.stoppage().is_some() => "a disk that it has lost, or an operator's override".into(),
+        _ if consensus.stoppage().is_some() => format!("a disk that it has lost, or a recovery: {ADVICE}"),
         _ if consensus.is_left_out() => {
             "its group to add it: run `superbuilder admin finish`, unless a command still runs".into()
         }
@@ -156,13 +210,13 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
         Standing::Retired => "nothing: it has been removed from its group".into(),
         Standing::Loading => "its state to load".into(),
         Standing::Fetching if bytes_to_fetch > 0 && consensus.leader().is_none() => format!(
-            "{bytes_to_fetch} bytes of state from its peers. If none has them, acknowledged data is gone: start \
-             one on a sound disk, or override one that has a state"
+            "{bytes_to_fetch} bytes of state from its peers. If none has them, start one on a sound disk, or \
+             else {ADVICE}"
         ),
         Standing::Fetching if bytes_to_fetch > 0 => format!("{bytes_to_fetch} bytes of state from its peers"),
         Standing::Fetching if !unanswered.is_empty() && consensus.leader().is_none() => format!(
-            "a peer's checkpoint, and replicas {unanswered:?} have not answered. If none has one, acknowledged \
-             data is gone: start one on a sound disk, or override one that has a state"
+            "a peer's checkpoint, and replicas {unanswered:?} have not answered. If none has one, start one on \
+             a sound disk, or else {ADVICE}"
         ),
         Standing::Fetching => "a peer's checkpoint".into(),
         Standing::Probing if unanswered.is_empty() && consensus.awaits_witness() && consensus.is_unused() => {
@@ -176,13 +230,13 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
                 .into()
         }
         Standing::Probing if unanswered.is_empty() => {
-            "a peer that still has the committed log, or an operator's override".into()
+            "a peer that still has the committed log, or a recovery".into()
         }
         Standing::Probing => {
-            format!("an answer from replicas {unanswered:?}, a leader's admission, or an operator's override")
+            format!("an answer from replicas {unanswered:?}, a leader's admission, or a recovery")
         }
         Standing::CatchingUp => match (consensus.missing_index(), consensus.unreached_floor_index()) {
-            (Some(index), _) => format!("a peer that has entry {index}, or an operator's override"),
+            (Some(index), _) => format!("a peer that has entry {index}, or a recovery"),
             (None, Some(index)) => format!("its log to reach entry {index}"),
             (None, None) => format!("entries after {} to be applied", local.applied),
         },

@@ -261,7 +261,6 @@ impl Deployment {
             return Err(error.into());
         }
         if is_empty {
-            admin.operate(survivor, Operation::Blank).await?;
             persist(BLANK_PATIENCE, async || {
                 let replica = admin.status(survivor).await?.role.replica;
                 let has_state =

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use sb_host::{Disk, Host, Lane};
+use sb_protocol::NodeId;
 use sb_store::{FrameRange, Gap, Manifest, Store, fetch};
 
 use super::{StoreNews, download::Download, spawn};
@@ -29,13 +30,13 @@ impl Backfill {
         Self { unchecked: Box::new(gap.ranges(&manifest)), gap, manifest, is_busy: false }
     }
 
-    /// `others` are the other members. What all of them lack is lost, and is not waited for.
+    /// `others` are the other members and the archives. What all of them lack is lost, and is not waited for.
     pub(super) fn advance(
         &mut self,
         host: &mut dyn Host,
         (disk, store): (&Arc<dyn Disk>, &Store),
         download: &Download,
-        others: &[u16],
+        others: &[NodeId],
     ) {
         if self.is_busy || (download.ranges_pending() >= STEP_RANGES && !others.is_empty()) {
             return;

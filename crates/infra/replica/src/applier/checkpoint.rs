@@ -4,28 +4,48 @@ use sb_host::{Disk, Fatal};
 use sb_protocol::wire;
 use sb_store::{Manifest, StoreError};
 
-use crate::log::SnapshotMeta;
+use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
 
+/// A manifest whose metadata has been read.
 #[derive(Debug, Clone)]
-pub(crate) struct Checkpoint {
+pub struct Checkpoint {
     pub(crate) snapshot_meta: SnapshotMeta,
-    pub(super) manifest: Manifest,
+    /// It names the frames, and holds the machine's head.
+    pub manifest: Manifest,
 }
 
 impl Checkpoint {
-    pub(super) fn new(manifest: Manifest) -> Result<Self, StoreError> {
-        let snapshot_meta: Option<SnapshotMeta> = wire::decode(&manifest.metadata).ok();
-        let snapshot_meta = snapshot_meta.filter(|snapshot_meta| !snapshot_meta.members.voters.is_empty());
+    /// Reads the metadata of `manifest`.
+    pub fn new(manifest: Manifest) -> Result<Self, StoreError> {
+        let snapshot_meta =
+            wire::decode(&manifest.metadata).ok().or_else(|| migrate::snapshot_meta(&manifest.metadata));
+        let snapshot_meta = snapshot_meta.filter(|it| it.archival.end.position == it.position);
         Ok(Self { snapshot_meta: snapshot_meta.ok_or(StoreError::Malformed("place in the log"))?, manifest })
     }
 
     /// The disk's own. Blocks.
-    pub(crate) fn read(disk: &dyn Disk) -> Result<Option<Self>, StoreError> {
+    pub fn read(disk: &dyn Disk) -> Result<Option<Self>, StoreError> {
         Manifest::read(disk)?.map(Self::new).transpose()
     }
 
-    pub(super) fn index(&self) -> u64 {
+    /// The index of the last entry that it covers.
+    pub fn index(&self) -> u64 {
         self.snapshot_meta.position.index
+    }
+
+    /// The end of the log that it replaces.
+    pub fn end(&self) -> End {
+        self.snapshot_meta.archival.end
+    }
+
+    /// The furthest mark of each other group in that log.
+    pub fn heard(&self) -> impl Iterator<Item = &Heard> {
+        self.snapshot_meta.archival.heard.values()
+    }
+
+    /// Whether the log of `earlier` is the beginning of this one's, or is too old to tell. Then they share frames.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.snapshot_meta.lineage.continues(&earlier.snapshot_meta.lineage)
     }
 }
 

@@ -24,9 +24,13 @@ fn mark(disk: &dyn Disk) -> io::Result<()> {
 }
 
 impl<M: Machine> Applier<M> {
-    /// Drops the machine, and keeps this and any later process from using the store.
     pub(super) fn give_up_state(&mut self, host: &mut dyn Host) {
         tracing::error!(node = %self.config.id, "this replica's state has diverged, so it stops");
+        self.shut_store(host);
+    }
+
+    /// Drops the machine, and keeps this and any later process from using the store.
+    fn shut_store(&mut self, host: &mut dyn Host) {
         let disk = self.disk.clone();
         spawn(host, Lane::Store, move || {
             mark(&*disk)?;
@@ -37,10 +41,10 @@ impl<M: Machine> Applier<M> {
         self.offered_heads.clear();
     }
 
-    /// Erases the store, to fetch a peer's in its place. The log stays, since it is not in doubt.
+    /// Erases the store, to fetch a peer's or an archive's in its place.
     pub(crate) fn rebuild(&mut self, host: &mut dyn Host) {
         if !matches!(self.state, State::Diverged) {
-            self.give_up_state(host);
+            self.shut_store(host);
         }
         self.state = State::Erasing;
         let disk = self.disk.clone();

@@ -3,16 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
-    sync::Arc,
 };
 
 use bytes::Bytes;
-use sb_host::{Disk, Host, Lane};
 use sb_protocol::NodeId;
-use sb_store::{FrameRange, fetch};
+use sb_store::FrameRange;
 
-use super::{StoreNews, Transfer, spawn};
-use crate::message::Message;
+use super::Transfer;
 
 /// The most that is asked for or being written at once, so that a peer's link stays responsive.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -30,7 +27,7 @@ pub(super) fn timeout_ms(tries: usize) -> u64 {
 
 /// Ranges pass through the first four collections in order.
 #[derive(Debug, Default)]
-pub(super) struct Download {
+pub struct Download {
     waiting: VecDeque<FrameRange>,
     asked: BTreeMap<FrameRange, Request>,
     arrived: BTreeMap<FrameRange, Bytes>,
@@ -39,24 +36,24 @@ pub(super) struct Download {
     resting: Vec<FrameRange>,
     rest_until_ms: u64,
     /// For each range that rests or is being tried again, the peers that lacked it.
-    refusals: BTreeMap<FrameRange, BTreeSet<u16>>,
+    refusals: BTreeMap<FrameRange, BTreeSet<NodeId>>,
 }
 
 #[derive(Debug, Default)]
 struct Request {
     tries: usize,
     ask_at_ms: u64,
-    lacking: BTreeSet<u16>,
+    lacking: BTreeSet<NodeId>,
 }
 
 impl Download {
     /// Adds ranges, to be fetched last.
-    pub(super) fn extend(&mut self, ranges: Vec<FrameRange>) {
+    pub fn extend(&mut self, ranges: Vec<FrameRange>) {
         self.waiting.extend(ranges);
     }
 
     /// Adds a range, to be fetched first. Returns whether it is new.
-    pub(super) fn want(&mut self, range: FrameRange) -> bool {
+    pub fn want(&mut self, range: FrameRange) -> bool {
         let is_new = !self.ranges().any(|known| *known == range);
         if is_new {
             self.waiting.push_front(range);
@@ -65,7 +62,7 @@ impl Download {
     }
 
     /// Stops asking for ranges that are no longer needed.
-    pub(super) fn retain(&mut self, is_needed: impl Fn(FrameRange) -> bool) {
+    pub fn retain(&mut self, is_needed: impl Fn(FrameRange) -> bool) {
         for (range, _) in self.asked.extract_if(.., |range, _| !is_needed(*range)) {
             self.refusals.remove(&range);
         }
@@ -76,41 +73,43 @@ impl Download {
     }
 
     /// All that is left to fetch.
-    pub(super) fn ranges(&self) -> impl Iterator<Item = &FrameRange> {
+    pub fn ranges(&self) -> impl Iterator<Item = &FrameRange> {
         self.window().chain(&self.waiting).chain(&self.resting)
     }
 
     /// How many ranges are left, but for those that rest.
-    pub(super) fn ranges_pending(&self) -> usize {
+    pub fn ranges_pending(&self) -> usize {
         self.waiting.len() + self.asked.len() + self.arrived.len() + self.writing.len()
     }
 
-    pub(super) fn ranges_left(&self) -> usize {
+    /// How many ranges are left.
+    pub fn ranges_left(&self) -> usize {
         self.ranges_pending() + self.resting.len()
     }
 
-    pub(super) fn bytes_left(&self) -> u64 {
+    /// How large they are.
+    pub fn bytes_left(&self) -> u64 {
         self.ranges().map(|range| range.bytes() as u64).sum()
     }
 
     /// Whether some range is not to be had from `sources`.
-    pub(super) fn is_stuck(&self, sources: &[u16]) -> bool {
+    pub fn is_stuck(&self, sources: &[NodeId]) -> bool {
         !self.refusals.is_empty() || (sources.is_empty() && !self.asked.is_empty())
     }
 
     /// Whether each of `peers` has said that it lacks all that is left.
-    pub(super) fn is_lacked_by_all(&self, peers: &[u16]) -> bool {
+    pub fn is_lacked_by_all(&self, peers: &[NodeId]) -> bool {
         let lacks_all = |peer| self.refusals.values().all(|lacking| lacking.contains(peer));
         peers.iter().all(|peer| self.ranges_pending() == 0 && lacks_all(peer))
     }
 
     /// Whether each of `peers` has said that it lacks `range`.
-    pub(super) fn is_lacked_by(&self, range: FrameRange, mut peers: impl Iterator<Item = u16>) -> bool {
+    pub fn is_lacked_by(&self, range: FrameRange, mut peers: impl Iterator<Item = NodeId>) -> bool {
         peers.all(|peer| self.refusals.get(&range).is_some_and(|lacking| lacking.contains(&peer)))
     }
 
     /// Stops asking for one range that each of `peers` lacks, if there is one.
-    pub(super) fn give_up_one(&mut self, peers: &[u16]) {
+    pub fn give_up_one(&mut self, peers: &[NodeId]) {
         let is_lost = |&range: &FrameRange| self.is_lacked_by(range, peers.iter().copied());
         if let Some(place) = self.resting.iter().position(is_lost) {
             self.refusals.remove(&self.resting.remove(place));
@@ -118,8 +117,7 @@ impl Download {
     }
 
     /// Sends the requests that are due. `sources` are in order of preference.
-    pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId, sources: &[u16]) {
-        let now_ms = host.uptime_ms();
+    pub fn ask(&mut self, now_ms: u64, sources: &[NodeId], mut send: impl FnMut(NodeId, Transfer)) {
         let is_refused = |_: &_, request: &mut Request| {
             !request.lacking.is_empty() && sources.iter().all(|source| request.lacking.contains(source))
         };
@@ -141,19 +139,20 @@ impl Download {
             request.ask_at_ms = now_ms + timeout_ms(request.tries);
             if let Some(&source) = request.tries.checked_rem(sources.len()).map(|turn| &sources[turn]) {
                 request.tries += 1;
-                Message::Transfer(Transfer::WantRange(*range)).send(host, me, source);
+                send(source, Transfer::WantRange(*range));
             }
         }
     }
 
-    pub(super) fn wake_at_ms(&self) -> u64 {
+    /// When to [`ask`](Self::ask) again.
+    pub fn wake_at_ms(&self) -> u64 {
         let rested_at_ms =
             (self.waiting.is_empty() && !self.resting.is_empty()).then_some(self.rest_until_ms);
         self.asked.values().map(|request| request.ask_at_ms).chain(rested_at_ms).min().unwrap_or(u64::MAX)
     }
 
     /// Takes a peer's answer. If it lacks the range, the next is asked unless all have been.
-    pub(super) fn hear(&mut self, from: u16, range: FrameRange, frames: Bytes) {
+    pub fn hear(&mut self, from: NodeId, range: FrameRange, frames: Bytes) {
         let Some(request) = self.asked.get_mut(&range) else { return };
         if !frames.is_empty() {
             self.asked.remove(&range);
@@ -164,19 +163,18 @@ impl Download {
         }
     }
 
-    /// Writes all that has arrived, unless a write is under way. Each window is synced, because a whole
-    /// checkpoint synced at once would hold up every log on the same disk.
-    pub(super) fn write(&mut self, host: &mut dyn Host, disk: &Arc<dyn Disk>) {
+    /// All that has arrived, for `sb_store::fetch::accept`, unless a write is under way. Each window is synced, because
+    /// a whole checkpoint synced at once would hold up every log on the same disk.
+    pub fn take_arrived(&mut self) -> Option<BTreeMap<FrameRange, Bytes>> {
         if self.arrived.is_empty() || !self.writing.is_empty() {
-            return;
+            return None;
         }
-        let (disk, arrived) = (disk.clone(), mem::take(&mut self.arrived));
-        self.writing = arrived.keys().copied().collect();
-        spawn(host, Lane::Store, move || Ok(StoreNews::Accepted(fetch::accept(&*disk, arrived)?)));
+        self.writing = self.arrived.keys().copied().collect();
+        Some(mem::take(&mut self.arrived))
     }
 
     /// Notes that the write is done, and that the answers left out `unserved`.
-    pub(super) fn written(&mut self, unserved: Vec<FrameRange>) {
+    pub fn written(&mut self, unserved: Vec<FrameRange>) {
         if !mem::take(&mut self.writing).is_empty() {
             unserved.into_iter().for_each(|range| self.waiting.push_front(range));
         }

@@ -8,10 +8,11 @@ use std::mem;
 
 use bytes::Bytes;
 use sb_host::{Host, Lane, Point};
+use sb_protocol::NodeId;
 use sb_store::{FrameRange, Gap, fetch};
 
 use super::{Applier, Checkpoint, State, StoreNews, Transfer, download::Download, head::HeadDownload, spawn};
-use crate::{Machine, OperationError, consensus::Consensus, log::SnapshotMeta, message::Message};
+use crate::{Machine, consensus::Consensus};
 
 /// A fetch that is getting nowhere asks for a manifest this often.
 const ASK_EVERY_MS: u64 = 100;
@@ -55,10 +56,14 @@ impl Fetch {
         self.target().map_or(0, |target| target.head.bytes_left())
     }
 
-    pub(super) fn hear_head(&mut self, from: u16, index: u64, offset: u64, piece: Bytes) {
+    pub(super) fn hear_head(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes) {
         if let Step::Downloading(target) = &mut self.step {
             target.head.hear(from, index, offset, piece);
         }
+    }
+
+    pub(super) fn is_working(&self) -> bool {
+        matches!(self.step, Step::Working)
     }
 
     fn target(&self) -> Option<&Target> {
@@ -71,27 +76,6 @@ impl<M: Machine> Applier<M> {
     pub(super) fn begin_fetch(&mut self, host: &mut dyn Host) {
         tracing::info!(node = %self.config.id, "fetching a checkpoint");
         self.leave_for(host, fetching(Step::Asking));
-    }
-
-    /// Stops looking, and begins as a founder would. The disk was empty at the start, so it stays marked as one that has
-    /// forgotten, and only an override lets it serve.
-    pub(crate) fn begin_blank(
-        &mut self,
-        host: &mut dyn Host,
-        consensus: &mut Consensus,
-    ) -> Result<(), OperationError> {
-        let is_asking = matches!(self.state, State::Fetching(Fetch { step: Step::Asking, .. }));
-        if !is_asking
-            || self.checkpoint.is_some()
-            || consensus.log().last().index > 0
-            || consensus.leader().is_some()
-        {
-            return Err(OperationError::NotEmpty);
-        }
-        self.founding = SnapshotMeta::founded_by(self.config.members.iter().copied().collect());
-        consensus.adopt_checkpoint(&self.founding);
-        self.load(host);
-        Ok(())
     }
 
     /// Leaves the present step for a job. Returns the checkpoint that was being downloaded, if any.
@@ -169,14 +153,19 @@ impl<M: Machine> Applier<M> {
         }
     }
 
-    pub(super) fn advance_fetch(&mut self, host: &mut dyn Host, consensus: &mut Consensus, sources: &[u16]) {
+    pub(super) fn advance_fetch(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        sources: &[NodeId],
+    ) {
         let now_ms = host.uptime_ms();
         let State::Fetching(fetch) = &mut self.state else { return };
         let (is_stuck, is_done) = match &mut fetch.step {
             Step::Asking => (true, false),
             Step::Working => (false, false),
             Step::Downloading(target) => {
-                target.head.ask(host, self.config.id);
+                target.head.ask(now_ms, |to, request| request.send(host, self.config.id, to));
                 let is_stuck = self.download.is_stuck(sources) || target.head.is_stuck(sources);
                 (is_stuck, self.download.ranges_left() == 0 && target.head.bytes_left() == 0)
             }
@@ -194,10 +183,10 @@ impl<M: Machine> Applier<M> {
     }
 
     fn ask_for_manifest(&self, host: &mut dyn Host, consensus: &Consensus) {
-        if let Some((index, source)) = consensus.checkpoints_of_peers(host.uptime_ms()).max()
-            && self.least_useful_index(consensus).is_some_and(|least| index >= least)
+        if let Some(least) = self.least_useful_index(consensus)
+            && let Some(source) = consensus.source_of_checkpoint(least, host.uptime_ms())
         {
-            Message::Transfer(Transfer::WantManifest).send(host, self.config.id, source);
+            Transfer::WantManifest.send(host, self.config.id, source);
         }
     }
 

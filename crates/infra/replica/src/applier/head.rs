@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use sb_host::Host;
 use sb_protocol::NodeId;
 
 use super::{Transfer, download::timeout_ms};
-use crate::message::Message;
 
 /// The most pieces that are asked for at once.
 const WINDOW_PIECES: usize = 4;
 
+/// A head that is being fetched.
 #[derive(Debug, Default)]
-pub(crate) struct HeadDownload {
-    source: u16,
+pub struct HeadDownload {
+    source: Option<NodeId>,
     /// The checkpoint's.
     index: u64,
     bytes: u64,
@@ -30,9 +29,10 @@ pub(crate) struct HeadDownload {
 
 impl HeadDownload {
     /// For a head of `bytes`, of which the `first` piece came with its manifest.
-    pub(super) fn new(source: u16, index: u64, bytes: u64, first: Bytes) -> Self {
+    pub fn new(source: NodeId, index: u64, bytes: u64, first: Bytes) -> Self {
         let piece_bytes = first.len() as u64;
         let pieces = [(0, first)].into();
+        let source = Some(source);
         Self { source, index, bytes, piece_bytes, pieces, next_offset: piece_bytes, ..Self::default() }
     }
 
@@ -40,36 +40,40 @@ impl HeadDownload {
         Self { pieces: [(0, head)].into(), ..Self::default() }
     }
 
-    pub(super) fn bytes_left(&self) -> u64 {
+    /// How much has yet to come.
+    pub fn bytes_left(&self) -> u64 {
         let asked: u64 = self.asked.keys().map(|&offset| self.length_at(offset)).sum();
         self.bytes.saturating_sub(self.next_offset) + asked
     }
 
     /// Whether the rest is not to be had from its source.
-    pub(super) fn is_stuck(&self, sources: &[u16]) -> bool {
-        self.bytes_left() > 0 && (self.is_refused || self.piece_bytes == 0 || !sources.contains(&self.source))
+    pub fn is_stuck(&self, sources: &[NodeId]) -> bool {
+        let has_source = self.source.is_some_and(|source| sources.contains(&source));
+        self.bytes_left() > 0 && (self.is_refused || self.piece_bytes == 0 || !has_source)
     }
 
     /// Sends the requests that are due.
-    pub(super) fn ask(&mut self, host: &mut dyn Host, me: NodeId) {
+    pub fn ask(&mut self, now_ms: u64, mut send: impl FnMut(NodeId, Transfer)) {
+        let Some(source) = self.source else { return };
         while self.asked.len() < WINDOW_PIECES && self.length_at(self.next_offset) > 0 {
             self.asked.insert(self.next_offset, (0, 0));
             self.next_offset += self.length_at(self.next_offset);
         }
-        let now_ms = host.uptime_ms();
         for (&offset, (tries, ask_at_ms)) in self.asked.iter_mut().filter(|(_, (_, at_ms))| now_ms >= *at_ms)
         {
             (*tries, *ask_at_ms) = (*tries + 1, now_ms + timeout_ms(*tries));
-            Message::Transfer(Transfer::WantHead { index: self.index, offset }).send(host, me, self.source);
+            send(source, Transfer::WantHead { index: self.index, offset });
         }
     }
 
-    pub(super) fn wake_at_ms(&self) -> u64 {
+    /// When to [`ask`](Self::ask) again.
+    pub fn wake_at_ms(&self) -> u64 {
         self.asked.values().map(|&(_, ask_at_ms)| ask_at_ms).min().unwrap_or(u64::MAX)
     }
 
-    pub(super) fn hear(&mut self, from: u16, index: u64, offset: u64, piece: Bytes) {
-        if (from, index) != (self.source, self.index) || !self.asked.contains_key(&offset) {
+    /// Takes a [`Transfer::Head`].
+    pub fn hear(&mut self, from: NodeId, index: u64, offset: u64, piece: Bytes) {
+        if (Some(from), index) != (self.source, self.index) || !self.asked.contains_key(&offset) {
             return;
         }
         if piece.len() as u64 == self.length_at(offset) {
@@ -81,7 +85,7 @@ impl HeadDownload {
     }
 
     /// It copies them all, so it belongs in a job.
-    pub(super) fn join(self) -> Bytes {
+    pub fn join(self) -> Bytes {
         Vec::from_iter(self.pieces.into_values()).concat().into()
     }
 

@@ -15,21 +15,24 @@ mod transfer;
 use std::{any::Any, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-pub(crate) use checkpoint::{Checkpoint, fatal};
+pub use checkpoint::Checkpoint;
+pub(crate) use checkpoint::fatal;
 pub(crate) use diverged::has_diverged;
+pub use download::Download;
+pub use head::HeadDownload;
 use sb_host::{Channel, Disk, Fatal, Host, Lane, Point};
 use sb_protocol::NodeId;
 use sb_store::{FrameRange, Store, StoreError};
 pub use transfer::Transfer;
 
 use self::{
-    download::Download,
     fetch::{Fetch, Target},
     running::Running,
     transfer::OfferedHead,
 };
 use crate::{
     Machine, ReplicaConfig, Standing,
+    archive::End,
     consensus::{Consensus, Local},
     job::{self, Finished, Started},
     log::{Entry, Payload, Position, SnapshotMeta},
@@ -61,7 +64,7 @@ pub(crate) enum StoreNews {
     Accepted(Vec<FrameRange>),
     Installed(Checkpoint),
     Served {
-        to: u16,
+        to: NodeId,
         message: Bytes,
         lacking: Option<FrameRange>,
     },
@@ -85,8 +88,8 @@ pub(crate) struct Applier<M: Machine> {
     /// The ranges of a fetch, or else those being mended in place.
     download: Download,
     serving: usize,
-    /// By the peer that is fetching it.
-    offered_heads: BTreeMap<u16, OfferedHead>,
+    /// By the peer or archive that is fetching it.
+    offered_heads: BTreeMap<NodeId, OfferedHead>,
 }
 
 enum State<M> {
@@ -205,7 +208,7 @@ impl<M: Machine> Applier<M> {
             StoreNews::Installed(checkpoint) => self.installed(host, consensus, checkpoint),
             StoreNews::Served { to, message, lacking } => {
                 self.serving -= 1;
-                host.send(NodeId { number: to, ..self.config.id }, Channel::Replication, message);
+                host.send(to, Channel::Replication, message);
                 lacking.into_iter().for_each(|range| self.repair(host, range));
             }
         }
@@ -239,9 +242,9 @@ impl<M: Machine> Applier<M> {
         }
     }
 
-    /// Whether each other member has said that it lacks this damaged `range` too.
+    /// Whether each other member, and each archive that answers, has said that it lacks this damaged `range` too.
     pub(crate) fn is_beyond_mending(&self, consensus: &Consensus, range: FrameRange) -> bool {
-        let others = consensus.members().all().filter(|&it| it != self.config.id.number);
+        let others = consensus.other_holders().into_iter();
         let needed = self.machine().and_then(|(_, store)| store.needs(range));
         needed.is_some_and(|range| self.download.is_lacked_by(range, others))
     }
@@ -253,20 +256,24 @@ impl<M: Machine> Applier<M> {
             self.give_up_state(host);
         }
         if let State::Running(running) = &mut self.state {
-            if running.fresh_bytes >= self.config.checkpoint_after_bytes.saturating_mul(MAX_OVERDUE) {
+            let is_overdue =
+                running.fresh_bytes >= self.config.checkpoint_after_bytes.saturating_mul(MAX_OVERDUE);
+            // An archive's copy of the log must begin at a checkpoint that has a hash.
+            let is_seed_due = running.applied.archival.end.is_hashed()
+                && self.checkpoint.as_ref().is_some_and(|it| !it.end().is_hashed());
+            if is_overdue || is_seed_due {
                 running.checkpoint(host, consensus);
             }
             if let Some(job) = running.store.take_writes() {
                 spawn(host, Lane::Store, move || Ok(StoreNews::Written(job.run()?)));
             }
             self.download.retain(|range| running.store.needs(range).is_some());
-            let others = || consensus.members().all().filter(|&it| it != self.config.id.number);
             // What is lost for good must leave room to ask for what is read next.
             if self.download.ranges_left() >= MAX_MENDING {
-                self.download.give_up_one(&Vec::from_iter(others()));
+                self.download.give_up_one(&consensus.other_holders());
             }
             if let Some(backfill) = &mut running.backfill {
-                let others = Vec::from_iter(others());
+                let others = consensus.possible_holders();
                 backfill.advance(host, (&self.disk, &running.store), &self.download, &others);
             } else if self.download.ranges_left() < SCRUB_PAUSES_AT {
                 running.scrub.advance(host, &self.disk);
@@ -277,9 +284,14 @@ impl<M: Machine> Applier<M> {
                 return;
             }
         }
-        let sources = Self::sources(consensus, host.uptime_ms());
-        self.download.write(host, &self.disk);
-        self.download.ask(host, self.config.id, &sources);
+        if let Some(arrived) = self.download.take_arrived() {
+            let disk = self.disk.clone();
+            spawn(host, Lane::Store, move || {
+                Ok(StoreNews::Accepted(sb_store::fetch::accept(&*disk, arrived)?))
+            });
+        }
+        let sources = consensus.sources(host.uptime_ms());
+        self.download.ask(host.uptime_ms(), &sources, |to, request| request.send(host, self.config.id, to));
         self.advance_fetch(host, consensus, &sources);
     }
 
@@ -302,23 +314,29 @@ impl<M: Machine> Applier<M> {
         (running.store.unwritten_bytes() < MAX_UNWRITTEN_BYTES).then_some(running.applied.position.index + 1)
     }
 
-    /// Applies the next entry. Returns the machine's answer if it was a command.
-    pub(crate) fn apply(&mut self, entry: &Entry) -> Option<M::Applied> {
+    /// Applies the next entry, with which the log has this `end`, if that is known already. Returns the machine's
+    /// answer if the entry was a command.
+    pub(crate) fn apply(&mut self, entry: &Entry, end: Option<End>) -> Option<M::Applied> {
         let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
         assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
         running.applied.position = entry.position;
         let last = running.applied.lineage.mark(running.applied.members.epoch);
         running.applied.lineage.extend(entry);
+        let end = end.unwrap_or_else(|| running.applied.archival.end.then(entry));
+        running.applied.archival.extend(entry, end);
         running.fresh_bytes += entry.bytes();
+        if let Some(members) = entry.payload.members() {
+            running.applied.members = members.clone();
+        }
         match &entry.payload {
-            Payload::Blank => {}
             Payload::Lead(_) => last.into_iter().for_each(|last| running.machine.end_lead(last)),
-            Payload::Members(members) => running.applied.members = members.clone(),
-            Payload::Command(command) => {
-                let applied = running.machine.apply(&mut running.store, command);
-                running.digest = running.machine.digest() ^ running.store.digest();
-                return Some(applied);
+            Payload::Command(command) => return Some(running.apply(command)),
+            Payload::Generation(generation) => {
+                running.machine.begin_generation(generation.number);
+                running.renew_digest();
+                generation.commands.iter().for_each(|command| drop(running.apply(command)));
             }
+            _ => {}
         }
         None
     }
@@ -347,8 +365,9 @@ impl<M: Machine> Applier<M> {
     }
 
     pub(crate) fn local(&self) -> Local {
-        let checkpoint = self.checkpoint_index();
-        let absent = |why| Local { absence: Some(why), applied: checkpoint, digest: None, checkpoint };
+        let checkpoint = self.checkpoint.as_ref().map(Checkpoint::end).unwrap_or_default();
+        let absent =
+            |why| Local { absence: Some(why), applied: checkpoint.index(), digest: None, checkpoint };
         match &self.state {
             State::Loading => absent(Standing::Loading),
             State::Fetching(_) | State::Erasing => absent(Standing::Fetching),
@@ -363,6 +382,15 @@ impl<M: Machine> Applier<M> {
     pub(crate) fn bytes_to_fetch(&self) -> u64 {
         let head_bytes = if let State::Fetching(fetch) = &self.state { fetch.head_bytes_left() } else { 0 };
         self.download.bytes_left().saturating_add(head_bytes)
+    }
+
+    /// Whether a job is under way whose result will change its state.
+    pub(crate) fn is_changing(&self) -> bool {
+        match &self.state {
+            State::Loading | State::Erasing => true,
+            State::Fetching(fetch) => fetch.is_working(),
+            State::Running(_) | State::Diverged => false,
+        }
     }
 
     pub(crate) fn lacks_history(&self) -> bool {

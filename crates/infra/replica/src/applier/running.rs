@@ -62,6 +62,16 @@ impl<M: Machine> Running<M> {
         Ok((running, checkpoint))
     }
 
+    pub(super) fn apply(&mut self, command: &[u8]) -> M::Applied {
+        let applied = self.machine.apply(&mut self.store, command);
+        self.renew_digest();
+        applied
+    }
+
+    pub(super) fn renew_digest(&mut self) {
+        self.digest = self.machine.digest() ^ self.store.digest();
+    }
+
     /// A state that is in dispute is not kept, so that a corrected program can apply the log again.
     pub(super) fn checkpoint(&mut self, host: &mut dyn Host, consensus: &Consensus) {
         if !self.is_checkpointing && consensus.disputed_by().is_empty() {

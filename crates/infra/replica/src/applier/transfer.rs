@@ -1,12 +1,13 @@
 //! Messages about checkpoints, and serving them to peers. None is longer for a larger state.
 
 use bytes::Bytes;
-use sb_host::{Host, Lane};
+use sb_host::{Channel, Host, Lane};
+use sb_protocol::{NodeId, wire};
 use sb_store::{FrameRange, Manifest, StoreError, fetch};
 use serde::{Deserialize, Serialize};
 
 use super::{Applier, Checkpoint, State, StoreNews, Target, fatal, head::HeadDownload, spawn};
-use crate::{Machine, consensus::Consensus, message::Message};
+use crate::{Machine, archive::ToArchive, consensus::Consensus, message::Message};
 
 /// The most ranges being read for peers. Further requests are dropped, and will be repeated.
 const MAX_SERVING: usize = 128;
@@ -54,18 +55,36 @@ pub enum Transfer {
     Range(FrameRange, Bytes),
 }
 
+impl Transfer {
+    /// As the replica `from` sends it to a peer, or to an archive.
+    fn encode(self, from: NodeId, to: NodeId) -> Bytes {
+        if to.group == from.group {
+            Message::Transfer(self).encode()
+        } else {
+            wire::encode(&ToArchive::Transfer(self)).into()
+        }
+    }
+
+    pub(super) fn send(self, host: &mut dyn Host, from: NodeId, to: NodeId) {
+        host.send(to, Channel::Replication, self.encode(from, to));
+    }
+}
+
 impl<M: Machine> Applier<M> {
     pub(crate) fn receive(
         &mut self,
         host: &mut dyn Host,
         consensus: &Consensus,
-        from: u16,
+        from: NodeId,
         message: Transfer,
     ) {
         let is_in_doubt =
             matches!(self.state, State::Diverged | State::Erasing) || !consensus.disputed_by().is_empty();
+        let is_archive = from.group != self.config.id.group;
         match message {
             Transfer::WantManifest | Transfer::WantHead { .. } | Transfer::WantRange(_) if is_in_doubt => {}
+            Transfer::WantManifest if is_archive && consensus.checkpoint_for_archives().is_none() => {}
+            Transfer::Manifest { .. } if is_archive && consensus.recovery_source() != Some(from) => {}
             Transfer::WantManifest => self.offer(host, from),
             Transfer::Manifest { manifest, head_bytes } => {
                 match Manifest::decode(&manifest).and_then(Checkpoint::new) {
@@ -75,7 +94,7 @@ impl<M: Machine> Applier<M> {
                         self.consider_offer(host, consensus, Target { checkpoint, head });
                     }
                     Err(error) => {
-                        tracing::warn!(node = %self.config.id, from, %error, "a peer's manifest is unusable")
+                        tracing::warn!(node = %self.config.id, %from, %error, "an offered manifest is unusable")
                     }
                 }
             }
@@ -90,48 +109,40 @@ impl<M: Machine> Applier<M> {
         }
     }
 
-    fn offer(&mut self, host: &mut dyn Host, to: u16) {
+    fn offer(&mut self, host: &mut dyn Host, to: NodeId) {
         let Some(checkpoint) = &self.checkpoint else { return };
         let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest.clone());
         let (head, until_ms) = (manifest.head.clone(), host.uptime_ms() + KEEP_HEAD_MS);
         manifest.head.truncate(self.config.message_bytes as usize);
         let offer = Transfer::Manifest { manifest: manifest.encode().into(), head_bytes: head.len() as u64 };
-        Message::Transfer(offer).send(host, self.config.id, to);
+        offer.send(host, self.config.id, to);
         self.offered_heads.insert(to, OfferedHead { index, head, until_ms });
     }
 
-    fn serve_head(&mut self, host: &mut dyn Host, to: u16, index: u64, offset: u64) {
+    fn serve_head(&mut self, host: &mut dyn Host, to: NodeId, index: u64, offset: u64) {
         let mut piece = Bytes::new();
         if let Some(offered) = self.offered_heads.get_mut(&to).filter(|offered| offered.index == index) {
             offered.until_ms = host.uptime_ms() + KEEP_HEAD_MS;
             piece = offered.head.slice(offered.head.len().min(offset as usize)..);
             piece.truncate(self.config.message_bytes as usize);
         }
-        Message::Transfer(Transfer::Head { index, offset, piece }).send(host, self.config.id, to);
+        Transfer::Head { index, offset, piece }.send(host, self.config.id, to);
     }
 
-    fn serve(&mut self, host: &mut dyn Host, to: u16, range: FrameRange) {
+    fn serve(&mut self, host: &mut dyn Host, to: NodeId, range: FrameRange) {
         if self.serving == MAX_SERVING {
             return;
         }
         self.serving += 1;
-        let disk = self.disk.clone();
+        let (disk, me) = (self.disk.clone(), self.config.id);
         spawn(host, Lane::Read, move || {
             let (frames, lacking) = match fetch::serve(&*disk, range) {
                 Ok(frames) => (frames, None),
                 Err(StoreError::Damaged { range }) => (Bytes::new(), Some(range)),
                 Err(error) => return Err(fatal(error)),
             };
-            let message = Message::Transfer(Transfer::Range(range, frames)).encode();
+            let message = Transfer::Range(range, frames).encode(me, to);
             Ok(StoreNews::Served { to, message, lacking })
         });
-    }
-
-    /// Peers that answer and have a checkpoint. The leader comes last, since it has other work.
-    pub(super) fn sources(consensus: &Consensus, now_ms: u64) -> Vec<u16> {
-        let mut sources: Vec<u16> =
-            consensus.checkpoints_of_peers(now_ms).map(|(_, number)| number).collect();
-        sources.sort_by_key(|&number| consensus.leader() == Some(number));
-        sources
     }
 }

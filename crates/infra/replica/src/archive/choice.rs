@@ -69,6 +69,7 @@ mod tests {
         End {
             generation: log.chars().filter_map(|it| it.to_digit(10)).max().unwrap_or(0).into(),
             position: Position { term: 1, index: log.len() as u64 },
+            lead: 1,
             hash: Hasher::new("test").bytes(log.as_bytes()).finish(),
         }
     }

@@ -12,6 +12,8 @@ pub struct End {
     pub generation: u64,
     /// That of the last entry.
     pub position: Position,
+    /// The number of the lead that wrote that entry, or 0 if its term has not logged one yet.
+    pub lead: u64,
     /// It is all zeros before the entry that first names the archives, since replicas of format 8 kept none.
     pub hash: Hash,
 }
@@ -37,11 +39,12 @@ impl End {
     pub fn then(&self, entry: &Entry) -> Self {
         let Entry { position, payload, .. } = entry;
         let mut hash = self.hash;
-        if self.is_hashed() || names_archives(payload) {
+        if self.is_hashed() || matches!(payload, Payload::Archives { .. }) {
             let mut hasher = Hasher::new("log entry");
             hasher
                 .bytes(&hash.0)
                 .number(self.generation)
+                .number(self.lead)
                 .number(entry.previous_term)
                 .number(position.term)
                 .number(position.index);
@@ -50,22 +53,25 @@ impl End {
                 other => hasher.bytes(&[1]).bytes(&wire::encode(other)).finish(),
             };
         }
-        Self { generation: generation(payload).unwrap_or(self.generation), position: *position, hash }
+        let lead = match *payload {
+            Payload::Lead(lead) => lead,
+            _ if position.term == self.position.term => self.lead,
+            _ => 0,
+        };
+        let generation = payload.generation().map_or(self.generation, |it| it.number);
+        Self { generation, position: *position, lead, hash }
     }
 
     fn digest(&self) -> Hash {
-        let Self { generation, position: Position { term, index }, hash } = *self;
-        Hasher::new("log end").number(generation).number(term).number(index).bytes(&hash.0).finish()
+        let Self { generation, position: Position { term, index }, lead, hash } = *self;
+        Hasher::new("log end")
+            .number(generation)
+            .number(term)
+            .number(index)
+            .number(lead)
+            .bytes(&hash.0)
+            .finish()
     }
-}
-
-// SPIKE: these two await the payloads of format 9.
-fn names_archives(_: &Payload) -> bool {
-    true
-}
-
-fn generation(_: &Payload) -> Option<u64> {
-    None
 }
 
 /// A group's word that it has committed the log which ends here.

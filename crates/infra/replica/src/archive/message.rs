@@ -7,7 +7,7 @@ use sb_protocol::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::{End, Run, SignedEnd, SignedFence};
-use crate::{Mark, Transfer};
+use crate::{Heard, Transfer};
 
 /// The most entries that one sender may leave unanswered by one archive, unless one entry alone is larger.
 pub const WINDOW_BYTES: u64 = 8 << 20;
@@ -146,8 +146,8 @@ pub struct Report {
     pub holding: Holding,
     /// Whether its fence was granted to the asking incarnation.
     pub is_granted: bool,
-    /// The furthest mark of this group in the other logs that the archive keeps. Nobody has signed it.
-    pub heard: Option<Mark>,
+    /// The furthest mark of this group in the other logs that the archive keeps.
+    pub heard: Option<Heard>,
     /// The revision of the archive's network file. Nobody has signed it.
     pub revision: u64,
     /// The archive's wall clock, when the report left.

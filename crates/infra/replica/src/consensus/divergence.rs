@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use sb_host::Host;
 use serde::{Deserialize, Serialize};
 
-use super::Consensus;
+use super::{Consensus, archiving::Archived};
 use crate::{
     Standing,
     log::Position,
@@ -34,7 +34,7 @@ pub(crate) struct Digest {
     value: u64,
     /// The sender knows that a majority had the same state as itself up to this index.
     confirmed: u64,
-    archived: u64,
+    archived: Archived,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +47,8 @@ pub(super) struct Comparisons {
     confirmed: u64,
     /// What had been applied when a leader was last sent a [`Message::Progress`].
     reported: u64,
+    /// What was then known to be archived.
+    reported_archived: u64,
 }
 
 /// How one incarnation of a peer compares with this replica.
@@ -82,7 +84,7 @@ impl Consensus {
     /// entry at which it does, since it is sent no more and may never get as far as this replica.
     pub(super) fn digest_for(&self, number: u16) -> Option<Digest> {
         let Comparisons { ref own, applied, ref peers, confirmed, .. } = self.comparisons;
-        let archived = self.archiving.archived;
+        let archived = self.archived();
         let at = |index: u64| {
             let value = *own.iter().nth_back((applied - index) as usize)?;
             Some(Digest { index, value, confirmed, archived })
@@ -99,9 +101,11 @@ impl Consensus {
 
     /// Sends the leader the newest digest. If that is lost, the answer to its next heartbeat has it too.
     pub(crate) fn report_progress(&mut self, host: &mut dyn Host) {
-        let Comparisons { applied, reported, .. } = self.comparisons;
-        if let Some(leader) = self.leader().filter(|&leader| leader != self.me() && applied > reported) {
-            self.comparisons.reported = applied;
+        let Comparisons { applied, reported, reported_archived, .. } = self.comparisons;
+        let Archived { index: archived, is_help_wanted } = self.archived();
+        let has_news = applied > reported || is_help_wanted && archived > reported_archived;
+        if let Some(leader) = self.leader().filter(|&leader| leader != self.me() && has_news) {
+            (self.comparisons.reported, self.comparisons.reported_archived) = (applied, archived);
             self.send_progress(host, leader);
         }
     }
@@ -141,14 +145,18 @@ impl Consensus {
         }
         let Some(digest) = digest else { return };
         comparison.confirmed = comparison.confirmed.max(digest.confirmed);
-        self.archiving.archived = self.archiving.archived.max(digest.archived);
         if digest.index <= self.comparisons.applied && !self.comparisons.own.is_empty() {
             comparison.waiting.push_front(digest);
         } else if comparison.waiting.back().is_none_or(|last| last.index < digest.index) {
             comparison.waiting.truncate(MAX_WAITING - 1);
             comparison.waiting.push_back(digest);
         }
+        self.hear_archived(number, digest.archived);
         self.compare(now_ms);
+    }
+
+    pub(super) fn forget_comparisons(&mut self) {
+        self.comparisons.peers.clear();
     }
 
     fn compare(&mut self, now_ms: u64) {

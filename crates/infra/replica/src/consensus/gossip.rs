@@ -43,7 +43,9 @@ impl Consensus {
         if !self.has_reached_floor() || self.leader().is_none() {
             numbers.extend(self.awaited());
         }
-        numbers.retain(|number| *number != self.me() && !members.retired.contains(number));
+        numbers.retain(|number| {
+            *number != self.me() && !members.retired.contains(number) && !self.is_recovering()
+        });
         numbers
     }
 
@@ -85,6 +87,7 @@ impl Consensus {
             foreseen_step_ms: self.clock.foreseen_step_ms(now_ms),
             report: self.report(now_ms),
             digest: self.digest_for(from),
+            is_given_up: ping.mark.is_some_and(|mark| self.has_given_up(&mark)),
             admitted_at: self.admission(from).filter(|entry| is_known && entry.index <= self.commit()),
             dropped_up_to: (is_known && self.has_stranded(from)).then(|| self.log().base().index),
         };
@@ -98,7 +101,7 @@ impl Consensus {
             sound_end: self.sound_end(now_ms),
             commit: self.commit_position(),
             mark: self.committed_mark(),
-            checkpoint: self.local.checkpoint,
+            checkpoint: self.local.checkpoint.index(),
             standing: self.standing(),
             has_floor: self.floor.is_some(),
             is_elected: self.raft.state == raft::StateRole::Leader,
@@ -127,8 +130,11 @@ impl Consensus {
         let theirs = &pong.report.answer.members;
         let is_colleague =
             pong.ping.from == self.incarnation && theirs.contains(from) && theirs.contains(self.me());
-        self.is_given_up |= is_colleague && theirs.has_given_up(&self.members, self.commit());
-        if self.is_given_up || self.members.has_given_up(theirs, pong.report.commit.index) {
+        self.is_given_up |=
+            is_colleague && (pong.is_given_up || theirs.has_given_up(&self.members, self.commit()));
+        let is_theirs_given_up = self.members.has_given_up(theirs, pong.report.commit.index)
+            || pong.report.mark.is_some_and(|mark| self.has_given_up(&mark));
+        if self.is_given_up || is_theirs_given_up {
             return;
         }
         let peer = self.peers.get_mut(&from).filter(|_| pong.ping.from == self.incarnation);
@@ -152,7 +158,8 @@ impl Consensus {
             .or(told_ms.map(|(clock_ms, ahead_ms)| clock_ms.saturating_sub(ahead_ms)));
         self.compare_histories(from, pong.report.mark);
         // After a fork, the same position may name another entry.
-        let is_same_history = !pong.report.answer.evidence.has_forked && !self.evidence.has_forked;
+        let is_same_history =
+            !pong.report.answer.evidence.has_forked && !self.evidence.has_forked && !pong.is_given_up;
         self.hear_digest(from, pong.digest.filter(|_| is_same_history), now_ms);
         self.hear_evidence(&pong.report.answer);
         self.dropped_up_to = self.dropped_up_to.max(pong.dropped_up_to.unwrap_or(0));

@@ -125,6 +125,7 @@ impl Consensus {
     /// Asks that `barrier`, and with it all earlier ones, be confirmed.
     pub(crate) fn raise(&mut self, barrier: Barrier) {
         self.lead.as_mut().expect("only a leader raises barriers").barrier = Some(barrier);
+        self.raise_for_archives(barrier);
     }
 
     /// The barriers that a majority has confirmed, each with the index that must be applied first.

@@ -55,27 +55,24 @@ impl Consensus {
         self.lineage.mark(self.members.epoch)
     }
 
+    /// Whether an earlier generation made `mark`, and the committed log lacks what it marks.
+    pub(crate) fn has_given_up(&self, mark: &Mark) -> bool {
+        mark.progress.position.term < self.archival.recovered_at.term
+            && !self.lineage.accounts_for(mark, self.members.epoch)
+    }
+
     /// Stops if the member `number` has committed what this log has not, in its place. That is found before
     /// either follows the other or compares states with it, so both disks stay as they are.
     pub(super) fn compare_histories(&mut self, number: u16, mark: Option<Mark>) {
         if let Some(mark) = mark
             && !self.evidence.has_forked
+            && !self.has_given_up(&mark)
             && self.newest_members().contains(number)
             && self.lineage.rules_out(&mark, self.members.epoch)
         {
             tracing::error!(node = %self.config.id, peer = number, "a peer's disk holds another history");
             self.stop_forked(mark.progress);
         }
-    }
-
-    /// The peers that may be fetched from, each with the index of its checkpoint. One whose history is the
-    /// shorter of two may not know that there is another.
-    pub(crate) fn checkpoints_of_peers(&self, now_ms: u64) -> impl Iterator<Item = (u64, u16)> {
-        let is_ruled_out = |mark: Mark| self.lineage.rules_out(&mark, self.members.epoch);
-        self.peers.iter().filter_map(move |(&number, peer)| {
-            let index = peer.checkpoint(now_ms)?;
-            (!peer.report.as_ref()?.mark.is_some_and(is_ruled_out)).then_some((index, number))
-        })
     }
 
     /// Whether a witness's word could still keep this replica from going on from an old disk.
@@ -137,6 +134,14 @@ impl Consensus {
     pub(crate) fn stop_forked(&mut self, lost: Progress) {
         self.evidence.has_forked = true;
         self.record(lost);
+        self.leave();
+    }
+
+    /// Takes no part until its group's log has come as far as `shown`.
+    pub(super) fn stop_short_of(&mut self, shown: Progress) {
+        if shown > self.evidence.witnessed {
+            self.record(shown);
+        }
         self.leave();
     }
 

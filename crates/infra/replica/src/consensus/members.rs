@@ -9,11 +9,7 @@ use raft::{
 use sb_host::Host;
 
 use super::{Consensus, raft_id};
-use crate::{
-    Membership, Operation, OperationError, Standing,
-    log::{Payload, Position},
-    probe::Evidence,
-};
+use crate::{Membership, Operation, OperationError, Standing, log::Payload};
 
 /// An operator's command repeats [`Operation::Ignore`] more often than this. If the command is killed,
 /// the group soon has the use of that voter again.
@@ -22,10 +18,7 @@ const IGNORE_FOR_MS: u64 = 3_000;
 impl Consensus {
     /// The memberships in the log after `index`.
     fn memberships_after(&self, index: u64) -> impl Iterator<Item = &Membership> {
-        self.log().after(index).filter_map(|entry| match &entry.payload {
-            Payload::Members(members) => Some(members),
-            Payload::Blank | Payload::Command(_) | Payload::Lead(_) => None,
-        })
+        self.log().after(index).filter_map(|entry| entry.payload.members())
     }
 
     /// The voters of any membership in the log that is not known to be committed.
@@ -40,12 +33,16 @@ impl Consensus {
             self.raft.raft_log.applied = index;
             let Some(entry) = self.raft.store().get(index) else { continue };
             self.lineage.extend(entry);
-            if let Payload::Members(members) = &entry.payload {
+            self.archival.extend(entry, self.archival.end.then(entry));
+            if let Some(members) = entry.payload.members() {
+                // A recovery takes back its own replica's retirement.
+                self.is_retired &=
+                    entry.payload.generation().is_none() || !members.contains(self.config.id.number);
                 self.set_members(members.clone());
                 // Or a restart would wait for the answer of a member that has been removed.
                 self.writer.summarize();
             }
-            self.extend_trail(index);
+            self.extend_trail();
         }
     }
 
@@ -63,9 +60,8 @@ impl Consensus {
             self.raft.apply_conf_change(&changes).expect("a group always has a voter");
         }
         self.peers.retain(|number, _| !new.retired.contains(number));
-        // An override takes back its survivor's removal, if that was still uncommitted in its log.
-        self.is_retired &=
-            (new.epoch, new.generation) == (old.epoch, old.generation) || !new.contains(self.me());
+        // An override of format 8 takes back its survivor's removal, if that was still uncommitted in its log.
+        self.is_retired &= new.epoch == old.epoch || !new.contains(self.me());
         self.is_retired |= new.retired.contains(&self.me());
         // A new leader may commit its own removal, and a campaign's tally is of the old voters.
         if self.is_retired || self.raft.state != StateRole::Leader {
@@ -116,17 +112,23 @@ impl Consensus {
     ) -> Result<(), OperationError> {
         let now_ms = host.uptime_ms();
         match operation {
-            Operation::Override => self.override_rule(now_ms),
+            Operation::Override => self.begin_recovery(now_ms),
+            Operation::AcceptLoss => self.accept_loss(),
+            Operation::CallForged(lead) => {
+                self.call_forged(lead);
+                Ok(())
+            }
             Operation::Vouch => {
                 self.vouch(host);
                 Ok(())
             }
-            Operation::Rebuild | Operation::Blank => unreachable!("the keeper takes these"),
+            Operation::Rebuild => unreachable!("the applier takes it"),
             Operation::Ignore(number) => {
                 self.ignored_until_ms.insert(number, now_ms + IGNORE_FOR_MS);
                 Ok(())
             }
             _ if self.opening().is_none() => Err(OperationError::NotLeading),
+            Operation::Seed => self.order_seeding(),
             Operation::AddMember(number) => self.add(number),
             Operation::RemoveMember(number) => self.remove(number, now_ms),
             Operation::HandOver(Some(number)) if number == self.me() => Ok(()),
@@ -200,44 +202,10 @@ impl Consensus {
         Ok(())
     }
 
-    /// Declares the whole log committed, and ends it with a membership of this replica alone.
-    fn override_rule(&mut self, now_ms: u64) -> Result<(), OperationError> {
-        if self.is_retired {
-            return Err(OperationError::Retired(self.me()));
-        }
-        if self.local.absence.is_some() {
-            return Err(OperationError::NoState);
-        }
-        if self.is_loyal(now_ms) {
-            return Err(OperationError::HasLeader);
-        }
-        if self.config.archives.is_empty() {
-            self.go_on_alone(self.with_probe(|peer| peer.report.as_ref(), |probe| probe.next_epoch()), 0);
-        } else {
-            self.begin_recovery();
-        }
-        Ok(())
-    }
-
-    pub(super) fn go_on_alone(&mut self, epoch: u64, generation: u64) {
-        self.step_aside(self.reports().map(|report| report.answer.term).fold(self.raft.term, u64::max) + 1);
-        let position = Position { term: self.raft.term, index: self.log().last().index + 1 };
+    /// Every replica that is or was a member, by its log, its peers and their network files.
+    pub(super) fn known_numbers(&self) -> BTreeSet<u16> {
         let known = self.memberships_after(self.commit()).chain([&self.members, self.newest_members()]);
         let known = known.flat_map(|members| members.all().chain(members.retired.iter().copied()));
-        let members = Membership {
-            epoch,
-            generation,
-            overridden_at: position.index,
-            index: position.index,
-            voters: [self.me()].into(),
-            learners: BTreeSet::new(),
-            retired: known.filter(|&number| number != self.me()).collect(),
-        };
-        tracing::warn!(node = %self.config.id, retired = ?members.retired, "an operator has overridden rule 9");
-        self.raft.raft_log.append(&[Payload::Members(members).to_raft(position)]);
-        self.raft.raft_log.commit_to(position.index);
-        self.absorb();
-        self.evidence = Evidence::default();
-        self.trust_disk();
+        known.chain(self.awaited()).collect()
     }
 }

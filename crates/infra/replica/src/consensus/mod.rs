@@ -14,6 +14,7 @@ mod members;
 mod outbox;
 mod rejoin;
 mod repair;
+mod sources;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +30,7 @@ use sb_protocol::sabotage::Bug;
 
 pub(crate) use self::divergence::Digest;
 use self::{
+    archiving::Archiving,
     divergence::Comparisons,
     election::Election,
     lead::Lead,
@@ -39,6 +41,8 @@ use self::{
 };
 use crate::{
     Membership, ReplicaConfig, Standing,
+    archival::Archival,
+    archive::End,
     clock::Clock,
     lineage::Lineage,
     log::{Entry, Log, Payload, Position, SnapshotMeta},
@@ -66,7 +70,8 @@ pub(crate) struct Local {
     pub(crate) applied: u64,
     /// That of the machine and its store, if there is a machine.
     pub(crate) digest: Option<u64>,
-    pub(crate) checkpoint: u64,
+    /// Where the disk's checkpoint is.
+    pub(crate) checkpoint: End,
 }
 
 /// One replica's part in agreeing on the log.
@@ -80,6 +85,8 @@ pub(crate) struct Consensus {
     members: Membership,
     /// The leads that wrote the committed log.
     lineage: Lineage,
+    /// What the committed log says about the archives.
+    archival: Archival,
     peers: BTreeMap<u16, Peer>,
     clock: Clock,
     local: Local,
@@ -90,7 +97,7 @@ pub(crate) struct Consensus {
     loss_detector: LossDetector,
     repair: Repair,
     comparisons: Comparisons,
-    archiving: archiving::Archiving,
+    archiving: Archiving,
     election: Election,
     lead: Option<Lead>,
     /// Whether, since the machine was loaded, it has once applied all that was committed.
@@ -152,16 +159,22 @@ impl Consensus {
             outbox: Outbox::default(),
             members: Membership::default(),
             lineage: Lineage::default(),
+            archival: Archival::default(),
             peers: BTreeMap::new(),
             clock: Clock::new(host),
-            local: Local { absence: Some(Standing::Loading), applied: 0, digest: None, checkpoint: 0 },
+            local: Local {
+                absence: Some(Standing::Loading),
+                applied: 0,
+                digest: None,
+                checkpoint: End::default(),
+            },
             floor: None,
             sleep: Sleep::default(),
             evidence: Evidence::default(),
             loss_detector: LossDetector::default(),
             repair: Repair::default(),
             comparisons: Comparisons::default(),
-            archiving: Default::default(),
+            archiving: Archiving::default(),
             election: Election::default(),
             lead: None,
             has_caught_up: false,
@@ -228,9 +241,9 @@ impl Consensus {
         self.raft.raft_log = RaftLog::new(log, no_logger());
         self.raft.raft_log.committed = snapshot_meta.position.index;
         self.raft.raft_log.applied = snapshot_meta.position.index;
-        self.lineage = snapshot_meta.lineage.clone();
+        (self.lineage, self.archival) = (snapshot_meta.lineage.clone(), snapshot_meta.archival.clone());
         self.set_members(snapshot_meta.members.clone());
-        self.extend_trail(snapshot_meta.position.index);
+        self.extend_trail();
         self.step_aside(snapshot_meta.position.term);
     }
 
@@ -268,7 +281,7 @@ impl Consensus {
             }
             Message::WantEntries(wanted) => self.serve_entries(host, from, wanted),
             Message::Entries { wanted, entries } => self.hear_entries(host, from, wanted, entries),
-            Message::Transfer(_) => unreachable!("the keeper takes these"),
+            Message::Transfer(_) => unreachable!("the applier takes these"),
         }
     }
 
@@ -345,6 +358,29 @@ impl Consensus {
         self.notice_progress();
     }
 
+    /// Commits `entries`, which follow the last that is committed, in place of any others at their indexes.
+    fn take_as_committed<'a>(&mut self, entries: impl IntoIterator<Item = &'a Entry>) {
+        for entry in entries {
+            let (index, raft_log) = (entry.position.index, &mut self.raft.raft_log);
+            // Another history may have used the same position.
+            if raft_log.store.get(index) != Some(entry) {
+                raft_log.append(&[entry.payload.to_raft(entry.position)]);
+                raft_log.persisted = raft_log.persisted.min(index - 1);
+            }
+            raft_log.commit_to(index);
+            self.absorb();
+        }
+        self.step_aside(self.log().last().term);
+    }
+
+    /// Drops all that it knows of its peers.
+    fn forget_peers(&mut self) {
+        self.discard_messages();
+        self.forget_comparisons();
+        self.forget_stranding();
+        self.peers.clear();
+    }
+
     /// Does all that is due.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, local: Local) {
         let now_ms = host.uptime_ms();
@@ -370,11 +406,12 @@ impl Consensus {
             self.consider_fitness(host);
         }
         self.advance_election(host);
+        self.log_for_archives();
         self.advance_lead(host);
         self.flush(host);
-        self.advance_archiving(host);
+        let archives_at_ms = self.advance_archiving(host);
         let role_at_ms = self.lead_wake_at_ms().unwrap_or_else(|| self.election.wake_at_ms());
-        self.wake_at_ms = self.ping_at_ms.min(role_at_ms).max(now_ms);
+        self.wake_at_ms = self.ping_at_ms.min(role_at_ms).min(archives_at_ms).max(now_ms);
         self.was_leading = self.lead.is_some();
     }
 
@@ -398,7 +435,7 @@ impl Consensus {
         self.absorb();
     }
 
-    /// Drops the entries that every member's checkpoint covers, and any beyond the bound.
+    /// Drops the entries that every member's checkpoint covers and the archives have, and any beyond the bounds.
     fn compact(&mut self, host: &mut dyn Host) {
         // A checkpoint that has not been loaded may be damaged, and these entries the only other copy of it.
         if self.local.absence.is_some() {
@@ -411,8 +448,11 @@ impl Consensus {
                 .map_or(0, |report| report.checkpoint)
         });
         let needed = checkpoints.min().unwrap_or(u64::MAX);
-        let limit = self.local.checkpoint.min(self.raft.raft_log.persisted).min(self.archived_index());
-        self.raft.raft_log.store.compact(needed, limit, self.config.retained_log_bytes);
+        let limit = self.local.checkpoint.index().min(self.raft.raft_log.persisted);
+        let archived = if self.archival.end.is_hashed() { self.archived_index() } else { limit };
+        let log = &mut self.raft.raft_log.store;
+        log.compact(needed, limit.min(archived), self.config.retained_log_bytes);
+        log.compact(0, limit, self.config.unarchived_log_bytes);
         self.writer.remove_up_to(host, self.log().base().index);
     }
 

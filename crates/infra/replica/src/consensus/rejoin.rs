@@ -159,10 +159,12 @@ impl Consensus {
 
     /// Sets or lowers the floor if the answers so far allow it, or a leader's admission does.
     pub(super) fn seek_floor(&mut self, host: &mut dyn Host, admitted_at: Option<Position>) {
-        if self.has_reached_floor() || self.is_retired || self.evidence.has_forked {
+        if self.has_reached_floor() || self.is_retired || self.evidence.has_forked || self.is_recovering() {
             return;
         }
         let from_answers = self.floor_from_answers().filter(|_| !self.awaits_witness());
+        let admitted_at =
+            admitted_at.filter(|entry| self.evidence.witnessed.fence_term() <= Some(entry.term));
         match (from_answers, admitted_at, &mut self.floor) {
             (Some(floor), _, None) => {
                 host.reach(Point::RejoinedByProbe);

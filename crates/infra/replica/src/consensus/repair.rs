@@ -11,7 +11,7 @@ use sb_host::Host;
 use super::Consensus;
 use crate::{
     Standing,
-    log::{Chain, Entry, Position, Salvage},
+    log::{Chain, Entry, Log, Position, Salvage, SnapshotMeta},
     message::{Message, Report},
     peer::Peer,
     wal::{Claim, Summary},
@@ -96,6 +96,36 @@ impl Consensus {
 
     pub(super) fn claimed_last(&self) -> Position {
         self.repair.claim.map_or(self.log().last(), |claim| claim.last)
+    }
+
+    /// Empties the log, to begin it again at an archive's checkpoint. If it `may_extend` the archive's log, its entries
+    /// stay on the disk and are claimed, as after damage.
+    pub(super) fn start_log_over(&mut self, may_extend: bool) {
+        if may_extend {
+            self.repair.claim = Some(Claim { last: self.claimed_last(), commit: self.heard_commit() });
+            self.raft.store().after(0).for_each(|entry| self.repair.salvage.insert(entry.clone()));
+        } else {
+            self.repair.finish();
+            self.writer.start_over();
+        }
+        self.evidence.has_forgotten = true;
+        self.writer.summarize();
+        // `raft` cannot do without voters.
+        self.replace_log(
+            Log::default(),
+            &SnapshotMeta { members: self.members.clone(), ..SnapshotMeta::default() },
+        );
+    }
+
+    /// The loose entries that lead from the commit to its claim, if they once followed the very entry that is there.
+    pub(super) fn claimed_tail(&self) -> Option<Vec<Entry>> {
+        let (claim, salvage, joint) = (self.repair.claim?, &self.repair.salvage, self.commit_position());
+        let is_same =
+            self.log().get(joint.index).is_none_or(|entry| salvage.get(joint).is_none_or(|it| it == entry));
+        match salvage.chain(claim.last, &Log::starting_after(joint), joint.index) {
+            Chain::Whole(chain) if is_same => Some(chain),
+            _ => None,
+        }
     }
 
     /// The index of an entry that is being asked for in vain.

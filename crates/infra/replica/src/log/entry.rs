@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType};
-use sb_protocol::wire;
+use sb_protocol::{Name, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::{Membership, lineage::Lineage};
+use crate::{Generation, Heard, Membership, archival::Archival, lineage::Lineage};
 
 /// Names one entry, and with it the whole log up to it. Newer logs end at greater positions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub(crate) struct SnapshotMeta {
     #[serde(deserialize_with = "Membership::decode_with_voter")]
     pub(crate) members: Membership,
     pub(crate) lineage: Lineage,
+    /// It comes last, since format 8 ends before it.
+    pub(crate) archival: Archival,
 }
 
 /// What an entry says.
@@ -43,6 +45,20 @@ pub enum Payload {
     Members(#[serde(deserialize_with = "Membership::decode_with_voter")] Membership),
     /// The random number of the lead that has just begun.
     Lead(u64),
+    /// From here on the log is hashed, and sent to archives.
+    Archives {
+        /// Their set.
+        set: Name,
+        /// Whether other groups hear only what is archived from here on. A group that has served without archives
+        /// goes on as before until [`Payload::Seeded`].
+        is_binding: bool,
+    },
+    /// Most archives have a checkpoint, so other groups hear only what is archived from here on.
+    Seeded,
+    /// A recovery or a restore.
+    Generation(Box<Generation>),
+    /// The commands that follow may rest on what other groups had archived by these marks.
+    Heard(Vec<Heard>),
 }
 
 /// One entry. It names the one before it, so a log can be rebuilt from entries found in any order.
@@ -62,21 +78,50 @@ const ENTRY_OVERHEAD_BYTES: u64 = 64;
 /// Tells a command, which may be empty, from the blank entries that `raft` makes.
 const COMMAND_CONTEXT: Bytes = Bytes::from_static(b"command");
 const LEAD_CONTEXT: Bytes = Bytes::from_static(b"lead");
+/// Its data is the whole payload.
+const ENCODED_CONTEXT: Bytes = Bytes::from_static(b"encoded");
 
 impl Entry {
     pub(crate) fn previous(&self) -> Position {
         Position { term: self.previous_term, index: self.position.index.saturating_sub(1) }
     }
 
-    pub(crate) fn bytes(&self) -> u64 {
-        match &self.payload {
-            Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len() as u64,
-            Payload::Blank | Payload::Members(_) | Payload::Lead(_) => ENTRY_OVERHEAD_BYTES,
-        }
+    /// About how much room it takes.
+    pub fn bytes(&self) -> u64 {
+        let commands: usize = self.payload.commands().iter().map(Bytes::len).sum();
+        ENTRY_OVERHEAD_BYTES + (commands + size_of_val(self.payload.heard())) as u64
     }
 }
 
 impl Payload {
+    /// The commands in it, for the machine.
+    pub fn commands(&self) -> &[Bytes] {
+        match self {
+            Self::Command(command) => std::slice::from_ref(command),
+            Self::Generation(generation) => &generation.commands,
+            _ => &[],
+        }
+    }
+
+    /// The generation that it begins.
+    pub fn generation(&self) -> Option<&Generation> {
+        if let Self::Generation(generation) = self { Some(generation) } else { None }
+    }
+
+    /// The other groups' marks in it.
+    pub fn heard(&self) -> &[Heard] {
+        if let Self::Heard(heard) = self { heard } else { &[] }
+    }
+
+    /// The members that it sets.
+    pub fn members(&self) -> Option<&Membership> {
+        if let Self::Members(members) = self {
+            Some(members)
+        } else {
+            self.generation().map(|it| &it.members)
+        }
+    }
+
     pub(crate) fn to_raft(&self, position: Position) -> eraftpb::Entry {
         let mut entry = eraftpb::Entry { term: position.term, index: position.index, ..Default::default() };
         match self {
@@ -85,6 +130,9 @@ impl Payload {
             Self::Lead(lead) => (entry.context, entry.data) = (LEAD_CONTEXT, wire::encode(lead).into()),
             Self::Members(members) => {
                 (entry.entry_type, entry.data) = (EntryType::EntryConfChange, wire::encode(members).into());
+            }
+            Self::Archives { .. } | Self::Seeded | Self::Generation(_) | Self::Heard(_) => {
+                (entry.context, entry.data) = (ENCODED_CONTEXT, wire::encode(self).into());
             }
         }
         entry
@@ -97,6 +145,8 @@ impl Payload {
             Self::Blank
         } else if entry.context == LEAD_CONTEXT {
             Self::Lead(wire::decode(&entry.data).expect("`to_raft` encoded it"))
+        } else if entry.context == ENCODED_CONTEXT {
+            wire::decode(&entry.data).expect("`to_raft` encoded it")
         } else {
             Self::Command(entry.data.clone())
         }

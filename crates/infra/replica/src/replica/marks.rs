@@ -13,7 +13,7 @@ impl<M: Machine> Replica<M> {
 
     /// The mark of what is both applied and archived. No recovery takes that back.
     pub fn told_mark(&self) -> Option<Mark> {
-        let archived = self.consensus.archived_index();
+        let archived = self.consensus.tellable_index();
         if archived < self.applied_index() { self.consensus.mark_at(archived) } else { self.applied_mark() }
     }
 
@@ -24,9 +24,15 @@ impl<M: Machine> Replica<M> {
 
     /// Whether `mark` is of the past that this replica has applied, or no longer counts.
     pub fn accounts_for(&self, mark: &Mark) -> bool {
-        self.applier
-            .applied()
-            .is_some_and(|applied| applied.lineage.accounts_for(mark, applied.members.epoch))
+        self.applier.applied().is_some_and(|applied| {
+            applied.lineage.accounts_for(mark, applied.members.epoch) || self.consensus.is_forged(mark)
+        })
+    }
+
+    /// Whether an earlier generation made `mark`, and the log lacks what it marks. A gateway may hold such a mark, of
+    /// an answer that was unprotected. No group does, unless the archives have lost data.
+    pub fn is_given_up(&self, mark: &Mark) -> bool {
+        self.consensus.has_given_up(mark)
     }
 
     /// Whether it accounts for `mark` only because it no longer remembers a lead that old.
@@ -109,6 +115,9 @@ impl<M: Machine> Replica<M> {
     /// Takes a mark that the group really made. If the group has lost what it marks, it stops.
     pub fn hear_mark(&mut self, host: &mut dyn Host, mark: Mark) {
         self.is_stirred = true;
+        if self.consensus.is_forged(&mark) {
+            return;
+        }
         if self.wants_marks() {
             self.consensus.hear_witness(host, mark.progress);
         } else if !self.accounts_for(&mark)

@@ -1,23 +1,28 @@
 //! The replica, as its role drives it.
 
+mod archives;
 mod marks;
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
 
 use sb_host::{Bytes, Disk, Done, Fatal, Host, Lane, MAX_MESSAGE_BYTES};
-use sb_protocol::{NodeId, wire};
+use sb_protocol::{Name, NodeId, wire};
 use sb_store::{Store, StoreError, fetch};
 
 use crate::{
-    Barrier, Event, Machine, Mark, Operation, OperationError, ProposalId, ReplicaConfig, ReplicaStatus,
-    Standing,
+    Barrier, Event, Heard, Machine, Mark, Operation, OperationError, ProposalId, ReplicaConfig,
+    ReplicaStatus, Standing,
     applier::{self, Applier, Checkpoint},
     consensus::Consensus,
     job::{self, Finished, Outcome, Started},
     log::{Payload, Position},
     message::Message,
-    status,
-    wal::{self, Summary},
+    migrate, status,
+    wal::{self, Claimed, Summary},
 };
 
 /// The largest command, which leaves room in a message for others before it.
@@ -46,6 +51,7 @@ pub struct Replica<M: Machine> {
 }
 
 /// The time between [`Event::Leading`] and [`Event::Deposed`].
+#[derive(Default)]
 struct Tenure {
     opening: Position,
     /// Each proposal that is not yet applied, with its index. Congestion bounds them.
@@ -54,6 +60,14 @@ struct Tenure {
     barriers: VecDeque<(Barrier, u64)>,
     /// A mark that is not of this log's past. A later leader may have made it, unless the barrier passes.
     suspect: Option<(Barrier, Mark)>,
+    /// The last barrier that waits for nothing but the archives.
+    passed: Option<Barrier>,
+    /// The last that the role has been told of.
+    confirmed: Option<Barrier>,
+    /// The last mark that was noted of each other group.
+    heard: BTreeMap<Name, Heard>,
+    /// Those that are to be logged before the next command.
+    unlogged: Vec<Heard>,
 }
 
 impl<M: Machine> Replica<M> {
@@ -64,9 +78,9 @@ impl<M: Machine> Replica<M> {
         setup: Arc<M::Setup>,
         host: &mut dyn Host,
     ) -> Result<Self, Fatal> {
-        let founding = wal::claim_disk(&*disk, &config)?;
-        let (job_disk, job_config) = (disk.clone(), config.clone());
-        job::spawn(host, Lane::Log, move || read_disk(&*job_disk, &job_config));
+        let claimed = wal::claim_disk(&*disk, &config)?;
+        let (founding, job_disk, job_config) = (claimed.founding(), disk.clone(), config.clone());
+        job::spawn(host, Lane::Log, move || read_disk::<M>(&*job_disk, &job_config, claimed));
         Ok(Self {
             consensus: Consensus::new(config.clone(), disk.clone(), host),
             applier: Applier::new(config.clone(), disk, setup, founding),
@@ -83,23 +97,18 @@ impl<M: Machine> Replica<M> {
 
     /// Takes a message from `Channel::Replication`.
     pub fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Bytes) {
-        if self.has_started && from.group == crate::ARCHIVES {
-            self.is_stirred = true;
-            let lacked =
-                wire::decode(&message).ok().and_then(|it| self.consensus.hear_archive(host, from.number, it));
-            return lacked.into_iter().for_each(|mark| self.hear_mark(host, mark));
-        }
-        if !self.has_started || from.group != self.config.id.group || from == self.config.id {
+        if !self.has_started || from == self.config.id {
             return;
         }
-        if self.consensus.ignores(from.number, host.uptime_ms()) {
+        if from.group != self.config.id.group {
+            return self.receive_from_archive(host, from, &message);
+        }
+        if self.consensus.ignores(from.number, host.uptime_ms()) || self.consensus.is_recovering() {
             return;
         }
         self.is_stirred = true;
         match wire::decode(&message) {
-            Ok(Message::Transfer(message)) => {
-                self.applier.receive(host, &self.consensus, from.number, message)
-            }
+            Ok(Message::Transfer(message)) => self.applier.receive(host, &self.consensus, from, message),
             Ok(message) => self.consensus.receive(host, from.number, message),
             Err(error) => {
                 tracing::warn!(node = %self.config.id, %from, %error, "a peer's message is unusable")
@@ -160,6 +169,7 @@ impl<M: Machine> Replica<M> {
             }
         }
         loop {
+            self.advance_recovery(host);
             self.applier.advance(host, &mut self.consensus, self.tenure.is_none());
             self.consensus.advance(host, self.applier.local());
             if let Some(event) = self.follow_lead() {
@@ -170,7 +180,7 @@ impl<M: Machine> Replica<M> {
                 return Ok(None);
             };
             let entry = self.consensus.log().get(index).expect("the log reaches back to the checkpoint");
-            if let Some(applied) = self.applier.apply(entry) {
+            if let Some(applied) = self.applier.apply(entry, self.consensus.end_at(index)) {
                 let tickets = self.tenure.as_mut().map(|tenure| &mut tenure.tickets);
                 let proposal_id = tickets.and_then(|tickets| tickets.pop_front_if(|(at, _)| *at == index));
                 return Ok(Some(Event::Applied {
@@ -199,8 +209,7 @@ impl<M: Machine> Replica<M> {
         let Some(tenure) = &mut self.tenure else {
             let opening =
                 opening.filter(|opening| local.absence.is_none() && opening.index <= local.applied)?;
-            self.tenure =
-                Some(Tenure { opening, tickets: VecDeque::new(), barriers: VecDeque::new(), suspect: None });
+            self.tenure = Some(Tenure { opening, ..Tenure::default() });
             self.consensus.forget_stranding();
             return Some(Event::Leading);
         };
@@ -211,15 +220,20 @@ impl<M: Machine> Replica<M> {
         tenure.barriers.extend(confirmed);
         let passed =
             std::iter::from_fn(|| tenure.barriers.pop_front_if(|(_, index)| *index <= local.applied));
-        let (passed, _) = passed.last()?;
-        if let Some((_, mark)) = tenure.suspect.take_if(|(barrier, _)| *barrier <= passed)
+        tenure.passed = passed.last().map(|(barrier, _)| barrier).or(tenure.passed);
+        let passed = tenure.passed;
+        if let Some((_, mark)) = tenure.suspect.take_if(|(barrier, _)| Some(*barrier) <= passed)
             && !self.accounts_for(&mark)
         {
             self.consensus.stop_forked(mark.progress);
             self.tenure = None;
             return Some(Event::Deposed);
         }
-        Some(Event::Confirmed(passed))
+        let due =
+            if self.is_out_of_patience() { passed } else { passed.min(self.consensus.protected_barrier()) };
+        let tenure = self.tenure.as_mut().filter(|tenure| tenure.confirmed < due)?;
+        tenure.confirmed = due;
+        due.map(Event::Confirmed)
     }
 
     /// The uptime at which to poll again if nothing arrives.
@@ -236,6 +250,9 @@ impl<M: Machine> Replica<M> {
         self.tickets += 1;
         // If the lead has just been lost, the role is about to hear that this proposal id is void.
         if self.consensus.opening() == Some(tenure.opening) {
+            if !tenure.unlogged.is_empty() {
+                self.consensus.append(&Payload::Heard(mem::take(&mut tenure.unlogged)));
+            }
             let position = self.consensus.append(&Payload::Command(command.into()));
             tenure.tickets.push_back((position.index, ProposalId(self.tickets)));
         }
@@ -310,31 +327,7 @@ impl<M: Machine> Replica<M> {
         self.applier.local().applied
     }
 
-    /// The index up to which a majority is known to have had the same state as this replica.
-    pub fn confirmed_index(&self) -> u64 {
-        self.consensus.confirmed_index().min(self.consensus.archived_index())
-    }
-
-    /// The same for a ledger's answers to gateways, which wait only briefly for the archives.
-    pub fn confirmed_for_singles(&self) -> u64 {
-        if self.consensus.is_unprotected() {
-            self.consensus.confirmed_index()
-        } else {
-            self.confirmed_index()
-        }
-    }
-
-    /// Whether its log goes to archives.
-    pub fn has_archives(&self) -> bool {
-        !self.config.archives.is_empty()
-    }
-
-    /// Rises with each recovery.
-    pub fn generation(&self) -> u64 {
-        self.consensus.members().generation
-    }
-
-    /// Rises with each override.
+    /// See [`Membership::epoch`](crate::Membership::epoch).
     pub fn epoch(&self) -> u64 {
         self.consensus.members().epoch
     }
@@ -429,6 +422,7 @@ impl<M: Machine> Replica<M> {
     pub fn status(&self) -> ReplicaStatus {
         let (consensus, local, now_ms) = (&self.consensus, self.applier.local(), self.consensus.turn_at_ms());
         let (clock_ahead_of_group_ms, group_ahead_of_wall_ms) = consensus.clock_errors_ms(now_ms);
+        let heard = self.applier.applied().into_iter().flat_map(|applied| applied.archival.heard.values());
         ReplicaStatus {
             id: self.config.id,
             standing: consensus.standing(),
@@ -440,13 +434,17 @@ impl<M: Machine> Replica<M> {
             leader: self.leader(),
             term: self.term(),
             epoch: self.epoch(),
+            generation: consensus.generation(),
+            protection: consensus.protection(),
+            archived_index: consensus.archived_index(),
+            heard: heard.map(|it| (it.group, it.mark.progress.position.index)).collect(),
             members: status::members(consensus, self.config.id.number, now_ms),
             last_index: consensus.log().last().index,
             durable_index: consensus.durable_index(),
             sound_end: consensus.sound_end(now_ms),
             commit_index: consensus.commit(),
             applied_index: local.applied,
-            checkpoint_index: local.checkpoint,
+            checkpoint_index: local.checkpoint.index(),
             log_bytes: consensus.log().bytes_after(0),
             bytes_to_fetch: self.applier.bytes_to_fetch(),
             lacks_history: self.applier.lacks_history(),
@@ -459,11 +457,8 @@ impl<M: Machine> Replica<M> {
     /// Carries out an operator's command.
     pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), OperationError> {
         self.is_stirred = true;
-        if operation == Operation::Vouch && !self.has_started {
+        if matches!(operation, Operation::Vouch | Operation::Override) && !self.has_started {
             return Err(OperationError::NoState);
-        }
-        if operation == Operation::Blank {
-            return self.applier.begin_blank(host, &mut self.consensus);
         }
         if operation != Operation::Rebuild {
             return self.consensus.operate(host, operation);
@@ -478,7 +473,7 @@ impl<M: Machine> Replica<M> {
 }
 
 /// Blocks.
-fn read_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Outcome {
+fn read_disk<M: Machine>(disk: &dyn Disk, config: &ReplicaConfig, claimed: Claimed) -> Outcome {
     let log = wal::recover(disk, config)?;
     fetch::recover(disk)?;
     let (checkpoint, is_checkpoint_damaged) = match Checkpoint::read(disk) {
@@ -486,6 +481,10 @@ fn read_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Outcome {
         Err(StoreError::DamagedManifest) => (None, true),
         Err(error) => return Err(applier::fatal(error)),
     };
+    if claimed.is_format_8() {
+        checkpoint.iter().try_for_each(|checkpoint| migrate::check::<M>(checkpoint, &log))?;
+        claimed.raise_format(disk)?;
+    }
     let has_diverged = applier::has_diverged(disk)?;
     Ok(Finished::Started(Box::new(Started { log, checkpoint, is_checkpoint_damaged, has_diverged })))
 }

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::{Segment, record};
 use crate::{
     Membership, ReplicaConfig,
+    archival::Archival,
     log::{Position, SnapshotMeta},
+    migrate::FORMAT_8,
 };
 
 /// The version of a data directory: of the marker, the log, and all that the machines keep in it and in the store.
-pub const FORMAT_VERSION: u16 = 8;
+pub const FORMAT_VERSION: u16 = 9;
 
 const MARKER_FILE: &str = "marker";
 const DRAFT_FILE: &str = "marker.draft";
@@ -39,13 +41,13 @@ impl Owner {
     /// Refuses a file that was written by `found` instead of by this owner.
     pub(super) fn check(&self, found: &Self) -> Result<(), Fatal> {
         let Self { version, network, node } = found;
-        if *version != self.version {
+        if !(FORMAT_8..=self.version).contains(version) {
             return Err(Fatal::Mismatch(format!(
-                "the data directory is in format {version}, and this program reads format {}",
+                "the data directory is in format {version}, and this program reads formats {FORMAT_8} to {}",
                 self.version
             )));
         }
-        if found != self {
+        if (network, node) != (&self.network, &self.node) {
             return Err(Fatal::Mismatch(format!(
                 "the data directory belongs to {node} of the network {network}, not to {} of {}",
                 self.node, self.network
@@ -72,9 +74,38 @@ pub fn found(disk: &dyn Disk, config: &ReplicaConfig) -> Result<(), Fatal> {
     write(disk, &Marker { owner: Owner::of(config), founders: config.members.iter().copied().collect() })
 }
 
-/// Checks that the disk is this replica's, and marks it if it is empty. Returns where the log
-/// begins if there is no checkpoint.
-pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<SnapshotMeta, Fatal> {
+/// A disk that is this replica's.
+pub(crate) struct Claimed(Marker);
+
+impl Claimed {
+    /// Where the log begins if there is no checkpoint.
+    pub(crate) fn founding(&self) -> SnapshotMeta {
+        let (position, voters) = (Position::FOUNDED, self.0.founders.clone());
+        if voters.is_empty() {
+            return SnapshotMeta::default();
+        }
+        let members = Membership { index: position.index, voters, ..Membership::default() };
+        SnapshotMeta {
+            position,
+            members,
+            archival: Archival::none_up_to(position),
+            ..SnapshotMeta::default()
+        }
+    }
+
+    pub(crate) fn is_format_8(&self) -> bool {
+        self.0.owner.version == FORMAT_8
+    }
+
+    /// Keeps older programs off the disk. It must be done before anything is stored in the present format. Blocks.
+    pub(crate) fn raise_format(mut self, disk: &dyn Disk) -> Result<(), Fatal> {
+        self.0.owner.version = FORMAT_VERSION;
+        write(disk, &self.0)
+    }
+}
+
+/// Checks that the disk is this replica's, and marks it if it is empty.
+pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Claimed, Fatal> {
     let owner = Owner::of(config);
     let mut bytes = Vec::new();
     let files = disk.list()?;
@@ -96,19 +127,7 @@ pub(crate) fn claim_disk(disk: &dyn Disk, config: &ReplicaConfig) -> Result<Snap
     if !is_whole {
         write(disk, &marker)?;
     }
-    if marker.founders.is_empty() {
-        return Ok(SnapshotMeta::default());
-    }
-    Ok(SnapshotMeta::founded_by(marker.founders))
-}
-
-impl SnapshotMeta {
-    /// Where the log of a group with these first `voters` begins.
-    pub(crate) fn founded_by(voters: BTreeSet<u16>) -> Self {
-        let position = Position::FOUNDED;
-        let members = Membership { index: position.index, voters, ..Membership::default() };
-        Self { position, members, ..Self::default() }
-    }
+    Ok(Claimed(marker))
 }
 
 fn write(disk: &dyn Disk, marker: &Marker) -> Result<(), Fatal> {

@@ -8,11 +8,11 @@
 //! position that the newest summary names.
 
 mod marker;
-mod record;
+pub mod record;
 mod recovery;
 mod writer;
 
-pub(crate) use marker::claim_disk;
+pub(crate) use marker::{Claimed, claim_disk};
 pub use marker::{FORMAT_VERSION, found};
 pub(crate) use recovery::{Recovered, recover};
 use serde::{Deserialize, Serialize};

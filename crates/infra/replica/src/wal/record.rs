@@ -13,7 +13,7 @@ const MAGIC: [u8; 4] = *b"sbLG";
 const HEADER_BYTES: usize = 16;
 
 /// Appends the record of `value` to `buffer`.
-pub(super) fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
+pub fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
     *buffer = postcard::to_extend(value, mem::take(buffer)).expect("our types always encode");
@@ -25,7 +25,7 @@ pub(super) fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
 }
 
 /// The records in `bytes`, with one `None` for each stretch that is not a record.
-pub(super) fn scan<T: DeserializeOwned>(mut bytes: &[u8], salt: u32) -> impl Iterator<Item = Option<T>> {
+pub fn scan<T: DeserializeOwned>(mut bytes: &[u8], salt: u32) -> impl Iterator<Item = Option<T>> {
     std::iter::from_fn(move || {
         if bytes.is_empty() {
             return None;

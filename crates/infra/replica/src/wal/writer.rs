@@ -37,6 +37,8 @@ pub(crate) struct Writer {
     /// A segment that is no longer needed, kept to be written over.
     spare: Option<Segment>,
     gathered: Vec<Entry>,
+    /// Whether the next batch is to replace all the segments.
+    is_starting_over: bool,
     is_gathering: bool,
     writing_since_ms: Option<u64>,
     durable: BatchNumber,
@@ -53,6 +55,7 @@ impl Writer {
             segments: VecDeque::new(),
             spare: None,
             gathered: Vec::new(),
+            is_starting_over: false,
             is_gathering: false,
             writing_since_ms: None,
             durable: 0,
@@ -73,6 +76,12 @@ impl Writer {
     /// Asks for a batch even if no entry comes, for the sake of its summary.
     pub(crate) fn summarize(&mut self) {
         self.is_gathering = true;
+    }
+
+    /// Gives up all entries so far. They are of another history, whose positions later entries may use again.
+    pub(crate) fn start_over(&mut self) {
+        self.gathered.clear();
+        (self.is_starting_over, self.is_gathering) = (true, true);
     }
 
     /// The batch with which all that has been asked for so far will be durable.
@@ -97,7 +106,9 @@ impl Writer {
             return;
         }
         let segment = match self.segments.back() {
-            Some(open) if self.durable > 0 && open.bytes < self.segment_bytes => *open,
+            Some(open) if self.durable > 0 && open.bytes < self.segment_bytes && !self.is_starting_over => {
+                *open
+            }
             last => {
                 let number = last.map_or(0, |last| last.number + 1);
                 Segment { number, salt: host.random() as u32, ..Segment::default() }
@@ -106,7 +117,12 @@ impl Writer {
         let owner = (segment.bytes == 0).then(|| self.owner.clone());
         let spare = self.spare.take_if(|_| segment.bytes == 0);
         let (entries, runway_bytes) = (mem::take(&mut self.gathered), self.runway_bytes);
-        let batch = Batch { segment, owner, spare, runway_bytes, entries, summary };
+        let replaced = if mem::take(&mut self.is_starting_over) {
+            mem::take(&mut self.segments)
+        } else {
+            VecDeque::new()
+        };
+        let batch = Batch { segment, owner, spare, replaced, runway_bytes, entries, summary };
         self.is_gathering = false;
         self.writing_since_ms = Some(host.uptime_ms());
         let disk = self.disk.clone();
@@ -149,6 +165,8 @@ struct Batch {
     owner: Option<Owner>,
     /// The file to begin it in. The new salt makes what that holds unreadable.
     spare: Option<Segment>,
+    /// To be removed once the batch is durable.
+    replaced: VecDeque<Segment>,
     runway_bytes: usize,
     entries: Vec<Entry>,
     summary: Summary,
@@ -156,7 +174,7 @@ struct Batch {
 
 impl Batch {
     fn write(self, disk: &dyn Disk) -> io::Result<Written> {
-        let Self { mut segment, owner, spare, runway_bytes, entries, summary } = self;
+        let Self { mut segment, owner, spare, replaced, runway_bytes, entries, summary } = self;
         let (file, is_new) = (segment.file(), owner.is_some());
         let highest_index = entries.iter().map(|entry| entry.position.index).max();
         segment.highest_index = segment.highest_index.max(highest_index.unwrap_or(0));
@@ -186,6 +204,10 @@ impl Batch {
         }
         disk.write(&file, segment.bytes + receipt_at as u64, &bytes[receipt_at..])?;
         (segment.bytes, segment.file_bytes) = (end, segment.file_bytes.max(end));
+        if !replaced.is_empty() {
+            replaced.iter().try_for_each(|old| disk.remove(&old.file()))?;
+            disk.sync_directory()?;
+        }
         Ok(Written { segment, last: summary.last })
     }
 }

@@ -4,7 +4,7 @@ use sb_protocol::{ArchiveSet, ArchiveSets, Name, Network, NodeId};
 
 use super::World;
 
-const FIRST_SET: Name = sb_replica::ARCHIVES;
+const FIRST_SET: Name = Name::new("archive-0");
 
 /// Three archives, which serve every group of `network`.
 pub(super) fn one_set(network: &Network) -> ArchiveSets {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sb_archive::{Archive, ArchiveConfig};
 use sb_builder::{Builder, BuilderConfig};
 use sb_execution::Rulebook;
 use sb_gateway::{Gateway, GatewayConfig};
@@ -17,14 +18,14 @@ pub(crate) enum Role {
     Ledger(Box<Ledger>),
     Builder(Box<Builder>),
     Gateway(Box<Gateway>),
-    Archive(Box<sb_replica::Archive>),
+    Archive(Box<Archive>),
 }
 
 pub(super) fn replica_config(plan: &Plan, network: &Network, id: NodeId) -> ReplicaConfig {
     let members = network.members(id.group).expect("a group of the network").to_vec();
     let sizes = if plan.has_tiny_files { ReplicaConfig::tiny } else { ReplicaConfig::new };
     let is_added = plan.network.members(id.group).is_none();
-    ReplicaConfig { is_added, archives: vec![0, 1, 2], ..sizes(id, members, network.name) }
+    ReplicaConfig { is_added, ..sizes(id, members, network.name) }
 }
 
 impl Role {
@@ -34,9 +35,9 @@ impl Role {
         (id, file): (NodeId, Configuration),
         disk: Arc<MemoryDisk>,
     ) -> Result<Self, Fatal> {
-        if let Some(set) = file.archives().named(id.group) {
-            let peers = set.members.iter().copied().filter(|&it| it != id.number).collect();
-            return Ok(Self::Archive(sb_replica::Archive::new(disk, peers)?.into()));
+        if file.archives().named(id.group).is_some() {
+            let sizes = if plan.has_tiny_files { ArchiveConfig::tiny } else { ArchiveConfig::new };
+            return Ok(Self::Archive(Archive::new(sizes(id, file), disk, host)?.into()));
         }
         if id.is_gateway() {
             let config = GatewayConfig { number: id.number, network: file.network, rulebook };
@@ -68,7 +69,7 @@ impl Role {
             Self::Ledger(ledger) => ledger.configure(file),
             Self::Builder(builder) => builder.configure(file),
             Self::Gateway(gateway) => gateway.set_network(file.network),
-            Self::Archive(_) => {}
+            Self::Archive(archive) => archive.configure(file),
         }
     }
 

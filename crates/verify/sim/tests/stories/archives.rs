@@ -2,10 +2,12 @@
 
 use sb_client::api::{GetPart, WaitForOutcome};
 use sb_protocol::{Network, NodeId, PartStatus, Status, Step};
-use sb_replica::{ARCHIVES, Operation};
+use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis};
+
+const ARCHIVES: sb_protocol::Name = sb_protocol::Name::new("archive-0");
 
 fn archive(number: u16) -> NodeId {
     NodeId { group: ARCHIVES, number }

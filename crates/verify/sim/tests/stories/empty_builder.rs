@@ -33,7 +33,6 @@ fn override_on_nothing(story: &mut Story) {
     story.boot(SURVIVOR);
     story.wait_ms(3000);
     story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
-    assert!(story.operate(SURVIVOR, Operation::Blank));
     story.wait_ms(100);
     assert!(story.operate(SURVIVOR, Operation::Override));
 }
@@ -105,7 +104,6 @@ fn the_opening_state_alone_founds_no_group() {
     story.boot(SURVIVOR);
     story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
     story.wait_ms(3000);
-    assert!(story.operate(SURVIVOR, Operation::Blank));
     for _ in 0..2 {
         story.wait_ms(1000);
         assert!(story.operate(SURVIVOR, Operation::Vouch));

@@ -207,7 +207,6 @@ impl Sale {
         story.boot(builder);
         story.wait_ms(3000);
         story.revise(|network| network.builders[0].members = vec![0]);
-        assert!(story.operate(builder, Operation::Blank));
         story.wait_ms(100);
         assert!(story.operate(builder, Operation::Override));
         story.wait_ms(5000);
@@ -1735,7 +1734,6 @@ fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
     for (was_overridden, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
         let builder = sale.story.leader(BUILDER);
-        assert!(!sale.story.operate(builder, Operation::Blank), "it has data");
         if was_overridden {
             sale.override_on(builder, 3000);
         }
@@ -1747,7 +1745,6 @@ fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
         sale.story.boot(builder);
         sale.story.wait_ms(3000);
         sale.story.revise(|network| network.builders[0].members = vec![builder.number]);
-        assert!(sale.story.operate(builder, Operation::Blank));
         sale.story.wait_ms(100);
         if restarts {
             sale.story.kill(builder);

@@ -1,0 +1,453 @@
+//! The recovery: one replica takes its group's log from the archives, and goes on alone in a new generation.
+//!
+//! Nothing is changed until most archives have answered and the recovery looks possible. From the fence on, the
+//! replica's disk says that a later generation exists. So if it is killed it stays out of the old one, and all that it
+//! has fetched is ordinary committed log, from which the next attempt goes on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use sb_host::{Channel, Host};
+use sb_protocol::{NodeId, wire};
+
+use super::{reports::Relation, seats::count_together};
+use crate::{
+    Entry, Generation, Mark, Membership, OperationError, Position, Recovery, RecoveryStep,
+    archival::MAX_FORGED,
+    archive::{self, Choice, End, Holding, Report, Request, Run, SignedFence, ToArchive, Wanted},
+    consensus::{Consensus, Local, MAX_BACKLOG_BYTES},
+    probe::Evidence,
+    wal::BatchNumber,
+};
+
+/// A request for entries is repeated after this long, and two round trips.
+const REPEAT_AFTER_MS: u64 = 200;
+/// An archive from which nothing useful has come for this long is passed over, if the others are a majority.
+const STALLED_AFTER_MS: u64 = 3_000;
+/// Once a majority have answered the first question, the others get this long. They may know of a later fence.
+const STRAGGLERS_MS: u64 = 200;
+
+/// A recovery that is under way.
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// Only reports of later rounds count.
+    round: u64,
+    /// `None` while it only asks.
+    fence: Option<SignedFence>,
+    /// Every replica that it has heard of. They are all to be retired.
+    known: BTreeSet<u16>,
+    /// Where its own log ended, if a peer's commit has ruled out the part of it that is not committed.
+    unsound_end: Option<Position>,
+    /// Whether its own state must not be built on.
+    is_state_doubted: bool,
+    /// Whether its own log has turned out to be of another history than the archives'.
+    has_parted: bool,
+    /// The archive whose log is taken, and what it holds.
+    source: Option<(NodeId, Holding)>,
+    passed_over: Option<NodeId>,
+    /// What each archive's log holds at an index, where a choice has needed that.
+    ends: BTreeMap<(NodeId, u64), End>,
+    /// The batch that records that it has given up its state, if it has.
+    started_over_in: Option<BatchNumber>,
+    fetched_bytes: u64,
+    ask_at_ms: u64,
+    /// How far the fetch had come when it last moved, and when that was.
+    moved: ([u64; 2], u64),
+}
+
+impl Consensus {
+    pub(crate) fn recovery(&self) -> Option<&Recovery> {
+        self.archiving.recovery.as_ref()
+    }
+
+    /// Whether it has left its group for a recovery. It then neither hears nor answers its peers.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.archiving.attempt.as_ref().is_some_and(|attempt| attempt.fence.is_some())
+    }
+
+    /// The archive from which to take a checkpoint.
+    pub(crate) fn recovery_source(&self) -> Option<NodeId> {
+        let attempt = self.archiving.attempt.as_ref()?;
+        (self.writer.durable() >= attempt.started_over_in?).then_some(attempt.source?.0)
+    }
+
+    pub(crate) fn is_forged(&self, mark: &Mark) -> bool {
+        self.archiving.forged.contains(&mark.lead) || self.archival.forged.contains(&mark.lead)
+    }
+
+    pub(in crate::consensus) fn call_forged(&mut self, lead: u64) {
+        let forged = &mut self.archiving.forged;
+        forged.retain(|&known| known != lead);
+        forged.push(lead);
+        forged.drain(..forged.len().saturating_sub(MAX_FORGED));
+    }
+
+    pub(in crate::consensus) fn accept_loss(&mut self) -> Result<(), OperationError> {
+        let recovery = self.archiving.recovery.as_mut().filter(|_| self.archiving.attempt.is_some());
+        recovery.ok_or(OperationError::NoRecovery)?.is_loss_accepted = true;
+        Ok(())
+    }
+
+    pub(in crate::consensus) fn begin_recovery(&mut self, now_ms: u64) -> Result<(), OperationError> {
+        if self.archiving.attempt.is_some() || self.recovery_step() == Some(&RecoveryStep::Archiving) {
+            return Ok(());
+        }
+        if self.knows_of_leader(now_ms) {
+            return Err(OperationError::HasLeader);
+        }
+        let round = self.archiving.archives.as_mut().ok_or(OperationError::NoArchives)?.ask_afresh();
+        self.archiving.attempt = Some(Attempt { round, moved: ([0; 2], now_ms), ..Attempt::default() });
+        self.archiving.recovery =
+            Some(Recovery { generation: 0, step: RecoveryStep::Asking, is_loss_accepted: false });
+        Ok(())
+    }
+
+    /// No leader talks to a retired replica, but its pings are still answered.
+    fn knows_of_leader(&self, now_ms: u64) -> bool {
+        let mut reports = self.peers.values().filter_map(|peer| peer.recent_report(now_ms));
+        self.is_loyal(now_ms) || self.is_retired && reports.any(|report| report.is_elected)
+    }
+
+    pub(crate) fn refuse_recovery(&mut self, reason: String) {
+        if self.archiving.attempt.take().is_some() {
+            tracing::error!(node = %self.config.id, "the recovery is refused: {reason}");
+            self.set_step(RecoveryStep::Refused(reason));
+        }
+    }
+
+    fn recovery_step(&self) -> Option<&RecoveryStep> {
+        self.recovery().map(|recovery| &recovery.step)
+    }
+
+    fn set_step(&mut self, step: RecoveryStep) {
+        self.archiving.recovery.as_mut().expect("a recovery has begun").step = step;
+    }
+
+    fn attempt(&mut self) -> &mut Attempt {
+        self.archiving.attempt.as_mut().expect("a recovery is under way")
+    }
+
+    pub(super) fn fence_request(&self) -> Option<Request> {
+        self.archiving.attempt.as_ref()?.fence.map(Request::Fence)
+    }
+
+    /// Takes the recovery as far as it can go. `bytes_to_fetch` is the applier's, or `None` while its state is
+    /// changing. Returns whether the applier must now erase its state.
+    pub(crate) fn advance_recovery(
+        &mut self,
+        host: &mut dyn Host,
+        local: Local,
+        bytes_to_fetch: impl Fn() -> Option<u64>,
+    ) -> bool {
+        let now_ms = host.uptime_ms();
+        self.local = local;
+        if self.recovery_step() == Some(&RecoveryStep::Asking) {
+            self.survey(now_ms);
+        }
+        if self.recovery_step() == Some(&RecoveryStep::Fencing) {
+            self.count_grants(now_ms);
+        }
+        match self.recovery_step() {
+            Some(RecoveryStep::Comparing | RecoveryStep::Fetching) if !self.is_outbid() => {
+                let bytes_to_fetch = bytes_to_fetch();
+                self.watch_for_stall(bytes_to_fetch, now_ms);
+                self.choose_source(host);
+                return bytes_to_fetch.is_some() && self.is_recovering() && self.fetch_log(host);
+            }
+            Some(RecoveryStep::Applying) if !self.is_outbid() => self.become_ready(),
+            Some(RecoveryStep::Archiving) if self.archiving.archived > 0 => self.set_step(RecoveryStep::Done),
+            Some(RecoveryStep::Archiving) if self.floor.is_none() => {
+                self.set_step(RecoveryStep::Refused("the group has stopped again".into()));
+            }
+            Some(RecoveryStep::Fencing) => {}
+            _ if self.is_outbid() => self.refuse_recovery("a later recovery has fenced the archives".into()),
+            _ => {}
+        }
+        false
+    }
+
+    /// The reports that answer this attempt.
+    fn answers(&self, now_ms: u64) -> Vec<(NodeId, &Report)> {
+        let round = self.archiving.attempt.as_ref().map_or(u64::MAX, |attempt| attempt.round);
+        let reports = self.archives().into_iter().flat_map(|archives| archives.recent_reports(now_ms));
+        reports.filter(|(_, report)| report.round > round).collect()
+    }
+
+    fn latest_generation(&self) -> u64 {
+        let holdings = self.archives().into_iter().flat_map(|it| it.reports()).map(|(_, it)| it.holding);
+        let of =
+            |holding: Holding| holding.fence.generation.max(holding.end().map_or(0, |end| end.generation));
+        holdings.map(of).fold(self.generation(), u64::max)
+    }
+
+    fn is_outbid(&self) -> bool {
+        let fence = self.archiving.attempt.as_ref().and_then(|attempt| attempt.fence);
+        fence.is_some_and(|fence| self.latest_generation() > fence.generation)
+    }
+
+    /// Refuses for any reason that shows before anything has been changed. Otherwise leaves the group and fences.
+    fn survey(&mut self, now_ms: u64) {
+        if self.knows_of_leader(now_ms) {
+            return self.refuse_recovery("the group has a leader again, and needs no recovery".into());
+        }
+        let (answers, set) = (self.answers(now_ms), &self.archives().expect("it has begun").set);
+        let longest =
+            answers.iter().filter_map(|(_, report)| report.holding.end()).map(|end| end.index()).max();
+        let (have_most, have_all) = (answers.len() >= set.majority(), answers.len() == set.members.len());
+        if !have_most {
+            self.attempt().moved.1 = now_ms;
+        }
+        if !have_all && now_ms < self.attempt().moved.1 + STRAGGLERS_MS {
+            return;
+        }
+        let reach = longest.unwrap_or(0).max(self.claimed_last().index);
+        if longest.is_none() && !self.stands_alone() {
+            return self.refuse_for_no_log();
+        }
+        if self.refuse_if_heard(|mark| mark.progress.position.index > reach) {
+            return;
+        }
+        let (known, last) = (self.known_numbers(), self.log().last());
+        let unsound_end = Some(last).filter(|&last| self.sound_end(now_ms) != last);
+        let is_state_doubted = !self.disputed_by().is_empty();
+        let attempt = self.attempt();
+        (attempt.known, attempt.unsound_end, attempt.is_state_doubted) =
+            (known, unsound_end, is_state_doubted);
+        self.leave();
+        self.forget_peers();
+        self.fence(now_ms);
+    }
+
+    /// Whether its own log may do if the archives have none. No other group has then heard anything of it.
+    fn stands_alone(&self) -> bool {
+        self.archival.is_bound && self.local.checkpoint.index() > 0
+    }
+
+    fn refuse_for_no_log(&mut self) {
+        self.refuse_recovery(
+            "the archives hold no log of this group, so only `superbuilder restore` is safe".into(),
+        );
+    }
+
+    /// Refuses if an archive shows that another group has heard of something which the log `lacks`.
+    fn refuse_if_heard(&mut self, lacks: impl Fn(&Mark) -> bool) -> bool {
+        let (archives, config) = (self.archives().expect("it has begun"), &self.config);
+        let mut heard = archives.reports().filter_map(|(_, report)| report.heard);
+        let lost = heard.find(|heard| {
+            lacks(&heard.mark)
+                && !self.is_forged(&heard.mark)
+                && archives
+                    .public_key
+                    .signed(&heard.mark.digest(config.network, config.id.group), &heard.signature)
+        });
+        drop(heard);
+        let Some(Mark { progress, lead }) = lost.map(|heard| heard.mark) else { return false };
+        self.refuse_recovery(format!(
+            "another group has heard of entry {} (in lead {lead}), which the archives' log lacks, so only \
+             `superbuilder restore` is safe",
+            progress.position.index
+        ));
+        true
+    }
+
+    fn fence(&mut self, now_ms: u64) {
+        let tried = self.recovery().map_or(0, |recovery| recovery.generation);
+        let generation = self.latest_generation().max(tried).saturating_add(1);
+        tracing::warn!(node = %self.config.id, generation, "fencing the archives for a recovery");
+        self.obey_fence(generation);
+        let archives = self.archiving.archives.as_mut().expect("it has begun");
+        let (fence, round) = (archives.fence(generation), archives.ask_afresh());
+        let attempt = self.attempt();
+        (attempt.fence, attempt.round, attempt.moved.1) = (Some(fence), round, now_ms);
+        let recovery = self.archiving.recovery.as_mut().expect("it has begun");
+        (recovery.generation, recovery.step) = (generation, RecoveryStep::Fencing);
+        self.archiving.archived = 0;
+    }
+
+    /// An archive grants each generation once, so no other replica can have the one that most have granted.
+    fn count_grants(&mut self, now_ms: u64) {
+        let generation = self.recovery().map_or(0, |recovery| recovery.generation);
+        let is_granted = |report: &Report| report.is_granted && report.holding.fence.generation == generation;
+        let is_denied =
+            |report: &Report| report.holding.fence.generation >= generation && !is_granted(report);
+        if !self.is_outbid() && self.archives().is_some_and(|archives| archives.most(is_granted)) {
+            self.attempt().moved.1 = now_ms;
+            self.set_step(RecoveryStep::Comparing);
+        } else if now_ms >= self.attempt().moved.1 + self.repeat_after_ms()
+            && (self.is_outbid() || self.answers(now_ms).iter().any(|(_, report)| is_denied(report)))
+        {
+            self.fence(now_ms);
+        }
+    }
+
+    fn repeat_after_ms(&self) -> u64 {
+        REPEAT_AFTER_MS + 2 * self.archives().map_or(0, |archives| archives.round_trip_ms())
+    }
+
+    /// Passes over each archive in turn for as long as nothing moves, since one may claim a log and not give it.
+    fn watch_for_stall(&mut self, bytes_to_fetch: Option<u64>, now_ms: u64) {
+        let progress = [self.commit() + self.local.applied, bytes_to_fetch.unwrap_or(now_ms)];
+        let nodes = Vec::from_iter(self.archives().into_iter().flat_map(|archives| archives.nodes()));
+        let attempt = self.attempt();
+        if attempt.moved.0 != progress {
+            attempt.moved = (progress, now_ms);
+        } else if now_ms >= attempt.moved.1 + STALLED_AFTER_MS {
+            let next = nodes.into_iter().find(|&id| Some(id) > attempt.passed_over);
+            let source =
+                attempt.source.take().map(|(id, _)| id).filter(|&id| Some(id) != attempt.passed_over);
+            (attempt.passed_over, attempt.moved.1) = (source.or(next), now_ms);
+            attempt.ends.clear();
+        }
+    }
+
+    /// The logs of any fenced majority hold all that was archived. All that answer are compared first, since the
+    /// longest log saves most of what was told unprotected.
+    fn choose_source(&mut self, host: &mut dyn Host) {
+        let (now_ms, attempt) = (host.uptime_ms(), self.archiving.attempt.as_ref().expect("it is under way"));
+        let mut fenced = self.answers(now_ms);
+        fenced.retain(|(_, it)| {
+            Some(it.holding.fence.generation) == attempt.fence.map(|fence| fence.generation)
+        });
+        // Of equal logs the first is taken, so a fetch keeps its source.
+        fenced.sort_by_key(|&(id, _)| attempt.source.is_none_or(|(source, _)| source != id));
+        let majority = self.archives().map_or(1, |archives| archives.set.majority());
+        let left_out =
+            [attempt.passed_over, None].into_iter().chain(fenced.iter().rev().map(|&(id, _)| Some(id)));
+        let mut choices = left_out.filter_map(|left_out| {
+            let chosen = Vec::from_iter(fenced.iter().copied().filter(|&(id, _)| Some(id) != left_out));
+            let do_agree = chosen.iter().all(|&one| chosen.iter().all(|&other| count_together(one, other)));
+            let (ids, holdings): (Vec<_>, Vec<_>) = chosen.iter().map(|(id, it)| (*id, it.holding)).unzip();
+            let end_at = |place: usize, index| attempt.ends.get(&(ids[place], index)).copied();
+            let choice = (do_agree && ids.len() >= majority).then(|| archive::choose(&holdings, end_at))?;
+            (choice != Choice::Forked).then_some((choice, ids, holdings))
+        });
+        let Some((choice, ids, holdings)) = choices.next() else { return };
+        drop(choices);
+        match choice {
+            Choice::Take(place) => self.attempt().source = Some((ids[place], holdings[place])),
+            Choice::Nothing if self.stands_alone() => self.attempt().source = Some((ids[0], holdings[0])),
+            Choice::Nothing => self.refuse_for_no_log(),
+            Choice::Ask(questions) if self.attempt().source.is_none() => {
+                let questions =
+                    questions.into_iter().map(|(place, at)| (ids[place], Wanted { after: at, up_to: at }));
+                self.want_entries(host, questions);
+            }
+            Choice::Ask(_) | Choice::Forked => {}
+        }
+    }
+
+    fn want_entries(&mut self, host: &mut dyn Host, requests: impl IntoIterator<Item = (NodeId, Wanted)>) {
+        if host.uptime_ms() >= self.attempt().ask_at_ms {
+            self.attempt().ask_at_ms = host.uptime_ms() + self.repeat_after_ms();
+            for (id, wanted) in requests {
+                host.send(id, Channel::Replication, wire::encode(&ToArchive::WantEntries(wanted)).into());
+            }
+        }
+    }
+
+    /// Brings the log up to the source's end. Returns whether the state must be erased for that.
+    fn fetch_log(&mut self, host: &mut dyn Host) -> bool {
+        let Some((source, holding)) = self.attempt().source else {
+            self.set_step(RecoveryStep::Comparing);
+            return false;
+        };
+        self.set_step(RecoveryStep::Fetching);
+        let (commit, relation) = (self.commit(), self.relation(holding.end()));
+        let Attempt { has_parted, is_state_doubted, fetched_bytes, started_over_in, .. } = *self.attempt();
+        if commit == 0 && started_over_in.is_some() {
+            return false;
+        }
+        let has_parted = has_parted || relation == Relation::Parted;
+        // Fetching a checkpoint is quicker than applying much more log than lies between two.
+        let is_far_behind = commit < holding.checkpoint
+            && started_over_in.is_none()
+            && fetched_bytes > self.config.checkpoint_after_bytes;
+        let lacks_state = self.local.absence.is_some() || is_state_doubted;
+        if lacks_state && relation == Relation::Empty {
+            self.refuse_for_no_log();
+        } else if has_parted
+            || lacks_state
+            || is_far_behind
+            || relation == Relation::Ahead && commit < holding.first
+        {
+            let may_extend =
+                !has_parted && Some(self.claimed_last().index) > holding.end().map(|end| end.index());
+            self.start_log_over(may_extend);
+            let (batch, attempt) = (self.writer.latest(), self.attempt());
+            (attempt.started_over_in, attempt.has_parted, attempt.is_state_doubted) =
+                (Some(batch), false, false);
+            return true;
+        } else if relation != Relation::Ahead {
+            self.keep_own_tail();
+            self.set_step(RecoveryStep::Applying);
+            self.become_ready();
+        } else if self.log().bytes_after(self.local.applied.min(self.durable_index())) < MAX_BACKLOG_BYTES {
+            let up_to = holding.end().map_or(commit, |end| end.index());
+            self.want_entries(host, [(source, Wanted { after: commit, up_to })]);
+        }
+        false
+    }
+
+    pub(super) fn hear_run(&mut self, host: &mut dyn Host, from: NodeId, wanted: Wanted, run: Option<&Run>) {
+        let is_wanted =
+            matches!(self.recovery_step(), Some(RecoveryStep::Comparing | RecoveryStep::Fetching));
+        let key = self.archives().map(|archives| archives.public_key).filter(|_| is_wanted);
+        let Some((run, _)) = run.zip(key).filter(|(run, key)| run.end.is_signed(key)) else { return };
+        let Some(ends) = run.ends() else { return };
+        let end_at =
+            |index: u64| ends.get(usize::try_from(index.checked_sub(run.after.index())?).ok()?).copied();
+        let (commit, own_end, attempt) = (self.commit(), self.archival.end, self.attempt());
+        if attempt.source.is_none() {
+            // One for each archive that may have been asked, at each other's end.
+            if let Some(end) = end_at(wanted.after).filter(|_| attempt.ends.len() < 64) {
+                attempt.ends.insert((from, wanted.after), end);
+                attempt.ask_at_ms = host.uptime_ms();
+            }
+        } else if attempt.source.is_some_and(|(source, _)| source == from) && wanted.after == commit {
+            let Some(theirs) = end_at(commit).filter(|_| run.end.end.index() > commit) else { return };
+            (attempt.has_parted, attempt.ask_at_ms) = (theirs != own_end, host.uptime_ms());
+            attempt.fetched_bytes += run.entries.iter().map(Entry::bytes).sum::<u64>();
+            if theirs == own_end {
+                self.take_as_committed(run.entries.iter().filter(|entry| entry.position.index > commit));
+            }
+        }
+    }
+
+    /// Commits whatever its own log holds beyond the archives'. It may have been told unprotected.
+    fn keep_own_tail(&mut self) {
+        let tail = self.claimed_tail().unwrap_or_else(|| self.log().after(self.commit()).cloned().collect());
+        if tail.last().map(|entry| entry.position) != self.attempt().unsound_end {
+            self.take_as_committed(&tail);
+        }
+    }
+
+    fn become_ready(&mut self) {
+        if self.local.absence.is_some() || self.local.applied < self.commit() {
+            return;
+        }
+        let (lineage, epoch) = (self.lineage.clone(), self.members.epoch);
+        if !self.refuse_if_heard(|mark| !lineage.accounts_for(mark, epoch)) {
+            self.set_step(RecoveryStep::Ready);
+        }
+    }
+
+    /// Logs the new generation and `commands`, with this replica as the only voter.
+    pub(crate) fn finish_recovery(&mut self, commands: Vec<Bytes>) {
+        if self.recovery_step() != Some(&RecoveryStep::Ready) {
+            return;
+        }
+        let Attempt { fence, known, .. } = self.archiving.attempt.take().expect("it is ready");
+        let (number, voters) = (fence.expect("it has fenced").generation, BTreeSet::from([self.me()]));
+        let retired = &(&known | &self.known_numbers()) - &voters;
+        tracing::warn!(node = %self.config.id, generation = number, ?retired, "recovered from the archives");
+        let members = Membership { voters, learners: BTreeSet::new(), retired, ..self.members.clone() };
+        let forged = std::mem::take(&mut self.archiving.forged);
+        let entry = Generation { number, members, forged, commands }
+            .into_entry(self.commit_position(), self.raft.term + 1);
+        self.step_aside(entry.position.term);
+        self.take_as_committed([&entry]);
+        (self.evidence, self.archiving.is_help_wanted) = (Evidence::default(), false);
+        self.trust_disk();
+        self.set_step(RecoveryStep::Archiving);
+    }
+}

@@ -1,0 +1,176 @@
+//! Asking the archives what they hold, and stopping if that is more than the group has.
+
+use sb_host::Host;
+use sb_protocol::NodeId;
+
+use super::seats::Seat;
+use crate::{
+    Generation, Mark, Position, Standing,
+    archive::{End, FromArchive, Holding, Report, Request},
+    consensus::Consensus,
+    probe::Progress,
+};
+
+/// While an entry or a barrier waits, an archive is asked this long after a round trip. Its answer reveals a loss.
+const HURRIED_ASK_MS: u64 = 20;
+/// How often a replica asks while it has no leader, or while something waits for an archive that is away.
+const BRISK_ASK_MS: u64 = 100;
+/// How often it asks otherwise.
+const IDLE_ASK_MS: u64 = 1_000;
+/// Archives know nothing of singles that were told unprotected, and may have been put back with the group. So the
+/// witnesses get this long to speak before the archives' word is enough.
+const HEARING_MS: u64 = 600;
+
+/// How an archive's log compares with this replica's committed one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Relation {
+    /// It has none.
+    Empty,
+    /// It is the beginning of this one, and ends before the entries that this replica still has.
+    Behind,
+    /// It is the beginning of this one, and ends at this index.
+    Within(u64),
+    /// It is longer.
+    Ahead,
+    /// It has other entries.
+    Parted,
+}
+
+impl Consensus {
+    pub(super) fn mark_of(&self, end: &End) -> Mark {
+        Mark { progress: Progress { epoch: self.members.epoch, position: end.position }, lead: end.lead }
+    }
+
+    pub(super) fn relation(&self, end: Option<End>) -> Relation {
+        let Some(end) = end else { return Relation::Empty };
+        match self.archiving.trail.passes_through(&end) {
+            _ if end.index() > self.commit() => Relation::Ahead,
+            Some(true) => Relation::Within(end.index()),
+            None if self.lineage.accounts_for(&self.mark_of(&end), self.members.epoch) => Relation::Behind,
+            Some(false) | None => Relation::Parted,
+        }
+    }
+
+    /// The archives that answer, and have a checkpoint which is not known to be of another history.
+    pub(in crate::consensus) fn archives_with_frames(&self, now_ms: u64) -> impl Iterator<Item = NodeId> {
+        let reports = self.archives().into_iter().flat_map(move |it| it.recent_reports(now_ms));
+        let has_frames =
+            |it: &Report| !matches!(self.relation(it.holding.end()), Relation::Empty | Relation::Parted);
+        reports.filter(move |(_, report)| has_frames(report)).map(|(id, _)| id)
+    }
+
+    /// Sends the questions that are due, and returns when the next will be.
+    pub(super) fn ask_archives(&mut self, host: &mut dyn Host) -> u64 {
+        let now_ms = host.uptime_ms();
+        let seats = || self.archives().into_iter().flat_map(|it| &it.seats);
+        let due = seats().filter(|(_, seat)| now_ms >= self.ask_at_ms(seat, now_ms)).map(|(&id, seat)| {
+            (id, self.fence_request().or_else(|| self.seed_request(seat)).unwrap_or(Request::Report))
+        });
+        for (id, request) in Vec::from_iter(due) {
+            let archives = self.archiving.archives.as_mut().expect("it has seats");
+            let question = archives.encode(self.incarnation, request, now_ms);
+            archives.seats.get_mut(&id).expect("it is due").ask(host, id, question);
+        }
+        let seats = self.archives().into_iter().flat_map(|it| it.seats.values());
+        seats.map(|seat| self.ask_at_ms(seat, now_ms)).min().unwrap_or(u64::MAX)
+    }
+
+    fn ask_at_ms(&self, seat: &Seat, now_ms: u64) -> u64 {
+        let is_awaited = self.waiting_since_ms().is_some() || seat.stream.is_busy();
+        let is_prompt = seat.recent_report(now_ms).is_some_and(|report| report.holding.end.is_some());
+        let pause_ms = if is_awaited && is_prompt {
+            HURRIED_ASK_MS + seat.round_trip_ms()
+        } else if is_awaited || self.leader().is_none() {
+            BRISK_ASK_MS
+        } else {
+            IDLE_ASK_MS
+        };
+        seat.asked_at_ms.map_or(0, |at_ms| at_ms + pause_ms)
+    }
+
+    /// Takes a message other than a `Transfer`. Returns the mark of an archive's log that is longer than this one.
+    pub(crate) fn hear_archive(
+        &mut self,
+        host: &mut dyn Host,
+        from: NodeId,
+        message: FromArchive,
+    ) -> Option<Mark> {
+        match message {
+            FromArchive::Report(report) => return self.hear_report(host, from, *report),
+            FromArchive::Entries { wanted, run } => self.hear_run(host, from, wanted, run.as_deref()),
+            FromArchive::Configuration(file) => self.archiving.configuration = Some(file),
+            FromArchive::Transfer(_) => unreachable!("the applier takes these"),
+        }
+        None
+    }
+
+    fn hear_report(&mut self, host: &mut dyn Host, from: NodeId, report: Report) -> Option<Mark> {
+        let (now_ms, holding, round) = (host.uptime_ms(), report.holding, report.round);
+        let archives = self.archives()?;
+        let last = archives.seats.get(&from)?.report.as_ref();
+        let is_news = report.incarnation == self.incarnation
+            && (last.map_or(0, |it| it.round)..=archives.round()).contains(&round);
+        if !is_news || last.is_none_or(|it| it.holding != holding) && !self.is_believable(&holding) {
+            return None;
+        }
+        if let Some(end) = holding.end() {
+            self.archiving.trail.reach_back(end, self.raft.store());
+        }
+        let relation = self.relation(holding.end());
+        let seat = self.archiving.archives.as_mut()?.seats.get_mut(&from)?;
+        seat.hear(report, now_ms);
+        seat.stream.hear(round, relation, now_ms);
+        if self.is_recovering() || self.is_retired {
+            return None;
+        }
+        self.count_archived();
+        self.consider_vouching(now_ms);
+        self.judge(&holding, relation)
+    }
+
+    /// An archive may lie. A signature is checked unless the claim is one that this replica knows to be true.
+    fn is_believable(&self, holding: &Holding) -> bool {
+        let Some(key) = self.archives().map(|it| &it.public_key) else { return false };
+        (holding.fence.generation <= self.generation() || holding.fence.is_signed(key))
+            && holding.end.is_none_or(|it| self.end_at(it.end.index()) == Some(it.end) || it.is_signed(key))
+    }
+
+    fn consider_vouching(&mut self, now_ms: u64) {
+        let Some(archives) = self.archives() else { return };
+        if self.awaits_witness()
+            && self.archival.is_bound
+            && self.local.absence != Some(Standing::Loading)
+            && archives.most(|report| report.holding.end.is_some())
+        {
+            let at_ms = now_ms + HEARING_MS + 2 * archives.round_trip_ms();
+            self.archiving.vouch_at_ms.get_or_insert(at_ms);
+        }
+    }
+
+    /// A log of an earlier generation proves nothing: what the recovery did not take of it was never archived.
+    fn judge(&mut self, holding: &Holding, relation: Relation) -> Option<Mark> {
+        let generation = holding.fence.generation.max(holding.end().map_or(0, |end| end.generation));
+        if generation > self.generation() {
+            self.obey_fence(generation);
+        }
+        let end = holding.end().filter(|end| end.generation >= self.generation())?;
+        let mark = self.mark_of(&end);
+        // One that has no floor may be on a stray disk, beside a sound majority.
+        if relation == Relation::Parted && self.floor.is_some() {
+            tracing::error!(node = %self.config.id, index = end.index(), "an archive holds another history");
+            self.stop_forked(mark.progress);
+        }
+        (relation == Relation::Ahead).then_some(mark)
+    }
+
+    /// Stops, unless this replica is merely catching up with the group of that `generation`.
+    pub(super) fn obey_fence(&mut self, generation: u64) {
+        let position = Position { term: Generation::first_term(generation), index: 0 };
+        let fence = Progress { epoch: self.members.epoch, position };
+        if self.raft.term < position.term {
+            self.stop_short_of(fence);
+        } else if self.opening().is_some_and(|opening| opening.index <= self.commit()) {
+            self.stop_forked(fence);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What a replica knows of each of its archives, all of it from their reports.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sb_host::{Channel, Host};
+use sb_protocol::{ArchiveSet, GroupKey, NodeId, PublicKey, wire};
+
+use super::shipping::Stream;
+use crate::archive::{Ask, Report, Request, SignedFence, ToArchive};
+
+/// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.
+const SILENCE_MS: u64 = 2_500;
+/// A longer round trip than this is a slow archive, and must not stretch a single's wait.
+const MAX_ROUND_TRIP_MS: u64 = 300;
+/// A round's number is the uptime at which it began, with room for this many rounds in a millisecond.
+const ROUNDS_PER_MS: u64 = 1 << 12;
+
+/// A group's archives.
+pub(crate) struct Archives {
+    pub(super) set: ArchiveSet,
+    pub(super) key: GroupKey,
+    pub(super) public_key: PublicKey,
+    pub(super) seats: BTreeMap<NodeId, Seat>,
+    /// That of the last question.
+    round: u64,
+    /// The last that was signed.
+    fence: SignedFence,
+}
+
+/// One archive.
+#[derive(Default)]
+pub(super) struct Seat {
+    /// The newest. The group has signed its holding.
+    pub(super) report: Option<Report>,
+    heard_at_ms: u64,
+    /// `None` if it is to be asked at once.
+    pub(super) asked_at_ms: Option<u64>,
+    least_round_trip_ms: Option<u64>,
+    pub(super) stream: Stream,
+}
+
+impl Seat {
+    /// Its report, unless it has fallen silent.
+    pub(super) fn recent_report(&self, now_ms: u64) -> Option<&Report> {
+        self.report.as_ref().filter(|_| now_ms < self.heard_at_ms + SILENCE_MS)
+    }
+
+    pub(super) fn round_trip_ms(&self) -> u64 {
+        self.least_round_trip_ms.unwrap_or(0)
+    }
+
+    /// Takes a report that answers a question of this replica's.
+    pub(super) fn hear(&mut self, report: Report, now_ms: u64) {
+        let took_ms = now_ms.saturating_sub(report.round / ROUNDS_PER_MS);
+        self.least_round_trip_ms = Some(self.least_round_trip_ms.unwrap_or(MAX_ROUND_TRIP_MS).min(took_ms));
+        (self.report, self.heard_at_ms) = (Some(report), now_ms);
+    }
+
+    /// Sends the archive `id` a question from [`Archives::encode`].
+    pub(super) fn ask(&mut self, host: &mut dyn Host, id: NodeId, question: Bytes) {
+        self.asked_at_ms = Some(host.uptime_ms());
+        host.send(id, Channel::Replication, question);
+    }
+}
+
+impl Archives {
+    /// It keeps what was `known` of those that are still in the set.
+    pub(super) fn new(set: &ArchiveSet, key: &GroupKey, known: Option<Self>) -> Self {
+        let (mut seats, round) = known.map(|it| (it.seats, it.round)).unwrap_or_default();
+        let seats = set.nodes().map(|id| (id, seats.remove(&id).unwrap_or_default())).collect();
+        Self {
+            set: set.clone(),
+            key: key.clone(),
+            public_key: key.public(),
+            seats,
+            round,
+            fence: SignedFence::FIRST,
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.set.nodes()
+    }
+
+    pub(super) fn fence(&mut self, generation: u64) -> SignedFence {
+        if self.fence.generation != generation {
+            self.fence = SignedFence::new(generation, &self.key);
+        }
+        self.fence
+    }
+
+    pub(super) fn round(&self) -> u64 {
+        self.round
+    }
+
+    /// Has every archive asked in this turn. A report with a greater round than the result was made after that.
+    pub(super) fn ask_afresh(&mut self) -> u64 {
+        self.seats.values_mut().for_each(|seat| seat.asked_at_ms = None);
+        self.round
+    }
+
+    /// A question in a new round, for any of the archives.
+    pub(super) fn encode(&mut self, incarnation: u64, request: Request, now_ms: u64) -> Bytes {
+        self.round = (self.round + 1).max(now_ms * ROUNDS_PER_MS);
+        wire::encode(&ToArchive::Ask(Box::new(Ask { incarnation, round: self.round, request }))).into()
+    }
+
+    pub(super) fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
+        self.seats.iter().filter_map(|(&id, seat)| Some((id, seat.report.as_ref()?)))
+    }
+
+    pub(crate) fn recent_reports(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.seats.iter().filter_map(move |(&id, seat)| Some((id, seat.recent_report(now_ms)?)))
+    }
+
+    /// The greatest `figure` that a majority reach, in reports that count together.
+    pub(super) fn by_majority(&self, figure: impl Fn(&Report) -> Option<u64>) -> Option<u64> {
+        let figures = self.reports().filter_map(|(id, report)| Some((id, report, figure(report)?)));
+        let is_reached = |&(id, report, least): &(NodeId, &Report, u64)| {
+            let backers =
+                figures.clone().filter(|it| it.2 >= least && count_together((id, report), (it.0, it.1)));
+            backers.count() >= self.set.majority()
+        };
+        figures.clone().filter(is_reached).map(|(_, _, figure)| figure).max()
+    }
+
+    /// Whether a majority's reports count together, and all pass `test`.
+    pub(super) fn most(&self, test: impl Fn(&Report) -> bool) -> bool {
+        self.by_majority(|report| test(report).then_some(0)).is_some()
+    }
+
+    /// The round trip to the furthest that has answered, which may be needed for a majority at any time.
+    pub(super) fn round_trip_ms(&self) -> u64 {
+        self.seats.values().map(Seat::round_trip_ms).max().unwrap_or(0)
+    }
+
+    /// What each archive's wall clock shows now, by its last report.
+    pub(crate) fn times(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, u64)> {
+        self.seats.iter().filter_map(move |(&id, seat)| {
+            let age_ms = now_ms.saturating_sub(seat.heard_at_ms);
+            Some((id, seat.recent_report(now_ms)?.wall_ms.saturating_add(age_ms)))
+        })
+    }
+
+    /// The newest revision of the network file that any archive claims, once a majority have answered.
+    pub(crate) fn revision(&self) -> Option<u64> {
+        self.reports().map(|(_, report)| report.revision).max().filter(|_| self.most(|_| true))
+    }
+}
+
+/// Whether neither archive has restarted between the two reports.
+pub(super) fn count_together((id, report): (NodeId, &Report), (other, theirs): (NodeId, &Report)) -> bool {
+    report.archives.agree_with(id.number, &theirs.archives, other.number)
+}

@@ -1,0 +1,189 @@
+//! Sending committed entries to the archives, and giving them a checkpoint to begin at.
+//!
+//! Entries leave in the turn in which they are committed, so the archives' round trip overlaps the one in which the
+//! followers confirm the state. Archives that have come equally far get the same bytes, signed and encoded once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use sb_host::Host;
+use sb_protocol::NodeId;
+
+use super::{reports::Relation, seats::Seat};
+use crate::{
+    OperationError, Payload, Position,
+    archive::{End, Report, Request, Run, SignedEnd, SignedFence, WINDOW_BYTES},
+    consensus::Consensus,
+};
+
+/// The most runs that an archive may leave unanswered.
+const MAX_RUNS_IN_FLIGHT: usize = 256;
+/// Runs that an archive has passed over are sent again after this long, doubled for each earlier try...
+const REPEAT_AFTER_MS: u64 = 15;
+/// ...up to this many times.
+const MAX_DOUBLINGS: u32 = 6;
+
+/// The entries on their way to one archive.
+#[derive(Default)]
+pub(super) struct Stream {
+    /// The last index that has been sent. `None` if the next run is to begin at the archive's end.
+    sent: Option<u64>,
+    /// The round of each unanswered run, and the index before it.
+    in_flight: VecDeque<(u64, u64)>,
+    /// Where the archive's log ended at its last report, if within this one.
+    matched: u64,
+    /// When that last rose, or a run was first sent or last answered.
+    moved_at_ms: u64,
+    repeats: u32,
+}
+
+impl Stream {
+    /// Whether the archive has yet to show that it has all that was sent.
+    pub(super) fn is_busy(&self) -> bool {
+        self.sent.is_some()
+    }
+
+    pub(super) fn hear(&mut self, round: u64, relation: Relation, now_ms: u64) {
+        while self.in_flight.pop_front_if(|(sent_in, _)| *sent_in <= round).is_some() {
+            self.moved_at_ms = if relation == Relation::Parted { now_ms } else { self.moved_at_ms };
+        }
+        let matched = if let Relation::Within(index) = relation { index } else { 0 };
+        if std::mem::replace(&mut self.matched, matched) < matched {
+            (self.moved_at_ms, self.repeats) = (now_ms, 0);
+        }
+        let Some(sent) = self.sent else { return };
+        let answered = self.in_flight.front().map_or(sent, |&(_, after)| after);
+        let is_overdue = now_ms >= self.moved_at_ms + (REPEAT_AFTER_MS << self.repeats.min(MAX_DOUBLINGS));
+        if matched >= sent || matched < answered && is_overdue {
+            self.repeats = self.repeats.saturating_add((matched < sent).into());
+            (self.sent, self.in_flight) = (None, VecDeque::new());
+        }
+    }
+}
+
+/// A run that is ready to be sent to any archive.
+#[derive(Clone)]
+struct Parcel {
+    question: Bytes,
+    round: u64,
+    last_index: u64,
+}
+
+impl Consensus {
+    /// As leader, logs that the group has archives, and later that they are seeded.
+    pub(super) fn bind_to_archives(&mut self) {
+        let Some(archives) = self.archives().filter(|_| self.opening().is_some() && !self.archival.is_bound)
+        else {
+            return;
+        };
+        let payloads_after = |index| self.log().after(index).map(|entry| &entry.payload);
+        if payloads_after(self.commit()).any(|it| matches!(it, Payload::Archives { .. } | Payload::Seeded)) {
+            return;
+        }
+        if !self.archival.end.is_hashed() {
+            let is_new = self.log().base() == Position::FOUNDED
+                && payloads_after(0).all(|it| it.commands().is_empty());
+            self.append(&Payload::Archives { set: archives.set.name, is_binding: is_new });
+        } else if self.archiving.archived > 0 && !self.is_unprotected() {
+            self.append(&Payload::Seeded);
+        }
+    }
+
+    pub(super) fn ship(&mut self, host: &mut dyn Host) {
+        let mut parcels = BTreeMap::new();
+        while let Some((id, after)) = self.next_to_ship() {
+            if !parcels.contains_key(&after) {
+                let parcel = self.pack(after, host.uptime_ms());
+                parcels.insert(after, parcel);
+            }
+            let Parcel { question, round, last_index } = parcels[&after].clone();
+            let seat =
+                self.archiving.archives.as_mut().and_then(|it| it.seats.get_mut(&id)).expect("it is due");
+            if seat.stream.sent.replace(last_index).is_none() {
+                seat.stream.moved_at_ms = host.uptime_ms();
+            }
+            seat.stream.in_flight.push_back((round, after));
+            seat.ask(host, id, question);
+        }
+    }
+
+    /// An archive that can be sent more, and the index after which.
+    fn next_to_ship(&self) -> Option<(NodeId, u64)> {
+        // An end serves as a mark, so it must name its lead.
+        let archives = self.archives().filter(|_| self.archival.end.lead != 0)?;
+        archives.seats.iter().find_map(|(&id, seat)| {
+            let Stream { sent, in_flight, .. } = &seat.stream;
+            let after = sent.or_else(|| self.shared_index(seat.report.as_ref()?))?;
+            let answered = in_flight.front().map_or(after, |&(_, after)| after);
+            let has_room = in_flight.len() < MAX_RUNS_IN_FLIGHT
+                && self.log().bytes_after(answered) - self.log().bytes_after(after) < WINDOW_BYTES;
+            let can_begin = after < self.commit() && self.end_at(after).is_some_and(|end| end.is_hashed());
+            (has_room && can_begin && after >= self.log().base().index).then_some((id, after))
+        })
+    }
+
+    /// An index up to which the archive has this log. One of an earlier generation may end in entries that the
+    /// recovery did not take, so it is sent all that there is, and cuts its log back where the two part.
+    fn shared_index(&self, report: &Report) -> Option<u64> {
+        let end = report.holding.end()?;
+        match self.relation(Some(end)) {
+            Relation::Within(index) => Some(index),
+            Relation::Ahead | Relation::Parted if end.generation < self.generation() => Some(
+                report.holding.first.max(self.archiving.trail.first_index()).max(self.log().base().index),
+            ),
+            _ => None,
+        }
+    }
+
+    fn pack(&mut self, after: u64, now_ms: u64) -> Parcel {
+        let end_at = |index| self.end_at(index).expect("the trail reaches the commit");
+        let (mut entries, mut bytes, mut end) = (Vec::new(), 0, end_at(after));
+        for entry in self.log().after(after).take_while(|entry| entry.position.index <= self.commit()) {
+            if end.lead != 0 && bytes > 0 && bytes + entry.bytes() > self.config.message_bytes {
+                break;
+            }
+            (bytes, end) = (bytes + entry.bytes(), end_at(entry.position.index));
+            entries.push(entry.clone());
+        }
+        let (after, generation) = (end_at(after), self.generation());
+        let archives = self.archiving.archives.as_mut().expect("one of them is due");
+        let (fence, run) =
+            (archives.fence(generation), Run { after, entries, end: SignedEnd::new(end, &archives.key) });
+        let question = archives.encode(self.incarnation, Request::Append { fence, run }, now_ms);
+        Parcel { question, round: archives.round(), last_index: end.index() }
+    }
+
+    /// The end of the disk's checkpoint, if a majority has borne out its state.
+    pub(crate) fn checkpoint_for_archives(&self) -> Option<End> {
+        let is_sound = |end: &End| end.is_hashed() && end.index() <= self.confirmed_index();
+        Some(self.local.checkpoint).filter(|end| is_sound(end) && self.floor.is_some())
+    }
+
+    /// A leader seeds by itself when most archives cannot go on from what they have, and would give up nothing but
+    /// the beginning of this same log. Any fewer are filled by the others.
+    pub(super) fn seed_request(&self, seat: &Seat) -> Option<Request> {
+        let archives = self.archives().filter(|_| self.opening().is_some())?;
+        let is_safe = |report: &Report| {
+            self.needs_seed(report)
+                && report.holding.end().is_none_or(|it| !self.lineage.is_too_old(&self.mark_of(&it)))
+        };
+        if !self.needs_seed(seat.report.as_ref()?)
+            || !(self.archiving.is_seeding_ordered || archives.most(is_safe))
+        {
+            return None;
+        }
+        let checkpoint = SignedEnd::new(self.checkpoint_for_archives()?, &archives.key);
+        Some(Request::Seed { fence: SignedFence::new(self.generation(), &archives.key), checkpoint })
+    }
+
+    pub(super) fn needs_seed(&self, report: &Report) -> bool {
+        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind)
+    }
+
+    /// Seeds every archive that cannot go on from what it has, until none that answers is left.
+    pub(in crate::consensus) fn order_seeding(&mut self) -> Result<(), OperationError> {
+        self.archiving.archives.as_mut().ok_or(OperationError::NoArchives)?.ask_afresh();
+        self.archiving.is_seeding_ordered = true;
+        Ok(())
+    }
+}

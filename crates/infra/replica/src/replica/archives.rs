@@ -1,0 +1,137 @@
+//! What a role learns of the archives from its replica, and its part in a recovery.
+
+use sb_host::{Bytes, Channel, Host};
+use sb_protocol::{ArchiveSet, GroupKey, Name, NodeId, wire};
+
+use super::{MAX_COMMAND_BYTES, Replica};
+use crate::{
+    Barrier, Heard, Machine, Recovery,
+    archive::{FromArchive, ToArchive},
+};
+
+impl<M: Machine> Replica<M> {
+    /// Takes the archives that the newest network file gives its group, and the key to sign for them with.
+    pub fn set_archives(&mut self, set: &ArchiveSet, key: &GroupKey) {
+        self.is_stirred = true;
+        self.consensus.set_archives(set, key);
+    }
+
+    /// Whether it has been given any.
+    pub fn has_archives(&self) -> bool {
+        self.consensus.archives().is_some()
+    }
+
+    pub(super) fn receive_from_archive(&mut self, host: &mut dyn Host, from: NodeId, message: &[u8]) {
+        if !self.consensus.archives().is_some_and(|archives| archives.nodes().any(|id| id == from)) {
+            return;
+        }
+        self.is_stirred = true;
+        match wire::decode(message) {
+            Ok(FromArchive::Transfer(message)) => self.applier.receive(host, &self.consensus, from, message),
+            Ok(message) => {
+                let longer = self.consensus.hear_archive(host, from, message);
+                longer.into_iter().for_each(|mark| self.hear_mark(host, mark));
+            }
+            Err(error) => {
+                tracing::warn!(node = %self.config.id, %from, %error, "an archive's message is unusable")
+            }
+        }
+    }
+
+    /// The index up to which its state may be told to anyone: a majority has had the same, and the archives have the log.
+    pub fn confirmed_index(&self) -> u64 {
+        self.consensus.confirmed_index().min(self.consensus.tellable_index())
+    }
+
+    /// The same for a ledger's answers to gateways, which wait only briefly for the archives. What lies beyond
+    /// [`confirmed_index`](Self::confirmed_index) must be told as unprotected.
+    pub fn confirmed_for_singles(&self) -> u64 {
+        if self.is_out_of_patience() { self.consensus.confirmed_index() } else { self.confirmed_index() }
+    }
+
+    pub(super) fn is_out_of_patience(&self) -> bool {
+        self.config.serves_unprotected && self.consensus.is_unprotected()
+    }
+
+    /// Whether the archives have borne out `barrier`. Only a replica that serves unprotected confirms one before that.
+    pub fn is_protected(&self, barrier: Barrier) -> bool {
+        Some(barrier) <= self.consensus.protected_barrier()
+    }
+
+    /// Notes a mark that came with a message from another group. It is logged before this lead's next command.
+    pub fn note_heard(&mut self, heard: Heard) {
+        let Some(tenure) = &mut self.tenure else { return };
+        let index = |it: &Heard| it.mark.progress.position.index;
+        let is_same_lead = |it: &Heard| (it.group, it.mark.lead) == (heard.group, heard.mark.lead);
+        // One of another lead is logged though it is lower, or a forged mark would hide all later ones.
+        if tenure
+            .heard
+            .get(&heard.group)
+            .is_none_or(|last| !is_same_lead(last) || index(last) < index(&heard))
+        {
+            tenure.heard.insert(heard.group, heard);
+            match tenure.unlogged.iter_mut().find(|it| is_same_lead(it)) {
+                Some(earlier) => *earlier = std::cmp::max_by_key(*earlier, heard, index),
+                None => tenure.unlogged.push(heard),
+            }
+        }
+    }
+
+    /// The furthest mark of `group` in the log that it has applied.
+    pub fn heard_of(&self, group: Name) -> Option<Heard> {
+        self.applier.applied()?.archival.heard.get(&group).copied()
+    }
+
+    /// What the wall clock of each archive that answers shows at this uptime.
+    pub fn archive_times(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, u64)> {
+        self.consensus.archives().into_iter().flat_map(move |archives| archives.times(now_ms))
+    }
+
+    /// The newest revision of the network file that any archive claims to have, once most have answered.
+    pub fn archives_revision(&self) -> Option<u64> {
+        self.consensus.archives()?.revision()
+    }
+
+    /// Asks the archives for their network files.
+    pub fn ask_for_configuration(&self, host: &mut dyn Host) {
+        for id in self.consensus.archives().into_iter().flat_map(|archives| archives.nodes()) {
+            host.send(id, Channel::Replication, wire::encode(&ToArchive::WantConfiguration).into());
+        }
+    }
+
+    /// The file that an archive has just sent, if any. Call it after [`receive`](Self::receive).
+    pub fn take_configuration(&mut self) -> Option<Bytes> {
+        self.consensus.take_configuration()
+    }
+
+    /// Rises with each recovery and each restore.
+    pub fn generation(&self) -> u64 {
+        self.consensus.generation()
+    }
+
+    /// The last recovery that it has begun since it started.
+    pub fn recovery(&self) -> Option<&Recovery> {
+        self.consensus.recovery()
+    }
+
+    /// Ends a recovery that is [ready](crate::RecoveryStep::Ready). The `commands` are logged in one entry with the new
+    /// generation, and applied with no [`Event`](crate::Event).
+    pub fn finish_recovery(&mut self, commands: Vec<Vec<u8>>) {
+        assert!(commands.iter().map(Vec::len).sum::<usize>() <= MAX_COMMAND_BYTES, "they fit in a message");
+        self.is_stirred = true;
+        self.consensus.finish_recovery(commands.into_iter().map(Bytes::from).collect());
+    }
+
+    /// Ends the recovery with no new generation. The archives stay fenced, so the group can go on only by another.
+    pub fn refuse_recovery(&mut self, reason: String) {
+        self.is_stirred = true;
+        self.consensus.refuse_recovery(reason);
+    }
+
+    pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
+        let bytes_to_fetch = || (!self.applier.is_changing()).then(|| self.applier.bytes_to_fetch());
+        if self.consensus.advance_recovery(host, self.applier.local(), bytes_to_fetch) {
+            self.applier.rebuild(host);
+        }
+    }
+}
