@@ -11,12 +11,12 @@ use sb_client::{
 };
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, GatewayStatus, Origin, Output};
-use sb_group::Message;
+use sb_group::{Message, RecoveryStatus};
 use sb_host::{Channel, MemoryDisk, Point};
 use sb_ledger::StandardPolicy;
 use sb_protocol::{
-    Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Salt,
-    SignedBundle, Status, Step, Wallet, wire,
+    Address, ArchiveSets, BuilderInfo, Bundle, BundleId, Genesis, GroupKey, Name, Network, NodeId, Reason,
+    Salt, SignedBundle, Status, Step, Wallet, wire,
 };
 use sb_replica::{Operation, ReplicaStatus};
 
@@ -39,10 +39,15 @@ pub struct Story {
     /// Numbers the calls and salts the bundles.
     counter: u64,
     answers: BTreeMap<CallId, Result<Reply, ApiError>>,
+    /// The outcomes that the client has been told.
+    outcomes: BTreeMap<BundleId, Status>,
 }
 
 /// Setting the scene.
 impl Story {
+    /// The set of archives with which every network begins.
+    pub const ARCHIVES: Name = Name::new("archive-0");
+
     /// Ledgers with these kinds and numbers, and one builder group, all of three replicas, and two gateways.
     pub fn network(ledgers: &[(Name, usize)]) -> Network {
         Network {
@@ -107,7 +112,7 @@ impl Story {
     /// The same, on a program with these rules.
     pub fn start_with_rules(seed: u64, network: Network, genesis: Genesis, rulebook: Rulebook) -> Self {
         let world = World::with_rules(Arc::new(Plan::calm(seed, network, genesis)), rulebook);
-        let mut story = Self { world, counter: 0, answers: BTreeMap::new() };
+        let mut story = Self { world, counter: 0, answers: BTreeMap::new(), outcomes: BTreeMap::new() };
         story.wait_ms(START_MS);
         story
     }
@@ -124,7 +129,12 @@ impl Story {
     }
 
     fn new(plan: Plan) -> Self {
-        Self { world: World::new(Arc::new(plan)), counter: 0, answers: BTreeMap::new() }
+        Self {
+            world: World::new(Arc::new(plan)),
+            counter: 0,
+            answers: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+        }
     }
 }
 
@@ -173,6 +183,7 @@ impl Story {
 /// Machines and wires.
 impl Story {
     /// The replica that leads `group`, as soon as one does.
+    #[track_caller]
     pub fn leader(&mut self, group: Name) -> NodeId {
         self.wait_for("a leader", |story| story.world.leader(group).is_some());
         self.world.leader(group).expect("it was waited for")
@@ -196,6 +207,11 @@ impl Story {
     /// What a replica says of itself, if it runs.
     pub fn replica(&self, id: NodeId) -> Option<ReplicaStatus> {
         self.world.node(id).replica()
+    }
+
+    /// How far a replica that runs has come with its group's recovery, if it has begun one since it started.
+    pub fn recovery(&self, id: NodeId) -> Option<RecoveryStatus> {
+        self.world.node(id).role()?.status()?.recovery
     }
 
     /// How often any node has reached `point`.
@@ -459,17 +475,40 @@ impl Story {
         answers.flatten().filter_map(|item| item.0.ok()).collect()
     }
 
-    /// A bundle's status now.
+    /// Panics if an outcome has changed. Only a single that was told unprotected may end as `lost` after all.
+    #[track_caller]
+    fn hear_status(&mut self, id: BundleId, status: Status) {
+        let is_lost = matches!(status, Status::Failed(failure) if failure.reason == Reason::Lost);
+        if let Some(&told) = self.outcomes.get(&id).filter(|_| !is_lost && status != Status::Pruned) {
+            assert_eq!(status, told, "{id} was told differently before");
+        }
+        if matches!(status, Status::Applied { .. } | Status::Failed(_)) {
+            self.outcomes.insert(id, status);
+        }
+    }
+
+    /// Lets outcomes change, as they may once the operator has given up part of the network's past.
+    pub fn forget_outcomes(&mut self) {
+        self.outcomes.clear();
+    }
+
+    /// A bundle's status now. This and [`Story::tally`] panic if it differs from an outcome that either has seen.
+    #[track_caller]
     pub fn status(&mut self, id: BundleId) -> Status {
-        self.ask(0, api::GetStatus { id }).expect("its home answers").status
+        let status = self.ask(0, api::GetStatus { id }).expect("its home answers").status;
+        self.hear_status(id, status);
+        status
     }
 
     /// How many of `ids` are `applied`, are `pending`, or have failed for each reason.
+    #[track_caller]
     pub fn tally(&mut self, ids: &[BundleId]) -> BTreeMap<&'static str, usize> {
         let mut tally = BTreeMap::new();
         for chunk in ids.chunks(api::MAX_ITEMS) {
             for item in self.ask(0, api::GetStatuses { ids: chunk.to_vec() }).expect("the gateway answers") {
-                let name = match item.0.expect("its home answers").status {
+                let report = item.0.expect("its home answers");
+                self.hear_status(report.id, report.status);
+                let name = match report.status {
                     Status::Applied { .. } => "applied",
                     Status::Failed(failure) => failure.reason.name(),
                     Status::Pending(_) => "pending",

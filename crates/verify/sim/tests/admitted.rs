@@ -155,7 +155,7 @@ fn one_machine_restored_to_just_after_an_override_does_not_fork_its_ledger() {
     story.members(CASH).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.wait_ms(2000);
     story.revise(|network| network.ledgers[0].members = vec![survivor.number]);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(5000);
     // Earlier backups must be discarded, so this is the moment for a new one. The machine also runs a gateway.
     let machine = [survivor, NodeId::gateway(0)];

@@ -1,15 +1,14 @@
 //! Which archives a simulated network has.
 
-use sb_protocol::{ArchiveSet, ArchiveSets, Name, Network, NodeId};
+use sb_protocol::{ArchiveSet, ArchiveSets, Network, NodeId};
 
 use super::World;
-
-const FIRST_SET: Name = Name::new("archive-0");
+use crate::Story;
 
 /// Three archives, which serve every group of `network`.
 pub(super) fn one_set(network: &Network) -> ArchiveSets {
     ArchiveSets(vec![ArchiveSet {
-        name: FIRST_SET,
+        name: Story::ARCHIVES,
         members: vec![0, 1, 2],
         groups: network.groups().collect(),
     }])

@@ -1,15 +1,12 @@
-//! What the guards against an override of a builder group do beside a silent ledger, a thief, or a second loss.
+//! A builder group is overridden beside a silent ledger, a thief, or a second loss.
 
 use std::sync::Arc;
 
-use sb_client::{
-    ApiError,
-    api::{Cancel, GetReceipt, GetStatus},
-};
+use sb_client::api::{Cancel, GetReceipt, GetStatus};
 use sb_group::{Message, Request, SignedMark};
 use sb_protocol::{BundleId, GroupKey, Hasher, Name, NodeId, Status, Step};
 use sb_replica::{
-    Mark, Operation,
+    Mark,
     probe::{Position, Progress},
 };
 use sb_sim::Story;
@@ -17,29 +14,16 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
     lost_links::{
-        assert_applied, buy, ending, is_vote, kill_all_but, lose_a_cancelled_purchase, override_on,
-        pay_twice, purchase, start,
+        assert_applied, assert_only_told, buy, ending, lose_a_cancelled_purchase, pay_twice, purchase, start,
     },
+    machines::{follower, kill, kill_all_but, override_on},
+    messages::{is_vote, request},
 };
 
 /// The most weight that a builder group keeps for one ledger that is down.
 const MAX_BACKLOG: usize = 200_000;
 const FOUR_PAYMENTS: [(Name, usize); 4] = [(PAYMENTS, 0), (PAYMENTS, 1), (PAYMENTS, 2), (PAYMENTS, 3)];
 const SILENT: [Name; 2] = [Name::new("payments-2"), Name::new("payments-3")];
-
-fn is_inquiry(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::SectionBefore { .. }))
-}
-
-fn kill_group(story: &mut Story, group: Name) {
-    story.members(group).into_iter().for_each(|id| story.kill(id));
-}
-
-/// A follower of `group`.
-fn follower(story: &mut Story, group: Name) -> NodeId {
-    let leader = story.leader(group);
-    story.members(group).into_iter().find(|&id| id != leader).unwrap()
-}
 
 /// Sends bundles that touch `ledger` for so many seconds, 40,000 of weight in each. Returns the weight that was acknowledged.
 fn flood(story: &mut Story, ledger: Name, seconds: usize) -> usize {
@@ -69,7 +53,7 @@ fn assert_other_ledgers_serve(story: &mut Story) {
 #[test]
 fn the_backlogs_of_ledgers_that_are_down_at_an_override_keep_out_no_other_bundle() {
     let (mut story, survivor) = start(Story::network(&FOUR_PAYMENTS));
-    SILENT.into_iter().for_each(|ledger| kill_group(&mut story, ledger));
+    kill(&mut story, &SILENT);
     flood(&mut story, SILENT[0], 4);
     override_on(&mut story, survivor);
     flood(&mut story, SILENT[1], 4);
@@ -80,11 +64,11 @@ fn the_backlogs_of_ledgers_that_are_down_at_an_override_keep_out_no_other_bundle
 
 /// The leader after the restart must count the backlog that it finds.
 #[test]
-fn a_ledger_that_answers_all_but_the_inquiry_gets_no_larger_backlog_than_one_that_is_down() {
+fn a_ledger_that_answers_only_pings_after_an_override_gets_no_larger_backlog_than_one_that_is_down() {
     let (mut story, survivor) = start(Story::network(&FOUR_PAYMENTS));
     kill_all_but(&mut story, survivor);
-    story.lose(|_, _, to, message| to.group == SILENT[0] && is_inquiry(message));
-    assert!(story.operate(survivor, Operation::Override));
+    story.lose(|_, _, to, message| to.group == SILENT[0] && request(message).is_some());
+    story.begin_recovery(survivor);
     story.wait_ms(3000);
     let mut taken = flood(&mut story, SILENT[0], 5);
     story.kill(survivor);
@@ -98,7 +82,7 @@ fn a_ledger_that_answers_all_but_the_inquiry_gets_no_larger_backlog_than_one_tha
 #[test]
 fn a_bundle_is_final_soon_after_its_expiry_though_a_ledger_is_down_since_before_an_override() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
-    kill_group(&mut story, TICKETS);
+    kill(&mut story, &[TICKETS]);
     override_on(&mut story, survivor);
     let purchase = purchase(&mut story, 1, 5);
     let id = story.send(&purchase).unwrap();
@@ -113,26 +97,22 @@ fn assert_ends(story: &mut Story, id: BundleId) {
     assert!(matches!(status, Ok(Status::Failed(_))), "it has long expired, and reads as {status:?}");
 }
 
-// Known issue: after an override of a builder group, a bundle from before it waits for a ledger that stays down.
 #[test]
-#[should_panic(expected = "it has long expired, and reads as Err(InDoubt)")]
 fn a_bundle_from_before_an_override_is_final_soon_after_its_expiry_though_a_ledger_is_down() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
-    kill_group(&mut story, TICKETS);
+    kill(&mut story, &[TICKETS]);
     let purchase = purchase(&mut story, 1, 20);
     let id = story.send(&purchase).unwrap();
     override_on(&mut story, survivor);
     assert_ends(&mut story, id);
 }
 
-// Known issue: so does a new one, if its other ledgers have been overridden too.
 #[test]
-#[should_panic(expected = "it has long expired, and reads as Err(InDoubt)")]
 fn a_bundle_is_final_soon_after_its_expiry_though_one_ledger_is_down_and_the_other_was_overridden() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let behind = follower(&mut story, CASH);
-    override_ledger(&mut story, behind);
-    kill_group(&mut story, TICKETS);
+    override_on(&mut story, behind);
+    kill(&mut story, &[TICKETS]);
     override_on(&mut story, survivor);
     let purchase = purchase(&mut story, 1, 5);
     let id = story.send(&purchase).unwrap();
@@ -142,7 +122,7 @@ fn a_bundle_is_final_soon_after_its_expiry_though_one_ledger_is_down_and_the_oth
 #[test]
 fn a_key_with_no_money_does_not_fill_the_backlog_of_a_ledger_that_is_down_since_before_an_override() {
     let (mut story, survivor) = start(Story::network(&FOUR_PAYMENTS));
-    kill_group(&mut story, SILENT[0]);
+    kill(&mut story, &[SILENT[0]]);
     override_on(&mut story, survivor);
     flood_from(&mut story, 99, SILENT[0], 6);
     story.wait_ms(2000);
@@ -161,15 +141,11 @@ fn a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again
         let id = story.send(&purchase).unwrap();
         story.wait_ms(1500);
         assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
-        kill_group(&mut story, TICKETS);
+        kill(&mut story, &[TICKETS]);
         override_on(&mut story, survivor);
         drop(story.send(&purchase));
         story.wait_ms(30_000);
-        let status = story.ask(0, GetStatus { id }).map(|it| it.status);
-        assert!(
-            matches!(status, Ok(Status::Applied { .. }) | Err(ApiError::InDoubt)),
-            "it reads as {status:?}"
-        );
+        assert_eq!(story.tally(&[id]), [("applied", 1)].into());
         story.members(TICKETS).into_iter().for_each(|it| story.boot(it));
         story.wait_ms(5000);
         assert_applied(&mut story, id);
@@ -179,7 +155,7 @@ fn a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again
 #[test]
 fn a_bundle_that_no_ledger_has_staged_expires_while_they_are_all_down() {
     let (mut story, _) = start(Story::network(&THREE_LEDGERS));
-    [CASH, TICKETS].into_iter().for_each(|ledger| kill_group(&mut story, ledger));
+    kill(&mut story, &[CASH, TICKETS]);
     let purchase = purchase(&mut story, 1, 5);
     let id = story.send(&purchase).unwrap();
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
@@ -207,7 +183,7 @@ fn a_part_that_lands_after_its_bundle_was_dropped_reads_as_included() {
 
 /// Tells each ledger that the group is in epoch 5.
 fn claim_an_epoch(story: &mut Story, thief: NodeId, key: &GroupKey) {
-    let request = Request::SectionBefore { height: u64::MAX, numbers: 0..0, retired: Vec::new() };
+    let request = Request::Recall(Vec::new());
     claim_an_epoch_with(story, thief, key, request);
 }
 
@@ -229,33 +205,16 @@ fn an_epoch_that_the_group_has_not_signed_shuts_nobody_out() {
 }
 
 #[test]
-fn an_unsigned_epoch_in_a_question_for_restored_parts_leaves_no_link_open() {
-    let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
-    let id = buy(&mut story, 1);
-    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
-    story.wait_ms(1000);
-    let request = Request::RestoredFrom { key: u64::MAX, numbers: 0..0, retired: Vec::new() };
-    claim_an_epoch_with(&mut story, thief, &GroupKey::from_secret([7; 32]), request);
-    story.heal();
-    story.wait_ms(3000);
-    assert_applied(&mut story, id);
-    assert_other_ledgers_serve(&mut story);
-}
-
-#[test]
-fn an_unsigned_epoch_in_any_other_call_leaves_no_link_open() {
+fn an_unsigned_epoch_in_any_call_leaves_no_link_open() {
     let (mut story, thief) = start(Story::network(&THREE_LEDGERS));
     let id = buy(&mut story, 1);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     story.wait_ms(1000);
     for request in [
-        Request::Marks,
         Request::Stage { bundles: Vec::new(), forget: Vec::new() },
         Request::Recall(vec![id]),
-        Request::Bodies(vec![id]),
         Request::Pass { slot: 0 },
         Request::Release { needed: vec![0..1, 1..u64::MAX] },
-        Request::Delivered { epoch: 5 },
     ] {
         claim_an_epoch_with(&mut story, thief, &GroupKey::from_secret([7; 32]), request);
     }
@@ -283,7 +242,7 @@ fn an_override_gets_past_an_epoch_that_a_thief_has_signed() {
     let kept: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != thief).collect();
     story.kill(kept[1]);
     story.wait_ms(3000);
-    assert!(story.operate(kept[0], Operation::Override));
+    story.begin_recovery(kept[0]);
     story.revise(|network| network.builders[0].members = vec![kept[0].number]);
     story.wait_ms(8000);
     assert_applied(&mut story, id);
@@ -295,7 +254,9 @@ fn an_override_gets_past_an_epoch_that_a_thief_has_signed() {
 fn a_cancelled_bundle_does_not_land_after_a_second_override_on_a_replica_that_the_first_had_retired() {
     let (mut story, first) = start(Story::network(&THREE_LEDGERS));
     let second = story.leader(BUILDER);
-    override_on(&mut story, first);
+    kill_all_but(&mut story, first);
+    story.begin_recovery(first);
+    story.wait_ms(5000);
     let purchase = purchase(&mut story, 1, 60);
     let id = story.send(&purchase).unwrap();
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
@@ -303,20 +264,11 @@ fn a_cancelled_bundle_does_not_land_after_a_second_override_on_a_replica_that_th
     story.kill(first);
     story.boot(second);
     story.wait_ms(5000);
-    assert!(story.operate(second, Operation::Override));
+    story.begin_recovery(second);
     story.wait_ms(5000);
     story.send(&purchase).unwrap();
     assert_other_ledgers_serve(&mut story);
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
-}
-
-/// Overrides `ledger` on `survivor`.
-fn override_ledger(story: &mut Story, survivor: NodeId) {
-    story.members(survivor.group).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
-    story.heal();
-    story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(5000);
+    assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
 }
 
 #[test]
@@ -324,17 +276,15 @@ fn a_cancelled_bundle_does_not_land_after_its_ledgers_are_overridden_without_a_l
     let (mut story, purchase, id) = lose_a_cancelled_purchase();
     for ledger in [CASH, TICKETS] {
         let survivor = follower(&mut story, ledger);
-        override_ledger(&mut story, survivor);
+        override_on(&mut story, survivor);
     }
     story.send(&purchase).unwrap();
     assert_other_ledgers_serve(&mut story);
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+    assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
 }
 
 /// `TICKETS` is cut off, so only `CASH` stages the purchase.
-// Known issue: a failed bundle lands if it is sent again after its builder group and the ledgers that had it have all lost it.
 #[test]
-#[should_panic(expected = "it was cancelled")]
 fn a_cancelled_bundle_does_not_land_though_the_only_ledger_that_had_staged_it_loses_that() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let behind = follower(&mut story, CASH);
@@ -346,7 +296,7 @@ fn a_cancelled_bundle_does_not_land_though_the_only_ledger_that_had_staged_it_lo
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
     assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
-    override_ledger(&mut story, behind);
+    override_on(&mut story, behind);
     override_on(&mut story, survivor);
     story.send(&purchase).unwrap();
     story.wait_ms(3000);
@@ -374,24 +324,17 @@ fn lose_a_purchase_twice(settles: bool) -> (Story, BundleId, [NodeId; 2]) {
 fn a_bundle_that_one_ledger_has_applied_is_not_called_unknown_on_the_word_of_one_that_was_overridden() {
     let (mut story, id, survivors) = lose_a_purchase_twice(true);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-    assert!(survivors.into_iter().all(|id| story.operate(id, Operation::Override)));
-    for _ in 0..500 {
-        let heard = story.ask(0, GetStatus { id });
-        assert!(heard.is_err(), "Alice has paid, and is told {heard:?}");
-        story.wait_ms(10);
-    }
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    survivors.into_iter().for_each(|id| story.begin_recovery(id));
+    assert_only_told(&mut story, id, Status::Applied { at: 1 });
     story.heal();
     story.wait_ms(10_000);
     assert_applied(&mut story, id);
 }
 
-// Known issue: an applied bundle that no ledger has settled is void if its builder group and one of its ledgers both lose it.
 #[test]
-#[should_panic(expected = "it was told as applied, and is on no ledger")]
 fn a_bundle_that_was_told_as_applied_lands_though_no_ledger_has_settled_it_and_one_has_lost_it() {
     let (mut story, id, survivors) = lose_a_purchase_twice(false);
-    assert!(survivors.into_iter().all(|id| story.operate(id, Operation::Override)));
+    survivors.into_iter().for_each(|id| story.begin_recovery(id));
     story.wait_ms(10_000);
     let ending = ending(&mut story, id, [CASH, TICKETS]);
     assert_ne!(ending, ([false; 2], false), "it was told as applied, and is on no ledger");
@@ -419,11 +362,11 @@ fn a_part_whose_void_an_override_has_overturned_comes_back_when_its_ledger_loses
         story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
         story.lose(move |_, from, to, _| [from, to].contains(&behind));
         story.wait_ms(3000);
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(5000);
         assert_applied(&mut story, id);
         assert_other_ledgers_serve(&mut story);
-        override_ledger(&mut story, behind);
+        override_on(&mut story, behind);
         assert_applied(&mut story, id);
         assert!(story.ask(0, GetReceipt { id }).is_ok());
     }

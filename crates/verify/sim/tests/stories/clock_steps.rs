@@ -6,14 +6,14 @@ use sb_client::{
 };
 use sb_group::{Message, Response};
 use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step};
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS,
     clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
     is_certificate,
-    lost_links::{ending, kill_all_but, override_on, purchase, send_a_chain, start},
+    lost_links::{ending, purchase, send_a_chain, start},
+    machines::{kill_all_but, override_on},
 };
 
 const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS];
@@ -238,7 +238,7 @@ fn override_on_a_slow_clock(others: &[Name]) -> (Story, BundleId) {
     set_clocks(&mut story, others, -HOUR_MS);
     story.wait_ms(3000);
     for id in [behind, survivor] {
-        assert!(story.operate(id, Operation::Override));
+        story.begin_recovery(id);
         story.wait_ms(5000);
     }
     story.move_clock(behind, HOUR_MS);
@@ -281,7 +281,7 @@ fn a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_ha
     reboot(&mut story, &[behind], 0, -HOUR_MS);
     set_clocks(&mut story, &[NodeId::GATEWAYS], -HOUR_MS);
     story.wait_ms(3000);
-    assert!(story.operate(behind, Operation::Override));
+    story.begin_recovery(behind);
     story.wait_ms(5000);
     story.move_clock(behind, HOUR_MS);
     set_clocks(&mut story, &[NodeId::GATEWAYS], HOUR_MS);
@@ -382,9 +382,7 @@ fn a_new_bundle_fails_as_ever_after_an_override_while_the_gateways_were_ahead_to
     fail_a_rival_after_an_override_while_ahead(|it| purchase(it, 1, 5));
 }
 
-// Known issue: after an override while the gateways were ahead too, failures read as pruned up to the latest expiry in a pruned block.
 #[test]
-#[should_panic(expected = "its failure is not told")]
 fn a_new_bundle_fails_as_ever_after_such_an_override_though_the_retention_is_shorter_than_a_lifetime() {
     fail_a_rival_after_an_override_while_ahead(|story| {
         let long_lived = purchase(story, 2, 500);
@@ -405,7 +403,7 @@ fn a_bundle_that_has_landed_is_not_unknown_after_an_override_though_its_ledgers_
     set_clocks(&mut story, &[CASH, FEES, TICKETS], -HOUR_MS);
     story.wait_ms(90_000);
     override_on(&mut story, survivor);
-    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)));
+    assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Applied { at: 1 }, Ok(1)));
 }
 
 /// The ledgers go back before it expires, so no clock that the survivor believes has passed its expiry.
@@ -428,15 +426,16 @@ fn a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_a
         story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
         story.boot(survivor);
         story.wait_ms(3000);
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(6000);
 
         let case = format!("survivor: {is_survivor_behind}, gateways: {are_gateways_behind}");
         let told = story.ask(0, GetStatus { id }).map(|it| it.status);
-        assert!(matches!(told, Ok(Status::Pruned) | Err(ApiError::InDoubt)), "{told:?}, with {case}");
+        assert!(matches!(told, Ok(Status::Pruned | Status::Applied { .. })), "{told:?}, with {case}");
         let _saved_or_refused = story.send(&signed);
         story.wait_ms(60_000);
-        assert_eq!((story.status(id), story.balance(CASH, SHOP)), (Status::Pruned, Ok(1)), "{case}");
+        assert!(matches!(story.status(id), Status::Pruned | Status::Applied { at: 1 }), "{case}");
+        assert_eq!(story.balance(CASH, SHOP), Ok(1), "{case}");
     }
 }
 
@@ -456,7 +455,7 @@ fn a_bundle_that_has_landed_stays_pruned_through_two_overrides_while_the_gateway
     story.move_clock(survivor, -100_000);
     story.boot(survivor);
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(5000);
     let _saved_or_refused = story.send(&signed);
     let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);

@@ -1,9 +1,6 @@
 //! A builder group has lost every disk, and is overridden on an empty one.
 
-use sb_client::{
-    ApiError,
-    api::{GetPart, GetStatus},
-};
+use sb_client::{ApiError, api::GetPart};
 use sb_group::Message;
 use sb_protocol::{BundleId, Network, NodeId, PartStatus, Refusal, SignedBundle, Status};
 use sb_replica::Operation;
@@ -11,6 +8,7 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
+    lost_links::assert_only_told,
 };
 
 const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };
@@ -34,11 +32,11 @@ fn override_on_nothing(story: &mut Story) {
     story.wait_ms(3000);
     story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
     story.wait_ms(100);
-    assert!(story.operate(SURVIVOR, Operation::Override));
+    story.begin_recovery(SURVIVOR);
 }
 
-/// The group has been overridden before. No witness tells it so before its next override, which takes the same epoch.
-fn use_an_epoch_again(silence: impl Fn(&mut Story), end_silence: impl Fn(&mut Story)) {
+/// The group has been overridden before. No witness tells it so before its next override.
+fn override_twice(silence: impl Fn(&mut Story), end_silence: impl Fn(&mut Story)) {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
     lose_every_disk(&mut story);
     override_on_nothing(&mut story);
@@ -51,23 +49,14 @@ fn use_an_epoch_again(silence: impl Fn(&mut Story), end_silence: impl Fn(&mut St
     override_on_nothing(&mut story);
     story.leader(BUILDER);
     end_silence(&mut story);
-    let end_ms = story.now_ms() + 20_000;
-    while story.replica(SURVIVOR).unwrap().stoppage.is_none() {
-        let report = story.ask(0, GetStatus { id });
-        assert!(report.as_ref().ok().is_none_or(|it| it.status == told), "{report:?}");
-        story.wait_ms(1);
-        assert!(story.now_ms() < end_ms, "the group must stop");
-    }
-    assert!(story.operate(SURVIVOR, Operation::Override));
-    story.wait_ms(5000);
-    assert_eq!(story.status(id), told);
+    assert_only_told(&mut story, id, told);
     let next = buy(&mut story, 2);
     assert!(matches!(story.status(next), at @ Status::Applied { .. } if at != told));
 }
 
 #[test]
-fn a_group_that_uses_an_epoch_again_tells_nothing_before_its_witnesses_stop_it() {
-    use_an_epoch_again(
+fn a_second_override_on_nothing_loses_nothing_though_no_witness_is_heard() {
+    override_twice(
         |story| {
             let until_ms = story.now_ms() + 6000;
             story.lose(move |now_ms, _, _, message| {
@@ -78,16 +67,16 @@ fn a_group_that_uses_an_epoch_again_tells_nothing_before_its_witnesses_stop_it()
     );
 }
 
-/// Every other node is down at the override. The ledgers come back at any moment between two of the group's marks.
+/// Every node but the archives is down at the override. The ledgers come back at any moment between two of the group's marks.
 #[test]
-fn a_group_that_uses_an_epoch_again_tells_nothing_when_the_ledgers_come_back() {
+fn a_second_override_on_nothing_loses_nothing_though_the_ledgers_come_back_later() {
     let gateways: Vec<_> = Story::network(&THREE_LEDGERS).gateways.into_iter().map(NodeId::gateway).collect();
     let replicas = |story: &Story| [CASH, FEES, TICKETS].map(|it| story.members(it)).concat();
     for after_ms in (0..500).step_by(50) {
         let stop = |story: &mut Story| {
             [replicas(story), gateways.clone()].concat().into_iter().for_each(|id| story.kill(id));
         };
-        use_an_epoch_again(stop, |story| {
+        override_twice(stop, |story| {
             [replicas(story), gateways.clone()].concat().into_iter().for_each(|id| story.boot(id));
             story.wait_ms(3000 + after_ms);
             replicas(story).into_iter().for_each(|id| assert!(story.operate(id, Operation::Vouch)));
@@ -97,7 +86,7 @@ fn a_group_that_uses_an_epoch_again_tells_nothing_when_the_ledgers_come_back() {
 
 /// The operator's command is killed before the override itself.
 #[test]
-fn the_opening_state_alone_founds_no_group() {
+fn an_empty_replica_founds_no_group_without_an_override() {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
     lose_every_disk(&mut story);
     story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
@@ -188,7 +177,7 @@ fn override_both_after_two_purchases(
         }
     };
     pass(&mut story, gap_ms);
-    assert!(story.operate(cash[2], Operation::Override));
+    story.begin_recovery(cash[2]);
     pass(&mut story, gap_ms);
     tickets.into_iter().for_each(|id| _ = story.operate(id, Operation::Vouch));
     pass(&mut story, 5000);
@@ -213,9 +202,7 @@ fn an_applied_bundle_is_never_refused_as_expired_after_its_builder_group_and_a_l
     }
 }
 
-// Known issue: an override forgets a failure that no ledger has a record of.
 #[test]
-#[should_panic(expected = "Refused(Expired)")]
 fn a_bundle_that_had_failed_as_expired_is_still_known_when_it_is_sent_again_after_an_override() {
     let (mut story, [_, expired]) = override_both_after_two_purchases((0, 0, 300), |_, _| {});
     story.send(&expired).unwrap();

@@ -70,8 +70,8 @@ fn cut_at_the_offers(story: &mut Story, voter: Option<Name>, cut_ms: u64) {
         if is_offer(message) && *since_ms.get_or_insert(now_ms) == now_ms && Some(to.group) == voter {
             return false;
         }
-        let crosses =
-            (from.group == BUILDER) != (to.group == BUILDER) && !from.is_gateway() && !to.is_gateway();
+        let crosses = [from.group, to.group].contains(&BUILDER)
+            && [from, to].iter().any(|it| [CASH, FEES, TICKETS].contains(&it.group));
         crosses && since_ms.is_some_and(|since_ms| now_ms < since_ms + cut_ms)
     });
 }

@@ -3,7 +3,6 @@
 use sb_client::api::{GetPart, GetSettledCertificate};
 use sb_host::{MemoryDisk, Point};
 use sb_protocol::{BundleId, Decision, PartStatus};
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
@@ -52,7 +51,7 @@ fn what_an_instalment_committed_before_a_restart_stays_whole_through_an_override
     story.boot(builders[0]);
     story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
     story.wait_ms(3000);
-    assert!(story.operate(builders[0], Operation::Override));
+    story.begin_recovery(builders[0]);
     story.wait_ms(10_000);
     assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([true; 2], true), "it is half applied");
 }

@@ -3,14 +3,17 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use sb_group::{Message, Request, Response};
-use sb_protocol::{Address, BundleId, Name, NodeId, Status, Step};
-use sb_replica::Operation;
+use sb_group::{Message, Response};
+use sb_protocol::{BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
 
 use self::Event::{Failover, Late, Question, Single};
 use crate::{
-    BUILDER, CASH, FEES, PAYMENTS, SHOP, is_certificate, is_offer, random_overrides::Dice, tell_all,
+    BUILDER, CASH, FEES, PAYMENTS, SHOP,
+    chance::{Dice, marker},
+    is_certificate, is_offer,
+    messages::is_witness_message,
+    tell_all,
 };
 
 const LEDGERS: [Name; 3] = [CASH, FEES, Name::new("payments-2")];
@@ -23,7 +26,7 @@ struct Wires {
     mute: Vec<Name>,
     /// Those that hear only pings, and the offers that are kept.
     deaf: Vec<Name>,
-    /// Whether those hear the question for their marks too.
+    /// Whether those hear the questions to its witnesses too.
     are_asked: bool,
 }
 
@@ -35,10 +38,6 @@ enum Event {
     Question,
     Single,
     Failover,
-}
-
-fn marker(number: usize) -> Address {
-    Story::user(1000 + number as u64).address()
 }
 
 fn some_ledgers(dice: &mut Dice, percent: u64) -> Vec<Name> {
@@ -53,9 +52,7 @@ fn connect(story: &mut Story, wires: &Rc<RefCell<Wires>>) {
         if let Some(kept) = kept.as_mut().filter(|_| is_news && LEDGERS.contains(&to.group)) {
             kept.extend(message.map(|it| (from, to, it.clone())));
         }
-        let is_question =
-            matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Marks));
-        let gets_through = kept.is_some() && is_offer(message) || *are_asked && is_question;
+        let gets_through = kept.is_some() && is_offer(message) || *are_asked && is_witness_message(message);
         is_news && deaf.contains(&to.group) && !gets_through
             || mute.contains(&from.group)
                 && matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
@@ -145,7 +142,7 @@ fn tell(seed: u64) {
     if members.iter().any(|&id| story.replica(id).unwrap().stoppage.is_some()) {
         members[1..].iter().for_each(|&id| story.kill(id));
         story.wait_ms(3000);
-        assert!(story.operate(members[0], Operation::Override));
+        story.begin_recovery(members[0]);
     }
     story.wait_ms(25_000);
     for (number, (id, pair)) in ids.into_iter().zip(pairs).enumerate() {

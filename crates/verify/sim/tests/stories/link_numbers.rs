@@ -1,7 +1,6 @@
 //! A builder group gives no two links one number, even if it has lost its record of some.
 
 use sb_protocol::Status;
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{BUILDER, CASH, CASH_AND_TICKETS, buy_seats, genesis};
@@ -30,7 +29,7 @@ fn link_numbers_rise_after_an_override_on_a_replica_that_missed_some_links() {
     lost.into_iter().for_each(|id| story.kill(id));
     story.heal();
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(5000);
 
     numbers.extend([4, 5].map(|seat| link_of_purchase(&mut story, seat)));

@@ -3,7 +3,6 @@
 use sb_client::api::GetPart;
 use sb_host::Point;
 use sb_protocol::{BundleId, Network, PartStatus, Status, Step};
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
@@ -40,7 +39,7 @@ fn override_after_an_instalment(
     lost.into_iter().for_each(|id| story.kill(id));
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == TICKETS);
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(5000);
     story.heal();
     story.wait_ms(5000);
@@ -50,17 +49,8 @@ fn override_after_an_instalment(
 #[test]
 fn holds_end_after_an_override_and_what_was_applied_stays() {
     for is_cast in [false, true] {
-        let (mut story, [purchase, mut payments]) =
+        let (mut story, [purchase, payments]) =
             override_after_an_instalment(Story::network(&THREE_LEDGERS), is_cast, None);
-        if !is_cast {
-            // One ledger never had Bob's payments. Nothing of them is held, so he can pay it all anew.
-            assert_eq!(story.tally(&[payments]), [("overridden", 1)].into());
-            let bob = Story::user(2);
-            let steps = [CASH, FEES].map(|it| Step::transfer(it, bob.address(), SHOP, 100));
-            let anew = story.sign(&bob, 300, steps.into());
-            payments = story.send(&anew).unwrap();
-            story.wait_ms(2000);
-        }
         assert!(matches!(story.status(payments), Status::Applied { .. }));
         for ledger in [CASH, FEES] {
             assert_eq!(story.balance(ledger, Story::user(2).address()), Ok(0));
@@ -128,7 +118,7 @@ fn holds_end_after_an_override_on_a_replica_that_has_another_link_of_the_same_sl
         story.heal();
         story.boot(survivor);
         story.wait_ms(3000);
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(60_000);
         let refused = story.times_reached(Point::BadCertificate);
         assert_eq!(story.balance(CASH, bob.address()), Ok(99), "{dies_at_ms} ms, {refused} refused");

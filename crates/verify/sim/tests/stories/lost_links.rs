@@ -6,23 +6,21 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetCertificate, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
-use sb_group::{Message, OpenPart, Request, Response, SealedSection, Trouble};
-use sb_protocol::{
-    BundleId, Decision, Name, Network, NodeId, PartStatus, Share, SignedBundle, Status, Step, Vote, root,
-};
-use sb_replica::Operation;
+use sb_group::{Message, Request, Response, Trouble};
+use sb_protocol::{BundleId, Decision, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
     is_certificate, is_offer,
+    machines::{follower, kill, kill_all_but, override_on},
+    messages::{is_vote, request},
 };
 
 /// A story of three ledgers, and a follower of its builder group.
 pub(crate) fn start(network: Network) -> (Story, NodeId) {
     let mut story = Story::start(0, network, genesis(8, 100));
-    let leader = story.leader(BUILDER);
-    let follower = story.members(BUILDER).into_iter().find(|&id| id != leader).unwrap();
+    let follower = follower(&mut story, BUILDER);
     story.wait_until_slot_age(500);
     (story, follower)
 }
@@ -36,18 +34,6 @@ pub(crate) fn purchase(story: &mut Story, number: u64, lifetime_s: u32) -> Signe
 pub(crate) fn buy(story: &mut Story, number: u64) -> BundleId {
     let purchase = purchase(story, number, 60);
     story.send(&purchase).unwrap()
-}
-
-pub(crate) fn kill_all_but(story: &mut Story, survivor: NodeId) {
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
-    story.heal();
-    story.wait_ms(3000);
-}
-
-pub(crate) fn override_on(story: &mut Story, survivor: NodeId) {
-    kill_all_but(story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(5000);
 }
 
 /// Whether each of `ledgers` has applied its part, and then whether the status says so.
@@ -64,65 +50,39 @@ pub(crate) fn assert_applied(story: &mut Story, id: BundleId) {
     assert_eq!(ending(story, id, [CASH, TICKETS]), ([true; 2], true), "{:?}", story.status(id));
 }
 
-/// Overrides the group while it cannot reach the ledgers. For 20 s, nobody hears a status of `id`.
+/// Overrides the group while it cannot reach the ledgers. From the first moment, `id` has no status but the one that was told.
 fn override_apart_from_the_ledgers(story: &mut Story, survivor: NodeId, id: BundleId) {
+    let told = story.status(id);
     kill_all_but(story, survivor);
     story.lose(|_, from, to, _| from.group == BUILDER && [CASH, FEES, TICKETS].contains(&to.group));
-    assert!(story.operate(survivor, Operation::Override));
-    for _ in 0..1000 {
-        let heard = story.ask(0, GetStatus { id });
-        assert!(heard.is_err(), "{heard:?}");
-        story.wait_ms(1);
-    }
-    let heard = story.ask(0, WaitForOutcome { id, timeout_ms: Some(20_000) });
-    assert_eq!(heard.map(|report| report.status), Err(ApiError::InDoubt));
+    story.begin_recovery(survivor);
+    assert_only_told(story, id, told);
     story.heal();
     story.wait_ms(5000);
 }
 
-/// For `duration_ms`, `liar` gives the builder group each answer as `lie` has changed it.
-pub(crate) fn lie_for(
-    story: &mut Story,
-    liar: Name,
-    duration_ms: u64,
-    lie: impl Fn(&mut Response) + 'static,
-) {
-    lie_and_lose_for(story, vec![liar], duration_ms, lie, |_| false);
+/// Asks a thousand times while a recovery goes on. The group may be slow, but must answer in the end.
+#[track_caller]
+pub(crate) fn assert_only_told(story: &mut Story, id: BundleId, told: Status) {
+    for _ in 0..1000 {
+        let heard = story.ask(0, GetStatus { id }).map(|report| report.status);
+        assert!([Ok(told), Err(ApiError::Unavailable)].contains(&heard), "{heard:?}");
+        story.wait_ms(5);
+    }
+    assert_eq!(story.status(id), told);
 }
 
-fn lie_and_lose_for(
-    story: &mut Story,
-    liars: Vec<Name>,
-    duration_ms: u64,
-    lie: impl Fn(&mut Response) + 'static,
-    is_lost: fn(Option<&Message>) -> bool,
-) {
-    let sound_lie = move |response: &mut Response| {
-        lie(response);
-        if let Response::Section(section) = response {
-            section.renew_checksum();
-        }
-    };
-    change_answers_for(story, liars, duration_ms, sound_lie, is_lost);
-}
-
-fn change_answers_for(
-    story: &mut Story,
-    liars: Vec<Name>,
-    duration_ms: u64,
-    lie: impl Fn(&mut Response) + 'static,
-    is_lost: fn(Option<&Message>) -> bool,
-) {
+/// For `duration_ms`, the `liars` tell the builder group that they know nothing of whatever it asks.
+fn deny_everything_for(story: &mut Story, liars: &'static [Name], duration_ms: u64) {
     let lies = Rc::new(RefCell::new(Vec::new()));
     let (told, mut serials) = (lies.clone(), Vec::new());
     story.lose(move |_, from, to, message| {
-        let Some(Message::Answer { serial, stamp, response }) = message else { return is_lost(message) };
-        let is_caught = liars.contains(&from.group) && to.group == BUILDER && !serials.contains(serial);
+        let Some(&Message::Answer { serial, stamp, .. }) = message else { return false };
+        let is_caught = liars.contains(&from.group) && to.group == BUILDER && !serials.contains(&serial);
         if is_caught {
-            let mut response = response.clone();
-            lie(&mut response);
-            serials.push(*serial);
-            told.borrow_mut().push((from, to, Message::Answer { serial: *serial, stamp: *stamp, response }));
+            serials.push(serial);
+            let response = Response::Trouble([Trouble::NotFound, Trouble::Pruned][serials.len() % 2]);
+            told.borrow_mut().push((from, to, Message::Answer { serial, stamp, response }));
         }
         is_caught
     });
@@ -136,10 +96,6 @@ fn change_answers_for(
 pub(crate) fn pay_twice(story: &mut Story, number: u64) -> SignedBundle {
     let payer = Story::user(number);
     story.sign(&payer, 60, [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1)).into())
-}
-
-pub(crate) fn is_vote(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
 }
 
 /// The ledgers have sealed a later link, so they no longer have their votes on the survivor's.
@@ -266,7 +222,7 @@ fn an_applied_bundle_does_not_expire_while_no_ledger_can_say_that_it_is() {
     story.wait_ms(1000);
     kill_all_but(&mut story, survivor);
     story.lose(|_, from, to, _| from.group == BUILDER && [CASH, TICKETS].contains(&to.group));
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(30_000);
     story.heal();
     story.wait_ms(3000);
@@ -283,7 +239,7 @@ fn a_survivor_that_restarts_goes_on_with_the_lost_links() {
     story.wait_ms(1000);
     kill_all_but(&mut story, survivor);
     story.lose(|_, _, _, message| is_certificate(message));
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(3000);
     story.kill(survivor);
     story.revise(|network| network.builders[0].members = vec![survivor.number]);
@@ -305,7 +261,7 @@ fn a_link_that_the_survivor_has_decided_needs_no_ledgers_history() {
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.wait_ms(3000);
     story.heal();
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(5000);
     assert_applied(&mut story, id);
 }
@@ -367,9 +323,9 @@ fn a_bundle_that_the_survivor_never_had_is_never_unknown_and_has_its_receipt() {
     assert_eq!(receipt.verify(&Story::network(&THREE_LEDGERS)), Ok(id));
 }
 
-/// No ledger has settled the link when it is asked. The lost leader got no votes, and its certificate for one
+/// No ledger has settled the link at the override. The lost leader got no votes, and its certificate for one
 /// ledger is still on its way.
-fn deliver_a_lost_leaders_certificate_after_the_inquiry(has_new_leader: bool) {
+fn deliver_a_lost_leaders_certificate_after_the_override(has_new_leader: bool) {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let late = Rc::new(RefCell::new(None));
     let held_up = late.clone();
@@ -383,7 +339,7 @@ fn deliver_a_lost_leaders_certificate_after_the_inquiry(has_new_leader: bool) {
     story.wait_ms(1300);
     kill_all_but(&mut story, survivor);
     story.lose(move |_, from, to, message| from == survivor && to.group == CASH && is_certificate(message));
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(3000);
     let (from, mut to, certificate) = late.take().unwrap();
     if has_new_leader {
@@ -393,7 +349,7 @@ fn deliver_a_lost_leaders_certificate_after_the_inquiry(has_new_leader: bool) {
     assert!(
         matches!(&certificate, Message::Call { request, .. }
             if matches!(&**request, Request::Settle(it) if it.ids(Decision::Void).eq([&id]))),
-        "the story needs a certificate that contradicts the survivor's"
+        "the story needs a certificate that voids it"
     );
     story.boot(from);
     story.forge(from, to, &certificate);
@@ -405,18 +361,18 @@ fn deliver_a_lost_leaders_certificate_after_the_inquiry(has_new_leader: bool) {
 }
 
 #[test]
-fn a_lost_leaders_certificate_that_comes_after_the_inquiry_splits_nothing() {
-    deliver_a_lost_leaders_certificate_after_the_inquiry(false);
+fn a_lost_leaders_certificate_that_comes_after_the_override_splits_nothing() {
+    deliver_a_lost_leaders_certificate_after_the_override(false);
 }
 
 #[test]
 fn a_lost_leaders_certificate_that_comes_to_a_ledgers_next_leader_splits_nothing() {
-    deliver_a_lost_leaders_certificate_after_the_inquiry(true);
+    deliver_a_lost_leaders_certificate_after_the_override(true);
 }
 
-/// `CASH` has both bundles open, and needs the word of `FEES` for one of them.
+/// `CASH` has both bundles open. `FEES` has applied one of them.
 #[test]
-fn a_ledger_that_refuses_to_vouch_splits_no_bundle() {
+fn a_ledger_that_denies_what_it_has_applied_splits_no_bundle() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, message| {
         [from, to].contains(&survivor) || to.group == CASH && is_certificate(message)
@@ -425,20 +381,15 @@ fn a_ledger_that_refuses_to_vouch_splits_no_bundle() {
     let ids = story.send_all(&bundles);
     story.wait_ms(1000);
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, FEES, 5000, |response| {
-        if matches!(response, Response::Vote(_)) {
-            *response = Response::Trouble(Trouble::NotFound);
-        }
-    });
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[FEES], 5000);
     story.wait_ms(5000);
     assert_applied(&mut story, ids[0]);
     assert_eq!(ending(&mut story, ids[1], [CASH, FEES]), ([true; 2], true));
 }
 
-/// `FEES` says that its applied bundle is open, and comes after one that does not touch it and has never landed.
 #[test]
-fn a_ledger_cannot_make_up_that_a_bundle_has_landed() {
+fn a_lying_ledger_changes_no_outcome_that_the_survivor_has_missed() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let pauper = Story::user(100);
     let unpaid = story.sign(&pauper, 60, buy_seats(pauper.address(), CASH, 1, 1));
@@ -449,16 +400,10 @@ fn a_ledger_cannot_make_up_that_a_bundle_has_landed() {
     let payments = story.send(&payments).unwrap();
     story.wait_ms(1000);
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, FEES, 5000, move |response| {
-        if let Response::Section(section) = response {
-            section.open = vec![
-                OpenPart { id: payments, place: 0, ledgers: vec![CASH, FEES], lenders: vec![unpaid] },
-                OpenPart { id: unpaid, place: 1, ledgers: vec![FEES], lenders: Vec::new() },
-            ];
-        }
-    });
-    assert_eq!(story.tally(&[unpaid]), [("overridden", 1)].into());
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[FEES], 5000);
+    assert_eq!(ending(&mut story, payments, [CASH, FEES]), ([true; 2], true));
+    assert_eq!(story.tally(&[unpaid]), [("insufficient_funds", 1)].into());
 }
 
 fn lose_a_purchase_until_it_is_pruned(story: &mut Story, survivor: NodeId) -> BundleId {
@@ -572,7 +517,7 @@ fn a_lost_link_stays_whole_however_many_are_settled_while_a_ledger_is_silent() {
     story.wait_ms(1000);
     kill_all_but(&mut story, survivor);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, TICKETS));
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(3000);
     for _ in 0..5500 {
         let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, carol.address(), SHOP, 1));
@@ -665,7 +610,7 @@ fn a_bundle_that_landed_under_a_lost_leader_is_not_called_never_saved() {
     story.lose(move |now_ms, from, to, _| {
         now_ms < heard_from_ms && to == survivor && [CASH, TICKETS].contains(&from.group)
     });
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     for _ in 0..40 {
         let report = story.ask(0, sb_client::api::GetStatus { id });
         assert_ne!(report.map(|it| it.status), Ok(Status::Never));
@@ -707,10 +652,9 @@ fn assert_chain_is_whole(story: &mut Story, ids: &[BundleId]) {
     assert_eq!(ending(story, ids[1], [FEES, TICKETS]), ([true; 2], true));
 }
 
-/// Bob's payment is neither applied nor void, and a new single and a new bundle on its ledger land.
-fn assert_held_and_serving(story: &mut Story, bobs: BundleId) {
-    let payment = story.ask(0, GetPart { ledger: FEES, id: bobs });
-    assert_eq!(payment, Err(ApiError::InDoubt), "Bob has his seat and has not paid");
+/// Bob's payment has landed, and so do a new single and a new bundle on its ledger.
+fn assert_paid_and_serving(story: &mut Story, bobs: BundleId) {
+    assert_eq!(ending(story, bobs, [FEES, TICKETS]), ([true; 2], true), "Bob has his seat and has not paid");
     let carol = Story::user(3);
     let steps =
         [vec![Step::transfer(FEES, carol.address(), SHOP, 1)], buy_seats(carol.address(), FEES, 3, 1)];
@@ -720,37 +664,21 @@ fn assert_held_and_serving(story: &mut Story, bobs: BundleId) {
     assert_eq!(story.tally(&new), [("applied", 2)].into());
 }
 
-/// Each of these lies of `CASH` would keep Alice's gift from landing, and with it Bob's payment.
+/// Bob's payment needs Alice's gift, which touches `CASH`.
 #[test]
 fn a_ledger_that_denies_a_lost_link_splits_no_bundle_that_does_not_touch_it() {
-    let lies: [fn(&mut Response); 4] = [
-        |section| *section = Response::NoSectionFrom(0),
-        |section| *section = Response::Trouble(Trouble::Pruned),
-        |section| open_parts(section).for_each(|part| part.ledgers.push(TICKETS)),
-        |section| open_parts(section).for_each(|part| part.lenders.push(BundleId([7; 32]))),
-    ];
-    fn open_parts(response: &mut Response) -> impl Iterator<Item = &mut OpenPart> {
-        let Response::Section(section) = response else { unreachable!() };
-        section.open.iter_mut()
-    }
-    for lie in lies {
-        let (mut story, survivor, ids) = lose_a_chain();
-        kill_all_but(&mut story, survivor);
-        assert!(story.operate(survivor, Operation::Override));
-        lie_for(&mut story, CASH, 5000, move |response| {
-            if matches!(response, Response::Section(_)) {
-                lie(response);
-            }
-        });
-        story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-        assert_held_and_serving(&mut story, ids[1]);
-        story.heal();
-        story.wait_ms(5000);
-        assert_chain_is_whole(&mut story, &ids);
-    }
+    let (mut story, survivor, ids) = lose_a_chain();
+    kill_all_but(&mut story, survivor);
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[CASH], 5000);
+    story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
+    assert_paid_and_serving(&mut story, ids[1]);
+    story.heal();
+    story.wait_ms(5000);
+    assert_chain_is_whole(&mut story, &ids);
 }
 
-/// The survivor has the chain's link and a later one, and no ledger has settled either. `CASH` shows other parts.
+/// The survivor has the chain's link and a later one, and no ledger has settled either.
 #[test]
 fn a_lie_voids_nothing_of_a_link_that_the_survivor_is_sure_of() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
@@ -765,12 +693,8 @@ fn a_lie_voids_nothing_of_a_link_that_the_survivor_is_sure_of() {
     story.wait_ms(3000);
     assert_eq!(story.tally(&ids), [("applied", 2)].into(), "the story needs a chain");
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, CASH, 5000, |response| {
-        if let Response::Section(section) = response {
-            section.open.iter_mut().for_each(|part| part.id = BundleId([7; 32]));
-        }
-    });
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[CASH], 5000);
     story.wait_ms(5000);
     assert_chain_is_whole(&mut story, &ids);
 }
@@ -784,7 +708,7 @@ fn lose_a_chain_on_its_ledger_too(is_ledger_first: bool) -> (Story, Vec<BundleId
     lost.into_iter().for_each(|id| story.kill(id));
     kill_all_but(&mut story, survivor);
     for id in if is_ledger_first { [behind, survivor] } else { [survivor, behind] } {
-        assert!(story.operate(id, Operation::Override));
+        story.begin_recovery(id);
         story.wait_ms(5000);
     }
     (story, ids)
@@ -798,44 +722,37 @@ fn a_ledger_that_has_lost_a_lost_link_too_splits_no_bundle_that_does_not_touch_i
     }
 }
 
-fn deny(response: &mut Response) {
-    if matches!(response, Response::Section(_)) {
-        *response = Response::NoSectionFrom(0);
-    }
-}
-
-/// The ledger lacks the link, and no operator has said that it may have lost anything.
 #[test]
-fn a_link_that_a_ledger_lacks_is_held_until_that_ledger_is_overridden() {
+fn a_link_stays_whole_though_a_ledger_denies_it_before_and_after_its_own_override() {
     let (mut story, survivor, ids) = lose_a_chain();
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, CASH, 70_000, deny);
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[CASH], 70_000);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-    assert_held_and_serving(&mut story, ids[1]);
+    assert_paid_and_serving(&mut story, ids[1]);
 
     let leader = story.leader(CASH);
     story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
     story.wait_ms(3000);
-    assert!(story.operate(leader, Operation::Override));
-    lie_for(&mut story, CASH, 5000, deny);
+    story.begin_recovery(leader);
+    deny_everything_for(&mut story, &[CASH], 5000);
     assert_eq!(ending(&mut story, ids[1], [FEES, TICKETS]), ([true; 2], true));
 }
 
 #[test]
-fn an_overridden_ledger_vouches_for_no_part_of_a_later_slot_that_it_lacks() {
+fn a_link_stays_whole_though_a_ledger_denies_it_that_was_overridden_earlier() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let leader = story.leader(CASH);
     story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
     story.wait_ms(3000);
-    assert!(story.operate(leader, Operation::Override));
+    story.begin_recovery(leader);
     story.wait_ms(5000);
     let ids = send_a_chain(&mut story, vec![survivor]);
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, CASH, 5000, deny);
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[CASH], 5000);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-    assert_held_and_serving(&mut story, ids[1]);
+    assert_paid_and_serving(&mut story, ids[1]);
 }
 
 /// The certificates reach no ledger, and the purchase expires before the override.
@@ -858,7 +775,7 @@ fn a_bundle_that_was_told_as_applied_lands_though_no_ledger_had_settled_it() {
 
 /// Both ledgers have the purchase open. The leader hears no vote, and they hear no certificate.
 #[test]
-fn a_void_bundle_does_not_fail_until_one_of_its_ledgers_has_settled_it() {
+fn a_void_bundle_stays_failed_after_an_override_whether_or_not_a_ledger_had_settled_it() {
     for is_settled in [false, true] {
         let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
         let heard_ms = story.now_ms() + if is_settled { 10_000 } else { 60_000 };
@@ -870,11 +787,11 @@ fn a_void_bundle_does_not_fail_until_one_of_its_ledgers_has_settled_it() {
         let id = story.send(&purchase).unwrap();
         story.wait_ms(1300);
         let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
-        assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Pending(_)));
+        story.ask(0, Cancel { cancellation }).unwrap();
         story.wait_ms(12_000);
-        assert_eq!(story.tally(&[id]), [(if is_settled { "expired" } else { "pending" }, 1)].into());
+        assert!(matches!(story.status(id), Status::Failed(_)));
         override_on(&mut story, survivor);
-        assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([!is_settled; 2], !is_settled));
+        assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([false; 2], false));
     }
 }
 
@@ -890,39 +807,36 @@ fn lose_a_pending_purchase(story: &mut Story, cut_off: Vec<NodeId>, settling: &'
     id
 }
 
-/// Both ledgers deny the link, so the purchase fails. `FEES` is down, so the next leader asks again, and finds it open on both.
+/// Both ledgers have the purchase open, and deny it. `FEES` is down, and the survivor restarts.
 #[test]
-fn a_bundle_that_has_failed_since_the_override_does_not_land_though_all_its_ledgers_have_it_open() {
+fn a_committed_bundle_lands_though_all_its_ledgers_deny_it_after_an_override() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let id = lose_a_pending_purchase(&mut story, vec![survivor], &[]);
     kill_all_but(&mut story, survivor);
-    story.members(FEES).into_iter().for_each(|id| story.kill(id));
-    assert!(story.operate(survivor, Operation::Override));
-    lie_and_lose_for(&mut story, vec![CASH, TICKETS], 3000, deny, is_certificate);
+    kill(&mut story, &[FEES]);
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[CASH, TICKETS], 3000);
     story.lose(|_, _, _, message| is_certificate(message));
-    let told = story.status(id);
-    assert!(matches!(told, Status::Failed(_)), "the story needs a failure");
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     story.wait_ms(1000);
     story.kill(survivor);
     story.wait_ms(1000);
     story.heal();
     story.boot(survivor);
     story.wait_ms(8000);
-    let parts = [CASH, TICKETS].map(|ledger| story.ask(0, GetPart { ledger, id }));
-    assert_eq!((story.status(id), parts), (told, [const { Ok(PartStatus::Absent) }; 2]));
+    assert_applied(&mut story, id);
 }
 
 #[test]
-fn a_bundle_from_before_an_override_has_no_status_on_the_word_of_one_ledger_that_denies_it() {
+fn a_bundle_stays_applied_after_an_override_though_one_ledger_denies_it_and_the_other_is_down() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let id = lose_a_pending_purchase(&mut story, vec![survivor], &[CASH, TICKETS]);
     kill_all_but(&mut story, survivor);
     story.members(CASH).into_iter().for_each(|id| story.kill(id));
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, TICKETS, 3000, deny);
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[TICKETS], 3000);
     story.wait_ms(70_000);
-    let status = story.ask(0, GetStatus { id }).map(|it| it.status);
-    assert_eq!(status, Err(ApiError::InDoubt), "Alice was told that it is applied");
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "Alice was told that it is applied");
 }
 
 /// `TICKETS` is overridden too, on a replica that never had the purchase. `CASH` has applied it, and is not yet heard.
@@ -934,7 +848,7 @@ fn hear_only_the_ledger_that_has_lost_its_part() -> (Story, BundleId) {
     lost.into_iter().for_each(|id| story.kill(id));
     kill_all_but(&mut story, survivor);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-    assert!(story.operate(behind, Operation::Override) && story.operate(survivor, Operation::Override));
+    [behind, survivor].into_iter().for_each(|id| story.begin_recovery(id));
     story.wait_ms(10_000);
     (story, id)
 }
@@ -942,7 +856,7 @@ fn hear_only_the_ledger_that_has_lost_its_part() -> (Story, BundleId) {
 #[test]
 fn a_bundle_that_one_ledger_has_applied_is_not_called_overridden_on_the_word_of_another() {
     let (mut story, id) = hear_only_the_ledger_that_has_lost_its_part();
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt), "Alice was told that it is applied");
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "Alice was told that it is applied");
     story.heal();
     story.wait_ms(5000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
@@ -988,7 +902,7 @@ fn a_bundle_that_one_ledger_has_applied_does_not_fail_on_the_word_of_another_whe
     lost.into_iter().for_each(|id| story.kill(id));
     kill_all_but(&mut story, survivor);
     story.lose(|_, from, to, _| (from.group, to.group) == (BUILDER, CASH));
-    assert!(story.operate(behind, Operation::Override) && story.operate(survivor, Operation::Override));
+    [behind, survivor].into_iter().for_each(|id| story.begin_recovery(id));
     story.wait_ms(10_000);
     story.send(&purchase).unwrap();
     story.wait_ms(30_000);
@@ -1015,9 +929,9 @@ fn a_void_bundle_expires_and_can_be_cancelled_while_one_of_its_ledgers_is_down()
     }
 }
 
-/// A lost link stays open on `CASH` and `TICKETS`, since `FEES` is silent. Carol's later purchase is void.
+/// A link stays open on `FEES`, which is silent. Carol's later purchase is void.
 #[test]
-fn a_void_bundle_expires_while_a_lost_link_stays_open_on_its_ledgers() {
+fn a_void_bundle_expires_after_an_override_while_an_earlier_link_stays_open() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, message| [from, to].contains(&survivor) || is_certificate(message));
     let bundles = [purchase(&mut story, 1, 60), pay_twice(&mut story, 2)];
@@ -1029,7 +943,7 @@ fn a_void_bundle_expires_while_a_lost_link_stays_open_on_its_ledgers() {
     let purchase = purchase(&mut story, 3, 5);
     let id = story.send(&purchase).unwrap();
     story.wait_ms(8000);
-    assert_eq!(story.ask(0, GetPart { ledger: CASH, id: ids[0] }), Err(ApiError::InDoubt));
+    assert_applied(&mut story, ids[0]);
     assert_eq!(story.tally(&[id]), [("expired", 1)].into());
 }
 
@@ -1070,10 +984,13 @@ fn the_survivors_own_certificate_from_before_the_override_splits_nothing() {
     story.boot(survivor);
     story.wait_ms(3000);
     story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(3000);
-    let ticket = story.ask(0, GetPart { ledger: TICKETS, id });
-    assert!(matches!(ticket, Ok(PartStatus::Included { .. })), "the story needs the void to be overturned");
+    assert_eq!(
+        story.ask(0, GetPart { ledger: TICKETS, id }),
+        Ok(PartStatus::Absent),
+        "the void is overturned"
+    );
     let (from, to, certificate) = late.take().unwrap();
     story.heal();
     story.forge(from, to, &certificate);
@@ -1100,7 +1017,7 @@ fn a_bundle_that_a_lost_leader_has_cancelled_does_not_land_after_an_override() {
     story.send_all(&[purchase]);
     story.wait_ms(2000);
     assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([false; 2], false), "it was cancelled");
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+    assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
 }
 
 pub(crate) fn lose_a_cancelled_purchase() -> (Story, SignedBundle, BundleId) {
@@ -1178,9 +1095,9 @@ fn no_ledger_is_sent_a_bundle_that_is_refused_as_expired() {
     assert!(saved > 0 && refused > 0, "the story needs both: {saved} and {refused}");
 }
 
-/// More than a ledger lists at once. Half of them have failed, and the others are still staged.
+/// Half of them have failed. The others are still staged, and their payer can afford 100.
 #[test]
-fn thousands_of_bundles_that_the_survivor_never_had_read_as_failed() {
+fn thousands_of_bundles_that_the_survivor_never_had_end_as_they_would_have() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, message| [from, to].contains(&survivor) || is_offer(message));
     let mut ids = Vec::new();
@@ -1191,26 +1108,25 @@ fn thousands_of_bundles_that_the_survivor_never_had_read_as_failed() {
         story.wait_ms(1000);
     }
     override_on(&mut story, survivor);
-    assert_eq!(story.tally(&ids), [("overridden", ids.len())].into());
+    assert_eq!(story.tally(&ids), [("applied", 100), ("insufficient_funds", ids.len() - 100)].into());
 }
 
-/// The ledger that is silent may be one of its own, and have applied it.
 #[test]
-fn a_bundle_that_the_survivor_never_had_is_in_doubt_until_every_ledger_is_heard() {
+fn a_bundle_that_the_survivor_never_had_lands_though_another_ledger_is_down() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, message| [from, to].contains(&survivor) || is_offer(message));
     let id = buy(&mut story, 1);
     story.wait_ms(500);
     story.members(FEES).into_iter().for_each(|id| story.kill(id));
     override_on(&mut story, survivor);
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     story.members(FEES).into_iter().for_each(|id| story.boot(id));
     story.wait_ms(5000);
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+    assert_applied(&mut story, id);
 }
 
 #[test]
-fn a_ledger_that_lists_what_it_never_staged_fails_no_bundle_that_has_landed() {
+fn a_bundle_stays_applied_though_its_only_settled_ledger_is_down_and_a_third_one_lies() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, message| {
         [from, to].contains(&survivor) || to.group == TICKETS && is_certificate(message)
@@ -1219,21 +1135,15 @@ fn a_ledger_that_lists_what_it_never_staged_fails_no_bundle_that_has_landed() {
     story.wait_ms(1500);
     story.members(CASH).into_iter().for_each(|id| story.kill(id));
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, FEES, 5000, move |response| {
-        if let Response::StagedBefore { ids, .. } = response {
-            ids.push(id);
-        }
-    });
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[FEES], 5000);
+    assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     story.members(CASH).into_iter().for_each(|id| story.boot(id));
     story.wait_ms(5000);
     assert_applied(&mut story, id);
 }
 
-// Known issue: an override forgets the bundles that only the lost replicas had, and that no ledger had staged.
 #[test]
-#[should_panic(expected = "it was acknowledged")]
 fn a_bundle_that_neither_the_survivor_nor_a_ledger_had_is_not_called_unknown() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, _| {
@@ -1244,9 +1154,7 @@ fn a_bundle_that_neither_the_survivor_nor_a_ledger_had_is_not_called_unknown() {
     assert_ne!(story.status(id), Status::Unknown, "it was acknowledged");
 }
 
-// Known issue: a ledger lists no id that has expired and left its memory.
 #[test]
-#[should_panic(expected = "it was cancelled, and reads as Unknown")]
 fn a_cancelled_bundle_that_has_expired_by_the_override_still_reads_as_failed() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     story.lose(move |_, from, to, _| [from, to].contains(&survivor));
@@ -1266,7 +1174,7 @@ fn a_cancelled_bundle_that_the_survivor_never_had_does_not_land_when_it_is_sent_
     story.send_all(&[purchase]);
     story.wait_ms(2000);
     assert_eq!(ending(&mut story, id, [CASH, TICKETS]), ([false; 2], false), "it was cancelled");
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+    assert_eq!(story.tally(&[id]), [("cancelled", 1)].into());
 }
 
 /// The buyer gets the money afterwards. The ledgers hear that the purchase has failed, or drop it by themselves, or still
@@ -1299,7 +1207,7 @@ fn a_failed_bundle_that_the_survivor_never_had_does_not_land_when_it_is_sent_aga
         new.expires_at = unpaid.bundle.expires_at;
         story.send(&unpaid).unwrap();
         story.wait_ms(2000);
-        assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+        assert_eq!(story.tally(&[id]), [("insufficient_funds", 1)].into());
         let new = story.send(&Story::user(100).sign(new)).unwrap();
         story.wait_ms(2000);
         assert_applied(&mut story, new);
@@ -1309,186 +1217,44 @@ fn a_failed_bundle_that_the_survivor_never_had_does_not_land_when_it_is_sent_aga
 
 /// No ledger hears of the bundles, so none could tell the survivor that they have failed.
 #[test]
-fn a_bundle_that_no_ledger_has_staged_neither_fails_nor_is_cancelled_until_one_has() {
-    let (mut story, _) = start(Story::network(&THREE_LEDGERS));
-    let heard_ms = story.now_ms() + 5000;
-    story.lose(move |now_ms, _, to, message| {
-        let stages = matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Stage { .. }));
-        stages && (to.group == TICKETS || now_ms < heard_ms)
+fn a_bundle_that_no_ledger_has_staged_stays_cancelled_after_an_override() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    story.lose(move |_, from, to, message| {
+        [from, to].contains(&survivor) || matches!(request(message), Some(Request::Stage { .. }))
     });
     let bundles = [100, 1].map(|buyer| purchase(&mut story, buyer, 60));
     let ids = story.send_all(&bundles);
     let cancellation = Story::user(1).cancel(bundles[1].bundle.network, ids[1]);
-    let cancel =
-        |story: &mut Story| story.ask(0, Cancel { cancellation: cancellation.clone() }).unwrap().status;
-    assert!(matches!(cancel(&mut story), Status::Pending(_)));
+    assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
     story.wait_ms(3000);
-    assert_eq!(story.tally(&ids), [("pending", 2)].into());
-    story.wait_ms(5000);
-    assert!(matches!(cancel(&mut story), Status::Failed(_)));
-    story.heal();
+    override_on(&mut story, survivor);
+    assert_eq!(story.send_all(&bundles), ids);
     story.wait_ms(3000);
     assert_eq!(story.tally(&ids), [("cancelled", 1), ("insufficient_funds", 1)].into());
 }
 
-/// A purchase is told as applied in a link that the survivor never had, and those of `settled` have its certificate.
-/// For a while after the override, `garble` changes each section that the payment's ledger shows.
-fn ending_of_a_garbled_inquiry(
-    settled: &'static [Name],
-    garble: impl Fn(&mut SealedSection) + 'static,
-) -> ([bool; 2], bool) {
-    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
-    story.lose(move |_, from, to, message| {
-        [from, to].contains(&survivor) || !settled.contains(&to.group) && is_certificate(message)
-    });
-    let id = buy(&mut story, 1);
-    story.wait_ms(1500);
-    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
-    kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    let garble = move |response: &mut Response| {
-        if let Response::Section(section) = response {
-            garble(section);
-        }
-    };
-    change_answers_for(&mut story, vec![CASH], 4000, garble, |_| false);
-    story.wait_ms(5000);
-    ending(&mut story, id, [CASH, TICKETS])
-}
-
+/// A purchase is told as applied in a link that the survivor never had. At most `CASH` has its certificate.
 #[test]
-fn no_wrong_byte_in_a_certificate_that_a_ledger_shows_splits_its_bundle() {
-    let garbles: [fn(&mut SealedSection); 3] = [
-        |it| it.link.slot ^= 1,
-        |it| it.settled.iter_mut().for_each(|it| it.parts[0].0.0[9] ^= 1),
-        |it| it.settled.iter_mut().for_each(|it| it.parts[0].1 = Decision::Void),
-    ];
-    for garble in garbles {
-        let garble_early = move |it: &mut SealedSection| {
-            garble(it);
-            it.renew_checksum();
-        };
-        assert_eq!(ending_of_a_garbled_inquiry(&[CASH], garble_early), ([true; 2], true));
+fn no_wrong_answer_of_a_ledger_splits_a_bundle_whose_link_the_survivor_never_had() {
+    for (is_settled, has_later_link) in [(false, false), (true, false), (true, true)] {
+        let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+        story.lose(move |_, from, to, message| {
+            [from, to].contains(&survivor) || !(is_settled && to.group == CASH) && is_certificate(message)
+        });
+        let id = buy(&mut story, 1);
+        story.wait_ms(1500);
+        assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+        if has_later_link {
+            let later = pay_twice(&mut story, 2);
+            story.send(&later).unwrap();
+            story.wait_ms(1500);
+        }
+        kill_all_but(&mut story, survivor);
+        story.begin_recovery(survivor);
+        deny_everything_for(&mut story, &[CASH], 4000);
+        story.wait_ms(5000);
+        assert_applied(&mut story, id);
     }
-}
-
-#[test]
-fn no_wrong_byte_in_a_link_that_a_leader_signs_alone_voids_a_committed_bundle() {
-    let garbles: [fn(&mut SealedSection); 6] = [
-        |_| {},
-        |it| it.open.iter_mut().for_each(|it| it.id.0[9] ^= 1),
-        |it| it.open.iter_mut().for_each(|it| it.ledgers[1] = FEES),
-        |it| it.open.clear(),
-        |it| it.link.slot ^= 1,
-        |it| it.link.number ^= 1,
-    ];
-    for garble in garbles {
-        assert_eq!(
-            ending_of_a_garbled_inquiry(&[], garble),
-            ([true; 2], true),
-            "it voids a committed bundle"
-        );
-    }
-}
-
-#[test]
-fn no_wrong_byte_in_where_a_search_goes_on_splits_a_bundle() {
-    for misread in [&[0], &[1], &[2], &[3]] {
-        assert_eq!(ending_of_a_misled_search(misread), ([true; 2], true), "it splits a bundle");
-    }
-}
-
-// Known issue: after an override, the leader alone searches the ledgers, and may err alike in both searches.
-#[test]
-#[should_panic(expected = "it splits a bundle")]
-fn no_error_that_a_leader_repeats_in_both_searches_splits_a_bundle() {
-    assert_eq!(ending_of_a_misled_search(&[0, 1]), ([true; 2], true), "it splits a bundle");
-}
-
-/// Of the questions by which the searches of the payment's ledger go on, those at these places are `misread`.
-fn ending_of_a_misled_search(misread: &'static [usize]) -> ([bool; 2], bool) {
-    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
-    story.lose(move |_, from, to, message| {
-        [from, to].contains(&survivor) || to.group != CASH && is_certificate(message)
-    });
-    let id = buy(&mut story, 1);
-    story.wait_ms(1500);
-    // A later link on the payment's ledger, so that its search takes two steps.
-    let later = pay_twice(&mut story, 2);
-    story.send(&later).unwrap();
-    story.wait_ms(1500);
-    kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    // The leader has filed the first section, and misreads its height when it asks for the next.
-    let mut places = 0..;
-    let caught = Rc::new(RefCell::new(Vec::new()));
-    let seen = caught.clone();
-    story.lose(move |_, from, to, message| match message {
-        Some(Message::Call { serial, request, mark }) if to.group == CASH => match **request {
-            Request::SectionBefore { height, .. }
-                if height > 2 && height != u64::MAX && misread.contains(&places.next().unwrap()) =>
-            {
-                let mut request = (**request).clone();
-                if let Request::SectionBefore { height, .. } = &mut request {
-                    *height = 2;
-                }
-                seen.borrow_mut().push((
-                    from,
-                    to,
-                    Message::Call { serial: *serial, request: request.into(), mark: *mark },
-                ));
-                true
-            }
-            _ => false,
-        },
-        _ => false,
-    });
-    let mut garbled = 0;
-    for _ in 0..4000 {
-        story.wait_ms(1);
-        for (from, to, message) in caught.take() {
-            garbled += 1;
-            story.forge(from, to, &message);
-        }
-    }
-    assert_eq!(garbled, misread.len());
-    story.wait_ms(5000);
-    ending(&mut story, id, [CASH, TICKETS])
-}
-
-/// `CASH` shows the lost link at a height of its own invention, and signs its vote for that height.
-#[test]
-fn no_certificate_of_a_lost_link_has_a_height_that_json_cannot_hold() {
-    let (mut story, survivor, ids) = lose_a_chain();
-    kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    let (shown, id) = (RefCell::new(None), ids[0]);
-    let lie = move |response: &mut Response| match (&mut *response, shown.take()) {
-        (Response::Section(section), None) if !section.open.is_empty() => {
-            section.link.height = (1 << 53) + 1;
-            shown.replace(Some(section.link));
-        }
-        (Response::Trouble(Trouble::NotFound), Some(link)) => {
-            let voter = (Story::network(&THREE_LEDGERS).name, CASH, link);
-            let shares = vec![Share { peer: FEES, accepted: root(vec![id]) }];
-            *response = Response::Vote(Vote::sign(&Story::key(CASH), voter, Vec::new(), shares));
-        }
-        (Response::Section(_), link) => {
-            *response = Response::NoSectionFrom(1);
-            shown.replace(link);
-        }
-        (_, link) => drop(shown.replace(link)),
-    };
-    lie_and_lose_for(&mut story, vec![CASH], 5000, lie, |message| {
-        if let Some(Message::Call { request, .. }) = message
-            && let Request::Settle(certificate) = &**request
-        {
-            assert!(certificate.votes.iter().all(|it| it.height < 1 << 53), "{certificate:?}");
-        }
-        false
-    });
-    story.wait_ms(5000);
-    assert_chain_is_whole(&mut story, &ids);
 }
 
 /// `TICKETS` is overridden with the builder group and has lost its part, and `CASH` has pruned the payment.
@@ -1512,7 +1278,7 @@ fn a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_is_not_failed_afte
         lost.into_iter().for_each(|id| story.kill(id));
         kill_all_but(&mut story, survivor);
         for id in if is_ledger_first { [behind, survivor] } else { [survivor, behind] } {
-            assert!(story.operate(id, Operation::Override));
+            story.begin_recovery(id);
             story.wait_ms(5000);
         }
         assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a payment");
@@ -1526,27 +1292,13 @@ fn a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_is_not_failed_afte
     }
 }
 
-fn assert_in_doubt(story: &mut Story, id: BundleId) {
-    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
-    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt));
-}
-
 /// The purchase `signed` has landed, and its ledgers have pruned it before its expiry. `survivor` has not heard that.
-fn assert_pruned_and_never_failed(
-    story: &mut Story,
-    survivor: NodeId,
-    signed: &SignedBundle,
-    is_saved: bool,
-) {
+fn assert_pruned_and_never_failed(story: &mut Story, survivor: NodeId, signed: &SignedBundle) {
     let id = signed.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
     assert_applied(story, id);
     override_on(story, survivor);
-    if is_saved {
-        assert_eq!(story.status(id), Status::Pruned, "she has paid");
-        assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
-    } else {
-        assert_in_doubt(story, id);
-    }
+    assert_applied(story, id);
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
     // One that expires later still gets its failure.
     let unpaid = purchase(story, 100, 120);
     let unpaid = story.send(&unpaid).unwrap();
@@ -1575,7 +1327,7 @@ fn a_landed_bundle_is_not_failed_after_an_override_though_the_retention_has_been
         story.wait_ms(15_000);
         story.revise(|network| network.retention_s = Some(8));
         story.wait_ms(25_000);
-        assert_pruned_and_never_failed(&mut story, survivor, &signed, is_saved);
+        assert_pruned_and_never_failed(&mut story, survivor, &signed);
     }
 }
 
@@ -1600,11 +1352,11 @@ fn a_bundle_whose_parts_were_restored_and_pruned_is_not_failed_after_an_override
         story.members(last.group).into_iter().filter(|&id| id != last).for_each(|id| story.kill(id));
         cut_off(&mut story, &behind[place + 1..]);
         story.wait_ms(3000);
-        assert!(story.operate(last, Operation::Override));
+        story.begin_recovery(last);
         story.wait_ms(5000);
     }
     story.wait_ms(45_000);
-    assert_pruned_and_never_failed(&mut story, survivor, &signed, true);
+    assert_pruned_and_never_failed(&mut story, survivor, &signed);
 }
 
 /// The ledgers have pruned a purchase that has minutes to live, and the builder group is overridden without it.
@@ -1621,14 +1373,15 @@ fn override_after_pruning_ahead() -> (Story, BundleId) {
 }
 
 #[test]
-fn a_wait_ends_as_soon_as_its_bundle_has_ended_as_pruned() {
+fn a_wait_ends_with_its_true_failure_after_an_override_though_the_ledgers_have_pruned_ahead() {
     let (mut story, _) = override_after_pruning_ahead();
     let unpaid = purchase(&mut story, 100, 60);
     let id = story.send(&unpaid).unwrap();
     let wait = story.begin(0, WaitForOutcome { id, timeout_ms: Some(10_000) });
     story.wait_ms(3000);
     let told = story.answer_so_far::<WaitForOutcome>(wait).map(|it| it.map(|it| it.status));
-    assert_eq!(told, Some(Ok(Status::Pruned)));
+    assert_eq!(told, Some(Ok(story.status(id))));
+    assert_eq!(story.tally(&[id]), [("insufficient_funds", 1)].into());
     assert_eq!(story.send(&unpaid), Ok(id), "it was saved, and has not expired");
 }
 
@@ -1637,35 +1390,30 @@ fn a_new_bundle_does_not_read_as_pruned_and_then_land() {
     let (mut story, old) = override_after_pruning_ahead();
     let (signed, network) = (purchase(&mut story, 2, 60), Story::network(&THREE_LEDGERS));
     let id = signed.bundle.id(&network).unwrap();
-    assert_in_doubt(&mut story, id);
+    assert_eq!(story.status(id), Status::Unknown);
     let cancelled = story.ask(0, Cancel { cancellation: Story::user(2).cancel(network.name, id) });
-    assert!(cancelled.is_err(), "{cancelled:?}");
+    assert_eq!(cancelled.map(|it| it.status), Ok(Status::Unknown));
     story.send(&signed).unwrap();
-    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt), "it may be an old one");
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::NotFound));
     story.wait_ms(3000);
     assert_applied(&mut story, id);
 
-    assert_in_doubt(&mut story, old);
-    story.wait_ms(170_000);
-    assert_eq!(story.status(old), Status::Pruned, "the doubt ends with its life");
+    assert_applied(&mut story, old);
+    story.wait_ms(180_000);
+    assert_eq!(story.status(old), Status::Pruned, "its status is kept for its life and the retention");
 }
 
-/// At an override of the builder group, `FEES` says that it has pruned every bundle that can ever be signed.
+/// At an override of the builder group, `FEES` says that it has pruned whatever it is asked for.
 #[test]
-fn one_ledgers_lie_about_pruning_does_not_outlast_the_bundles_that_an_override_can_have_lost() {
+fn one_ledgers_lie_about_pruning_at_an_override_changes_no_later_status() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     kill_all_but(&mut story, survivor);
-    assert!(story.operate(survivor, Operation::Override));
-    lie_for(&mut story, FEES, 5000, |response| {
-        if matches!(response, Response::Section(_) | Response::NoSectionFrom(_)) {
-            *response =
-                Response::Forgotten { number: u64::MAX >> 16, expiry_s: u32::MAX, at_most_s: u32::MAX };
-        }
-    });
+    story.begin_recovery(survivor);
+    deny_everything_for(&mut story, &[FEES], 5000);
     let leader = story.leader(CASH);
     story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
     story.wait_ms(3000);
-    assert!(story.operate(leader, Operation::Override));
+    story.begin_recovery(leader);
     story.wait_ms(10_000);
     let never_sent = purchase(&mut story, 1, 600).bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
     let unpaid = purchase(&mut story, 100, 60);
@@ -1675,7 +1423,7 @@ fn one_ledgers_lie_about_pruning_does_not_outlast_the_bundles_that_an_override_c
     assert_eq!(story.tally(&[unpaid]), [("insufficient_funds", 1)].into());
 }
 
-/// By the group's own time the purchase expires too late to have been in a lost link, as all would after that lie.
+/// By the survivor's own time the purchase expires too late to have been sent yet.
 fn override_on_slow_clocks(are_gateways_slow: bool, is_the_ledger_slow: bool) -> Status {
     let (mut story, survivor) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
     let (leader, mut lost) = (story.leader(TICKETS), story.members(TICKETS));
@@ -1693,7 +1441,7 @@ fn override_on_slow_clocks(are_gateways_slow: bool, is_the_ledger_slow: bool) ->
     slow.iter().for_each(|&id| story.move_clock(id, -3_600_000));
     story.wait_ms(25_000);
     override_on(&mut story, survivor);
-    assert!(story.operate(behind, Operation::Override));
+    story.begin_recovery(behind);
     story.wait_ms(if are_gateways_slow { 5000 } else { 0 });
     slow.iter().for_each(|&id| story.move_clock(id, 3_600_000));
     story.wait_ms(5000);
@@ -1708,9 +1456,7 @@ fn a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_is_not_unknown_on_
     }
 }
 
-// Known issue: the word of the one ledger that is right cannot be told from a lie.
 #[test]
-#[should_panic(expected = "she has paid")]
 fn a_bundle_that_one_ledger_has_pruned_and_the_other_has_lost_is_not_unknown_though_all_other_clocks_are_slow()
  {
     assert_eq!(override_on_slow_clocks(true, true), Status::Pruned, "she has paid");
@@ -1764,9 +1510,7 @@ fn a_link_that_is_open_when_the_retention_is_first_set_holds_up_pruning_only_unt
     assert_eq!(story.ask(0, GetBlock { ledger: CASH, height }).err(), Some(ApiError::Pruned));
 }
 
-// Known issue: an overridden builder group releases its lost links only when it makes another.
 #[test]
-#[should_panic(expected = "with no later link, nothing is pruned")]
 fn a_first_retention_prunes_the_links_that_an_override_has_lost() {
     for has_later_link in [true, false] {
         let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
@@ -1807,26 +1551,17 @@ fn a_bundle_has_a_receipt_though_one_ledger_settles_it_later_than_the_retention(
     assert!(has_had_one, "it never had a receipt");
 }
 
-/// `CASH` has pruned the link, as it does a day after the retention if it has kept no certificate. `TICKETS` has it open.
+/// `CASH` says that it has pruned the link. `TICKETS` has it open.
 #[test]
 fn a_bundle_that_one_ledger_has_pruned_and_the_other_has_open_is_not_failed_after_an_override() {
     for is_saved in [true, false] {
         let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
         let id = leave_a_ticket_open(&mut story, survivor, is_saved);
         kill_all_but(&mut story, survivor);
-        assert!(story.operate(survivor, Operation::Override));
-        lie_for(&mut story, CASH, 5000, move |response| {
-            if let Response::Section(section) = response {
-                let (number, expiry_s) = (section.link.number, id.expiry_s());
-                *response = Response::Forgotten { number, expiry_s, at_most_s: expiry_s };
-            }
-        });
+        story.begin_recovery(survivor);
+        deny_everything_for(&mut story, &[CASH], 5000);
         assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a payment");
-        if !is_saved {
-            assert_in_doubt(&mut story, id);
-            story.wait_ms(115_000);
-        }
-        assert_eq!(story.status(id), Status::Pruned, "she has paid, saved: {is_saved}");
+        assert_applied(&mut story, id);
     }
 }
 

@@ -1,10 +1,10 @@
-//! A ledger is overridden on a replica that is behind, and so loses parts of bundles that have landed elsewhere.
+//! A ledger is overridden on a replica that is behind, and so lacks parts of bundles that have landed elsewhere. They
+//! come back from the archives, with the rest of its log.
 //!
-//! `LOST_PARTS_SEEDS=0..500` tells more of the random stories.
+//! `STORY_SEEDS=0..500` tells more of the random stories.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt::Debug,
     sync::{Arc, Mutex},
 };
 
@@ -12,61 +12,41 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetCertificate, GetHead, GetPart, GetReceipt, GetSeatOwner},
 };
-use sb_group::{Message, Request, Response};
+use sb_group::{Message, RecoveryStatus, Request, Response};
 use sb_host::Disk;
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
-    BundleId, Certificate, Decision, LinkAt, Name, Network, NodeId, PartStatus, Refusal, Share, SignedBundle,
-    Status, Step, Vote,
-    action::{CREATE_NUMBERED_EVENT, MAX_ADJACENT_SEATS, kind::PAYMENTS},
+    BundleId, LinkAt, Name, Network, NodeId, PartStatus, Share, SignedBundle, Status, Step, Vote,
+    action::{CREATE_NUMBERED_EVENT, kind::PAYMENTS},
     root,
 };
-use sb_replica::{Operation, Standing};
+use sb_replica::Operation;
 use sb_sim::{ResumedClocks, Story};
-use tracing::{Event, Level, Metadata, Subscriber, field::Field, span, subscriber::DefaultGuard};
 
 use crate::{
-    BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
-    clocks::{HOUR_MS, reboot},
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    chance::Dice,
+    clocks::{HOUR_MS, pay_on, reboot},
     genesis, is_certificate, is_offer,
-    lost_links::{is_vote, lie_for},
-    random_overrides::Dice,
+    lost_links::ending,
+    machines::{
+        Backups, back_up, boot, follower, has_stopped, kill, kill_all_but, kill_peers, put_back,
+        recover_within, switch_off, vouch_for,
+    },
+    messages::{is_vote, is_witness_message, request},
+    tell_all,
 };
 
 const TIPS: Name = Name::new("payments-2");
 const OTHER_BUILDER: Name = Name::new("builder-1");
-
-/// The fields of the warnings and errors that nodes log about a ledger.
-#[derive(Clone, Default)]
-struct Log(Arc<Mutex<Vec<BTreeMap<&'static str, String>>>>);
-
-impl Subscriber for Log {
-    fn enabled(&self, metadata: &Metadata) -> bool {
-        *metadata.level() <= Level::WARN && metadata.fields().field("ledger").is_some()
-    }
-    fn event(&self, event: &Event) {
-        let mut fields = BTreeMap::from([("level", event.metadata().level().to_string())]);
-        event.record(&mut |field: &Field, value: &dyn Debug| {
-            drop(fields.insert(field.name(), format!("{value:?}")))
-        });
-        self.0.lock().unwrap().push(fields);
-    }
-    fn new_span(&self, _: &span::Attributes) -> span::Id {
-        span::Id::from_u64(1)
-    }
-    fn record(&self, _: &span::Id, _: &span::Record) {}
-    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
-    fn enter(&self, _: &span::Id) {}
-    fn exit(&self, _: &span::Id) {}
-}
 
 struct Sale {
     story: Story,
     network: Network,
     purchases: Vec<SignedBundle>,
     ids: Vec<BundleId>,
-    log: Log,
-    _guard: DefaultGuard,
+    /// The purchases that were sent while `TICKETS` was on old disks.
+    waiting: Vec<BundleId>,
 }
 
 impl Sale {
@@ -76,10 +56,8 @@ impl Sale {
 
     /// The policy is that of `TICKETS`.
     fn start_with_policy(network: Network, policy: StandardPolicy) -> Self {
-        let log = Log::default();
-        let _guard = tracing::subscriber::set_default(log.clone());
         let story = Story::start_with_policy(0, network.clone(), genesis(2, 10_000), (TICKETS, policy));
-        let mut sale = Self { story, network, purchases: Vec::new(), ids: Vec::new(), log, _guard };
+        let mut sale = Self { story, network, purchases: Vec::new(), ids: Vec::new(), waiting: Vec::new() };
         sale.sell(2);
         sale
     }
@@ -105,25 +83,17 @@ impl Sale {
 
     /// Cuts a follower of each of these groups off.
     fn leave_behind<const N: usize>(&mut self, groups: [Name; N]) -> [NodeId; N] {
-        let behind = groups.map(|group| {
-            let leader = self.story.leader(group);
-            self.story.members(group).into_iter().find(|&id| id != leader).unwrap()
-        });
+        let behind = groups.map(|group| follower(&mut self.story, group));
         self.story.lose(move |_, from, to, _| behind.contains(&from) || behind.contains(&to));
         behind
     }
 
-    fn kill_peers(&mut self, survivor: NodeId) {
-        let members = self.story.members(survivor.group);
-        members.into_iter().filter(|&id| id != survivor).for_each(|id| self.story.kill(id));
-    }
-
+    #[track_caller]
     fn override_on(&mut self, survivor: NodeId, after_ms: u64) {
-        self.kill_peers(survivor);
+        kill_peers(&mut self.story, survivor);
         self.story.heal();
         self.story.wait_ms(after_ms);
-        assert!(self.story.operate(survivor, Operation::Override));
-        self.story.wait_ms(8000);
+        recover_within(&mut self.story, survivor, 8000);
     }
 
     /// The purchases whose part on `ledger` is missing. They all still read as applied.
@@ -135,17 +105,7 @@ impl Sale {
         self.ids.iter().filter(is_absent).map(BundleId::to_string).collect()
     }
 
-    fn named(&self) -> BTreeSet<String> {
-        self.log.0.lock().unwrap().iter().filter_map(|line| line.get("id").cloned()).collect()
-    }
-
-    /// For each search that has ended, whether it was called complete.
-    fn lists(&self) -> Vec<bool> {
-        let lines = self.log.0.lock().unwrap();
-        lines.iter().filter(|line| line.contains_key("named")).map(|line| line["level"] == "WARN").collect()
-    }
-
-    /// Each purchase is once in both its chains, and has a receipt.
+    /// Each purchase is once in both its chains, and has a receipt. Each that had to wait has ended alike on both.
     fn assert_whole(&mut self) {
         for ledger in [CASH, TICKETS] {
             assert_eq!(self.missing_on(ledger), [].into(), "a purchase is half applied");
@@ -155,7 +115,10 @@ impl Sale {
         for &id in self.ids.iter().step_by(self.ids.len().div_ceil(20)) {
             assert_eq!(self.story.ask(0, GetReceipt { id }).unwrap().verify(&self.network), Ok(id));
         }
-        assert_eq!(self.named(), [].into());
+        for &id in &self.waiting {
+            let (parts, is_applied) = ending(&mut self.story, id, [CASH, TICKETS]);
+            assert!(self.story.status(id).is_final() && parts == [is_applied; 2], "{parts:?}, {is_applied}");
+        }
     }
 
     fn pay(&mut self, ledger: Name, [from, to]: [u64; 2], amount: u64) -> Result<BundleId, ApiError> {
@@ -166,11 +129,10 @@ impl Sale {
 
     /// The override takes effect, and the ledger hears from no builder group.
     fn override_apart(&mut self, survivor: NodeId) {
-        self.kill_peers(survivor);
+        kill_peers(&mut self.story, survivor);
         self.story.lose(move |_, from, to, _| from.group == BUILDER && to == survivor);
         self.story.wait_ms(3000);
-        assert!(self.story.operate(survivor, Operation::Override));
-        self.story.wait_ms(5000);
+        recover_within(&mut self.story, survivor, 5000);
     }
 
     fn heal(&mut self) {
@@ -186,36 +148,48 @@ impl Sale {
         self.override_on(survivor, 3000);
     }
 
-    /// `TICKETS` goes on from these `backups`, and hears no witness until the story is healed.
-    fn go_on_unnoticed(&mut self, backups: &[sb_host::MemoryDisk]) {
-        let (members, story) = (self.story.members(TICKETS), &mut self.story);
-        members.iter().for_each(|&id| story.kill(id));
-        story.wait_ms(100);
-        story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
-        members.iter().zip(backups).for_each(|(&id, disk)| drop(story.swap_disk(id, disk)));
-        members.iter().for_each(|&id| story.boot(id));
+    /// `TICKETS` goes on from these `backups` on the operator's word, and hears no witness or archive until the story is healed.
+    fn go_on_unnoticed(&mut self, backups: &Backups) {
+        let story = &mut self.story;
+        switch_off(story, &[TICKETS]);
+        story.lose(|_, from, to, message| could_stop_tickets(from, to, message));
+        put_back(story, backups);
+        boot(story, &[TICKETS]);
         story.wait_ms(1000);
-        members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+        vouch_for(story, TICKETS);
         story.wait_ms(3000);
+    }
+
+    /// Orders a seat of a ledger that has gone back. The archives lack that history, so no bundle may land in it.
+    fn sell_in_vain(&mut self) {
+        let (story, buyer) = (&mut self.story, Story::user(1));
+        let purchase =
+            story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 1000 + self.waiting.len() as u32, 1));
+        let id = story.send(&purchase).unwrap();
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has ended in a second history");
+        self.waiting.push(id);
     }
 
     fn override_builder_on_nothing(&mut self) -> NodeId {
         let (builder, story) = (NodeId { group: BUILDER, number: 0 }, &mut self.story);
-        story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
-        story.wait_ms(100);
+        switch_off(story, &[BUILDER]);
         story.wipe(builder);
         story.boot(builder);
         story.wait_ms(3000);
-        story.revise(|network| network.builders[0].members = vec![0]);
-        story.wait_ms(100);
-        assert!(story.operate(builder, Operation::Override));
-        story.wait_ms(5000);
+        recover_within(story, builder, 5000);
         builder
     }
+}
 
-    fn back_up_tickets(&self) -> Vec<sb_host::MemoryDisk> {
-        self.story.members(TICKETS).into_iter().map(|id| self.story.back_up(id)).collect()
-    }
+/// Whether a message could show `TICKETS` that it has gone back.
+fn could_stop_tickets(from: NodeId, to: NodeId, message: Option<&Message>) -> bool {
+    is_witness_message(message)
+        || [(TICKETS, ARCHIVES), (ARCHIVES, TICKETS)].contains(&(from.group, to.group))
+}
+
+fn is_sold(story: &mut Story, seat: u32) -> bool {
+    story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap().value.is_some()
 }
 
 /// How often each bundle is in the chain of `ledger`.
@@ -230,10 +204,6 @@ fn landed(story: &mut Story, ledger: Name) -> BTreeMap<BundleId, usize> {
         parts.for_each(|part| *counts.entry(part.id).or_default() += 1);
     }
     counts
-}
-
-fn request(message: Option<&Message>) -> Option<&Request> {
-    if let Some(Message::Call { request, .. }) = message { Some(request) } else { None }
 }
 
 fn two_builders() -> Network {
@@ -262,7 +232,6 @@ fn an_overridden_ledger_gets_back_the_parts_that_have_landed_elsewhere() {
         let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), ledger, 2);
         sale.override_on(survivor, 3000);
         sale.assert_whole();
-        assert_eq!(sale.lists(), [true]);
         sale.sell(1);
         sale.assert_whole();
     }
@@ -275,32 +244,34 @@ fn many_lost_parts_come_back_after_their_expiry() {
     sale.story.kill(leader);
     sale.story.wait_ms(5000);
     sale.assert_whole();
-    assert_eq!(sale.lists(), [true]);
 }
 
 #[test]
-fn an_override_that_loses_nothing_names_no_bundle() {
+fn an_override_that_loses_nothing_says_so() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let survivor = sale.story.leader(TICKETS);
     sale.override_on(survivor, 3000);
     sale.assert_whole();
-    assert_eq!(sale.lists(), [true]);
+    assert_eq!(
+        sale.story.recovery(survivor),
+        Some(RecoveryStatus::Done { generation: 1, lost: 0, is_complete: true })
+    );
 }
 
 #[test]
 fn a_lost_seat_comes_back_before_a_rival_in_line_can_take_it() {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 2);
-    sale.kill_peers(survivor);
+    kill_peers(&mut sale.story, survivor);
     let rival = Story::user(0);
     let purchase = sale.story.sign(&rival, 60, buy_seats(rival.address(), CASH, 3, 1));
     let id = sale.story.send(&purchase).unwrap();
-    // The builder group can read and offer, and is slow to restore.
-    sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Restore { .. })));
+    // The builder group can read and offer, and the archives are slow to be heard.
+    sale.story.lose(move |_, from, to, _| from.group == ARCHIVES && to == survivor);
     sale.story.wait_ms(3000);
-    assert!(sale.story.operate(survivor, Operation::Override));
+    sale.story.begin_recovery(survivor);
     sale.story.wait_ms(8000);
     let seat = || GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
-    assert_eq!(sale.story.ask(0, seat()).unwrap_err(), ApiError::InDoubt);
+    assert_eq!(sale.story.ask(0, seat()).unwrap_err(), ApiError::Unavailable);
     sale.heal();
     sale.assert_whole();
     assert_eq!(sale.story.tally(&[id]), [("seat_taken", 1)].into());
@@ -310,18 +281,25 @@ fn a_lost_seat_comes_back_before_a_rival_in_line_can_take_it() {
 fn the_buyer_cannot_spend_a_lost_payment_again_or_see_it_missing() {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), CASH, 2);
     let left = sale.story.balance(CASH, Story::user(1).address()).unwrap();
+    let read = |sale: &mut Sale| {
+        (
+            sale.story.balance(CASH, SHOP).unwrap(),
+            sale.story.ask(0, GetPart { ledger: CASH, id: sale.ids[2] }).unwrap(),
+        )
+    };
+    let before = read(&mut sale);
     sale.override_apart(survivor);
-    assert!(matches!(sale.pay(CASH, [1, 0], left + 1), Err(ApiError::Refused(Refusal::Overloaded { .. }))));
-    assert_eq!(sale.story.balance(CASH, SHOP), Err(ApiError::InDoubt));
-    assert_eq!(sale.story.ask(0, GetPart { ledger: CASH, id: sale.ids[2] }), Err(ApiError::InDoubt));
+    let overdraft = sale.pay(CASH, [1, 0], left + 1).unwrap();
+    assert_eq!(read(&mut sale), before);
     sale.heal();
     sale.assert_whole();
+    assert_eq!(sale.story.tally(&[overdraft]), [("insufficient_funds", 1)].into());
     assert_eq!(sale.story.balance(CASH, Story::user(1).address()), Ok(left));
 }
 
 /// The ids of the lost bundles expire meanwhile, for longer than the ledger's retention.
 #[test]
-fn the_ledger_waits_for_a_builder_group_that_is_down() {
+fn the_ledger_does_not_wait_for_a_builder_group_that_is_down() {
     let network = Network { retention_s: Some(60), ..two_builders() };
     let (mut sale, survivor) = fall_behind(network, TICKETS, 8);
     let down = [CASH, OTHER_BUILDER].map(|group| sale.story.members(group)).concat();
@@ -330,12 +308,13 @@ fn the_ledger_waits_for_a_builder_group_that_is_down() {
     sale.override_on(survivor, 3000);
     sale.story.wait_ms(200_000);
     for group in [BUILDER, CASH, OTHER_BUILDER] {
-        assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id: sale.ids[2] }), Err(ApiError::InDoubt));
+        assert!((1..=11).all(|seat| is_sold(&mut sale.story, seat)));
         sale.story.members(group).into_iter().for_each(|id| sale.story.boot(id));
         sale.story.wait_ms(6000);
     }
-    // Those from before the loss are pruned by now.
-    sale.ids.drain(..2);
+    sale.sell(1);
+    // The earlier ones are pruned by now.
+    sale.ids.drain(..11);
     sale.assert_whole();
 }
 
@@ -367,111 +346,33 @@ fn the_lost_parts_of_several_builder_groups_come_back_in_their_old_order() {
     sale.story.members(OTHER_BUILDER).into_iter().for_each(|id| sale.story.boot(id));
     sale.heal();
     sale.ids = ids;
-    assert_eq!((sale.missing_on(CASH), sale.named()), ([].into(), [].into()));
+    assert_eq!(sale.missing_on(CASH), [].into());
 }
 
-/// The calls that restored them come again, when the ids have left memory and the ledger waits after another override.
+/// The purchases are sent again. When their ids have left memory, the ledger is overridden once more.
 #[test]
 fn a_lost_part_comes_back_only_once() {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), CASH, 2);
     let earned = sale.story.balance(CASH, SHOP);
     sale.override_apart(survivor);
-    let calls = overhear_restores(&mut sale, false);
+    sale.heal();
     let resent = sale.story.send_all(&sale.purchases);
     assert_eq!(resent, sale.ids);
     sale.story.wait_ms(900_000);
     let disk = sale.story.back_up(survivor);
     sale.story.wait_ms(3000);
-    sale.story.kill(survivor);
-    sale.story.swap_disk(survivor, &disk);
-    sale.story.boot(survivor);
-    sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Delivered { .. })));
-    sale.story.wait_ms(3000);
-    assert!(sale.story.operate(survivor, Operation::Override));
-    sale.story.wait_ms(3000);
-    for mut call in calls {
-        let Request::Restore { epoch, .. } = &mut call else { unreachable!() };
-        *epoch += 1;
-        assert!(send_as_builder(&mut sale, survivor, call).iter().all(|&is_taken| is_taken));
-    }
-    sale.heal();
+    sale.go_back_to(survivor, &disk);
     assert_eq!(sale.story.balance(CASH, SHOP), earned);
     sale.assert_whole();
 }
 
-/// Lets 5 s pass, and returns the calls to restore that were made.
-fn overhear_restores(sale: &mut Sale, are_lost: bool) -> Vec<Request> {
-    let calls = Arc::new(Mutex::new(Vec::new()));
-    let heard = calls.clone();
-    sale.story.lose(move |_, _, _, message| {
-        let restore = request(message).filter(|it| matches!(it, Request::Restore { .. }));
-        heard.lock().unwrap().extend(restore.cloned());
-        restore.is_some() && are_lost
-    });
-    sale.story.wait_ms(5000);
-    let calls = calls.lock().unwrap().clone();
-    assert!(!calls.is_empty(), "the story needs a call to restore");
-    calls
-}
-
-/// Returns which of its bundles the ledger takes. It hears no other call to restore, and no end of them.
-fn send_as_builder(sale: &mut Sale, to: NodeId, call: Request) -> Vec<bool> {
-    let (from, serial) = (sale.story.leader(BUILDER), sale.story.now_ms());
-    let answer = Arc::new(Mutex::new(Vec::new()));
-    let heard = answer.clone();
-    sale.story.lose(move |_, _, _, message| match message {
-        Some(Message::Answer { serial: it, response: Response::Staged(taken), .. }) if *it == serial => {
-            heard.lock().unwrap().clone_from(taken);
-            true
-        }
-        Some(Message::Call { serial: it, request, .. }) => {
-            *it != serial && matches!(**request, Request::Restore { .. } | Request::Delivered { .. })
-        }
-        _ => false,
-    });
-    sale.story.wait_until_slot_age(500);
-    sale.story.forge(from, to, &Message::Call { serial, request: call.into(), mark: None });
-    sale.story.wait_ms(1000);
-    let taken = answer.lock().unwrap().clone();
-    assert!(!taken.is_empty(), "the story needs an answer");
-    taken
-}
-
-#[test]
-fn a_builder_group_cannot_have_a_part_restored_without_its_signatures_and_the_other_votes() {
-    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
-    sale.override_apart(survivor);
-    let genuine = overhear_restores(&mut sale, true).swap_remove(0);
-    let buyer = Story::user(1);
-    let other = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 99, 1));
-    for lie in 0..7 {
-        let mut call = genuine.clone();
-        let Request::Restore { certificate, ids, bundles, .. } = &mut call else { unreachable!() };
-        match lie {
-            0 => certificate.votes.clear(),
-            1 => certificate.votes[0].height += 1,
-            2 => certificate.parts[0].1 = Decision::Void,
-            3 => bundles[0].signatures.clone_from(&other.signatures),
-            4 => bundles[0] = other.clone(),
-            5 => certificate.votes.retain(|vote| vote.height != LinkAt::LANDED),
-            _ => (ids[0], bundles[0]) = (other.bundle.id(&sale.network).unwrap(), other.clone()),
-        }
-        assert_eq!(send_as_builder(&mut sale, survivor, call), [false], "lie {lie}");
-    }
-    assert_eq!(send_as_builder(&mut sale, survivor, genuine), [true]);
-    sale.heal();
-    sale.assert_whole();
-}
-
-/// The second override goes back to before the delivery, to its middle, and to after it.
+/// The second override goes back to before the first, to just after it, and to a later sale.
 #[test]
 fn lost_parts_come_back_once_though_the_ledger_is_overridden_again() {
     for moment in 0..3 {
         let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 2);
-        sale.override_apart(survivor);
         let mut disks = vec![sale.story.back_up(survivor)];
-        sale.story.lose(|_, _, _, message| matches!(request(message), Some(Request::Delivered { .. })));
-        sale.story.wait_ms(5000);
+        sale.override_apart(survivor);
         disks.push(sale.story.back_up(survivor));
         sale.heal();
         sale.sell(1);
@@ -479,7 +380,6 @@ fn lost_parts_come_back_once_though_the_ledger_is_overridden_again() {
         sale.sell(3);
         sale.go_back_to(survivor, &disks[moment]);
         sale.assert_whole();
-        assert_eq!(sale.lists(), [true; 2]);
     }
 }
 
@@ -497,42 +397,32 @@ fn lose_two_purchases_on_both_ledgers() -> Sale {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let [cash, tickets] = sale.leave_behind([CASH, TICKETS]);
     sale.sell(2);
-    sale.kill_peers(tickets);
+    kill_peers(&mut sale.story, tickets);
     sale.override_on(cash, 3000);
     sale.override_on(tickets, 0);
     sale
 }
 
-// Known issue: a bundle that all its ledgers have lost still reads as applied.
 #[test]
-#[should_panic(expected = "it reads as applied")]
 fn a_bundle_that_all_its_ledgers_have_lost_comes_back() {
     assert_eq!(lose_two_purchases_on_both_ledgers().missing_on(TICKETS), [].into(), "it reads as applied");
 }
 
-#[test]
-fn a_bundle_that_all_its_ledgers_have_lost_is_named() {
-    let mut sale = lose_two_purchases_on_both_ledgers();
-    let lost = sale.missing_on(TICKETS);
-    assert_eq!((lost.len(), sale.missing_on(CASH), sale.named()), (2, lost.clone(), lost));
-}
-
-/// The builder group has lost the link, and has learnt from the ledgers that it had landed. Nothing is ever pruned.
+/// The builder group is overridden first, on a replica that lacks the link. Nothing is ever pruned.
 #[test]
 fn the_receipt_of_a_bundle_that_all_its_ledgers_have_lost_is_not_called_pruned() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let [builder, cash, tickets] = sale.leave_behind([BUILDER, CASH, TICKETS]);
     sale.sell(1);
-    sale.kill_peers(builder);
+    kill_peers(&mut sale.story, builder);
     sale.story.lose(move |_, from, to, _| [from, to].iter().any(|it| [cash, tickets].contains(it)));
     sale.story.wait_ms(3000);
-    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.begin_recovery(builder);
     sale.story.wait_ms(8000);
-    sale.kill_peers(tickets);
+    kill_peers(&mut sale.story, tickets);
     sale.override_on(cash, 3000);
     sale.override_on(tickets, 0);
-    assert_eq!([CASH, TICKETS].map(|ledger| sale.missing_on(ledger).len()), [1; 2]);
-    assert_eq!(sale.story.ask(0, GetReceipt { id: sale.ids[2] }).err(), Some(ApiError::NotFound));
+    sale.assert_whole();
 }
 
 /// The buyer's money comes by a single, which the survivor has saved or has never heard of.
@@ -557,9 +447,7 @@ fn a_lost_part_comes_back_after_the_saved_single_that_paid_for_it() {
     assert_eq!(lose_a_gift_and_what_it_paid_for(true).missing_on(CASH), [].into());
 }
 
-// Known issue: an override of a ledger forgets its last singles, and what they paid for cannot land.
 #[test]
-#[should_panic(expected = "a ticket is not paid for")]
 fn a_lost_part_comes_back_though_a_lost_single_paid_for_it() {
     assert_eq!(
         lose_a_gift_and_what_it_paid_for(false).missing_on(CASH),
@@ -569,42 +457,37 @@ fn a_lost_part_comes_back_though_a_lost_single_paid_for_it() {
 }
 
 #[test]
-fn a_lost_part_that_fails_is_named_and_lands_as_soon_as_it_can() {
+fn a_part_that_a_lost_single_paid_for_takes_nothing_of_a_later_gift() {
     let mut sale = lose_a_gift_and_what_it_paid_for(false);
-    assert_eq!((sale.named().len(), sale.missing_on(CASH)), (1, sale.named()));
     let survivor = sale.story.leader(CASH);
     sale.story.kill(survivor);
     sale.story.revise(|network| network.ledgers[0].members = vec![survivor.number]);
     sale.story.boot(survivor);
     sale.story.publish(survivor);
     sale.story.wait_ms(100_000);
-    let gift = sale.pay(CASH, [1, 9], 5).unwrap();
+    sale.pay(CASH, [1, 9], 5).unwrap();
     sale.story.wait_ms(5000);
-    let [gift, payment] = [gift, sale.ids[2]].map(|id| sale.story.ask(0, GetPart { ledger: CASH, id }));
-    assert_eq!(gift, payment, "no bundle could spend the gift in between");
-    sale.log.0.lock().unwrap().clear();
     sale.assert_whole();
-    assert_eq!(sale.story.balance(CASH, Story::user(9).address()), Ok(4));
+    assert_eq!(sale.story.balance(CASH, Story::user(9).address()), Ok(5));
 }
 
 #[test]
-fn a_builder_group_that_was_overridden_too_restores_what_it_has_and_says_that_there_may_be_more() {
+fn lost_parts_come_back_though_the_builder_group_was_overridden_just_after_a_link() {
     for ledger in [TICKETS, CASH] {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
         let [survivor] = sale.leave_behind([ledger]);
         sale.sell(2);
-        // The last link is unconfirmed after the override.
+        // The last link has only just been decided.
         let buyer = Story::user(1);
         let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
         sale.story.wait_until_slot_age(500);
         sale.ids.push(sale.story.send(&purchase).unwrap());
         sale.story.wait_ms(700);
-        sale.kill_peers(survivor);
+        kill_peers(&mut sale.story, survivor);
         let builder = sale.story.leader(BUILDER);
         sale.override_on(builder, 3000);
         sale.override_on(survivor, 3000);
         sale.assert_whole();
-        assert_eq!(sale.lists(), [false]);
     }
 }
 
@@ -617,7 +500,7 @@ fn lost_parts_come_back_though_the_builder_group_has_lost_their_links_too() {
         sale.sell(300);
         sale.sell(1);
         survivors.rotate_left(usize::from(!is_ledger_first));
-        sale.kill_peers(survivors[1]);
+        kill_peers(&mut sale.story, survivors[1]);
         survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
         sale.assert_whole();
     }
@@ -631,14 +514,9 @@ fn lose_tickets_for_longer_than_the_retention() -> Sale {
     sale
 }
 
-#[test]
-fn a_list_is_not_called_complete_if_the_links_are_pruned() {
-    assert_eq!(lose_tickets_for_longer_than_the_retention().lists(), [false]);
-}
-
 /// The survivor has a purchase open whose link is pruned, and has settled a later one.
 #[test]
-fn a_list_is_not_called_complete_if_a_link_that_the_survivor_has_open_is_pruned() {
+fn a_part_that_the_survivor_has_open_lands_though_its_link_is_pruned() {
     let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
     let mut first = None;
     sale.story.lose(move |_, _, to, message| match request(message) {
@@ -651,14 +529,10 @@ fn a_list_is_not_called_complete_if_a_link_that_the_survivor_has_open_is_pruned(
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.story.wait_ms(15_000);
     sale.override_on(survivor, 3000);
-    let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
-    assert_eq!(sale.story.ask(0, seat).unwrap().value, None, "the story needs a lost ticket");
-    assert_eq!(sale.lists(), [false]);
+    assert!(is_sold(&mut sale.story, 3), "paid for, with no ticket");
 }
 
-// Known issue: an overridden ledger cannot get back what all other groups have pruned.
 #[test]
-#[should_panic(expected = "paid for, with no ticket")]
 fn lost_parts_come_back_after_the_retention() {
     let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
     let owner = lose_tickets_for_longer_than_the_retention().story.ask(0, seat).unwrap();
@@ -680,7 +554,7 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
             sale.story.lose(move |_, from, to, message| {
                 sold >= seen && [from, to].contains(&survivor)
                     || to.group == TICKETS && (sold < seen || sold == 5) && is_certificate(message)
-                    || to.group == TICKETS && matches!(request(message), Some(Request::Release { .. }))
+                    || to.group == TICKETS && matches!(request(message), Some(Request::OpenLinks))
             });
             if sold == seen {
                 sale.story.wait_ms(200_000);
@@ -688,13 +562,10 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
             sale.sell(1);
         }
         let Status::Applied { at: lost } = sale.story.status(sale.ids[7]) else { panic!("it has landed") };
-        sale.kill_peers(survivor);
-        sale.story.lose(|_, _, to, message| {
-            to.group == TICKETS
-                && matches!(request(message), Some(Request::Restore { .. } | Request::Settle(_)))
-        });
+        kill_peers(&mut sale.story, survivor);
+        sale.story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
         sale.story.wait_ms(3000);
-        assert!(sale.story.operate(survivor, Operation::Override));
+        sale.story.begin_recovery(survivor);
         sale.story.wait_ms(3000);
         let members = sale.story.members(BUILDER);
         let restarted = dice.pick(&[0, 1, 3]);
@@ -727,10 +598,8 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
 }
 
 /// The first override is on a replica that is far behind. The second is on a disk of the history that the first gave
-/// up, which has a purchase open. That purchase was restored in between, and is now older than the retention.
-// Known issue: an overridden ledger cannot get back what all other groups have pruned.
+/// up, which has a purchase open. That purchase has landed in between, and is now older than the retention.
 #[test]
-#[should_panic(expected = "seat 3 is paid for, with no ticket")]
 fn a_second_override_on_the_history_that_was_given_up_settles_its_open_part() {
     override_again_on_the_history_that_was_given_up(Some(40));
 }
@@ -751,8 +620,10 @@ fn override_again_on_the_history_that_was_given_up(retention_s: Option<u32>) {
     sale.sell(1);
     let leader = sale.story.leader(TICKETS);
     let given_up = sale.story.back_up(leader);
-    sale.override_on(survivor, 3000);
-    sale.story.wait_ms(20_000);
+    // The command does not get as far as revoking the others.
+    kill_all_but(&mut sale.story, survivor);
+    sale.story.begin_recovery(survivor);
+    sale.story.wait_ms(28_000);
     sale.sell(1);
     sale.story.wait_ms(22_000);
     sale.story.kill(survivor);
@@ -766,9 +637,9 @@ fn override_again_on_the_history_that_was_given_up(retention_s: Option<u32>) {
 }
 
 /// A disk of `TICKETS` has a purchase open. In one run that is committed. In the other it is void, and the buyer gives
-/// the shop as much by a single. Long after the retention, nothing tells the two apart but the ledger's present seats.
+/// the shop as much by a single. Long after the retention, nothing tells the two apart but the ledger's own log.
 #[test]
-fn nothing_is_left_to_say_how_a_part_has_ended_that_a_disk_has_open_from_before_the_retention() {
+fn a_part_that_a_disk_has_open_from_before_the_retention_ends_as_it_did() {
     let [committed, void] = [true, false].map(|is_committed| {
         let mut sale = Sale::start(Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) });
         let (story, buyer) = (&mut sale.story, Story::user(1));
@@ -791,9 +662,10 @@ fn nothing_is_left_to_say_how_a_part_has_ended_that_a_disk_has_open_from_before_
         story.wait_ms(200_000);
         let seat = GetSeatOwner { ledger: TICKETS, event: GIG, seat: 3 };
         assert_eq!(story.ask(0, seat).unwrap().value.is_some(), is_committed);
-        sale.kill_peers(leader);
+        kill_peers(&mut sale.story, leader);
         sale.go_back_to(leader, &disk);
         let story = &mut sale.story;
+        assert_eq!(is_sold(story, 3), is_committed);
         assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Pruned));
         let balances = [buyer.address(), steps[0].to].map(|it| story.balance(CASH, it).unwrap());
         (balances, story.status(id), story.ask(0, GetPart { ledger: CASH, id }))
@@ -830,47 +702,49 @@ fn lose_an_event_and_its_ticket<const N: usize>(mut sale: Sale, groups: [Name; N
     let id = sale.story.send(&purchase).unwrap();
     sale.ids.push(id);
     sale.story.wait_ms(2000);
-    survivors.into_iter().for_each(|survivor| sale.kill_peers(survivor));
+    survivors.into_iter().for_each(|survivor| kill_peers(&mut sale.story, survivor));
     survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
     (sale, id)
 }
 
-// Known issue: an override of a ledger forgets its last singles, and a ticket for an event that one made cannot land.
 #[test]
-#[should_panic(expected = "paid for, with no ticket")]
 fn a_lost_ticket_comes_back_though_a_lost_single_made_its_event() {
     let (mut sale, _) = lose_an_event_and_its_ticket(Sale::start(Story::network(&THREE_LEDGERS)), [TICKETS]);
     assert_eq!(sale.missing_on(TICKETS), [].into(), "paid for, with no ticket");
 }
 
 #[test]
-fn a_bundle_has_no_receipt_until_its_owed_part_lands_whether_or_not_its_link_is_lost() {
+fn a_ticket_for_an_event_that_the_survivor_lacks_has_its_receipt_whether_or_not_its_link_is_lost() {
     for is_link_lost in [false, true] {
         let sale = Sale::start(Story::network(&THREE_LEDGERS));
         let (mut sale, id) = match is_link_lost {
             false => lose_an_event_and_its_ticket(sale, [TICKETS]),
             true => lose_an_event_and_its_ticket(sale, [TICKETS, BUILDER]),
         };
-        assert_eq!(sale.story.ask(0, GetReceipt { id }).err(), Some(ApiError::NotFound));
+        assert_eq!(sale.story.ask(0, GetReceipt { id }).err(), None);
         create_the_show(&mut sale.story);
-        sale.log.0.lock().unwrap().clear();
         sale.assert_whole();
     }
 }
 
 #[test]
-fn an_owed_part_lands_once_though_its_id_is_pruned() {
+fn a_lost_ticket_lands_once_though_its_id_is_pruned() {
     let network = Network { retention_s: Some(20), ..Story::network(&THREE_LEDGERS) };
     let (mut sale, id) = lose_an_event_and_its_ticket(Sale::start(network), [TICKETS]);
+    let assert_landed_once = |story: &mut Story| {
+        let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: SHOW, seat: 1 }).unwrap().value;
+        assert_eq!(owner, Some(Story::user(1).address()));
+        assert_eq!(landed(story, TICKETS).get(&id), None, "its block is pruned, and it has landed again");
+    };
     sale.story.wait_ms(120_000);
     create_the_show(&mut sale.story);
     sale.story.wait_ms(3000);
-    assert_eq!(landed(&mut sale.story, TICKETS).get(&id), Some(&1));
+    assert_landed_once(&mut sale.story);
     let survivor = sale.story.leader(TICKETS);
     let disk = sale.story.back_up(survivor);
     sale.story.wait_ms(2000);
     sale.go_back_to(survivor, &disk);
-    assert_eq!(landed(&mut sale.story, TICKETS).get(&id), Some(&1));
+    assert_landed_once(&mut sale.story);
 }
 
 /// The survivor has them staged, and so marks their ids as dropped, before or after they are restored.
@@ -922,7 +796,7 @@ fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
         sale.override_on(survivor, 3000);
         sale.story.wait_ms(15_000);
         sale.assert_whole();
-        assert_eq!(largest_own_section(&mut sale.story), singles.max(1) as usize);
+        assert_eq!(largest_own_section(&mut sale.story), usize::from(singles > 0));
         assert_eq!(
             saved.is_some_and(|id| matches!(sale.story.status(id), Status::Applied { .. })),
             singles > 0
@@ -932,7 +806,7 @@ fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
 
 /// A rival wants the same seat, in the slot whose only place the single takes.
 #[test]
-fn an_owed_part_lands_in_a_block_of_the_ledgers_own_size() {
+fn a_lost_ticket_keeps_its_seat_though_its_event_is_made_again_beside_a_rival() {
     let (mut sale, _) = lose_an_event_and_its_ticket(sale_in_blocks_of(1), [TICKETS]);
     let rival = Story::user(0);
     let steps = vec![
@@ -946,34 +820,17 @@ fn an_owed_part_lands_in_a_block_of_the_ledgers_own_size() {
     sale.story.wait_ms(2000);
     assert_eq!(largest_own_section(&mut sale.story), 1, "a block is over its size");
     assert_eq!(sale.story.tally(&[id]), [("seat_taken", 1)].into());
-    sale.log.0.lock().unwrap().clear();
     sale.assert_whole();
     sale.sell(1);
 }
 
-// Known issue: an overridden ledger cannot know what it has lost until every builder group has said.
 #[test]
-#[should_panic(expected = "it takes no singles")]
 fn an_overridden_ledger_takes_singles_while_the_builder_is_down() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let survivor = sale.story.leader(CASH);
     sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
     sale.override_on(survivor, 3000);
     assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "it takes no singles");
-}
-
-/// The other ledger votes on its own part alone, so its vote says nothing of this one's.
-#[test]
-fn a_builder_group_cannot_have_a_part_restored_that_the_ledgers_rules_call_invalid() {
-    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
-    sale.override_apart(survivor);
-    overhear_restores(&mut sale, true);
-    for (seats, is_valid) in [(MAX_ADJACENT_SEATS + 1, false), (MAX_ADJACENT_SEATS, true)] {
-        let buyer = Story::user(1);
-        let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, seats));
-        let call = forged_restore(&sale.network, 1, purchase);
-        assert_eq!(send_as_builder(&mut sale, survivor, call), [is_valid], "{seats} seats");
-    }
 }
 
 /// The survivor is cut off from before the second builder group is added.
@@ -992,34 +849,29 @@ fn lost_parts_come_back_from_a_builder_group_that_the_survivor_had_not_heard_of(
     sale.assert_whole();
 }
 
-/// Only `CASH` could tell the builder group that its disks are backups, and that is down. Meanwhile the group may use the
-/// numbers of the forgotten links again, on other ledgers.
+/// Of the other groups only `CASH` could tell the builder group that its disks are backups, and that is down. It must not
+/// use the numbers of the forgotten links again, on other ledgers.
 #[test]
-fn lost_parts_come_back_from_a_builder_group_that_was_on_old_disks() {
+fn lost_parts_come_back_beside_a_builder_group_that_is_on_old_disks() {
     for links_meanwhile in [0, 3] {
         let mut sale = Sale::start(four_ledgers());
-        let [builders, cash, fees, tips, gateways] =
-            [BUILDER, CASH, FEES, TIPS, NodeId::GATEWAYS].map(|group| sale.story.members(group));
-        fees.iter().chain(&tips).for_each(|&id| sale.story.kill(id));
+        kill(&mut sale.story, &[FEES, TIPS]);
         let [survivor] = sale.leave_behind([TICKETS]);
         sale.story.wait_ms(1000);
-        let backups: Vec<_> = builders.iter().map(|&id| sale.story.back_up(id)).collect();
+        let backups = back_up(&sale.story, &[BUILDER]);
         sale.sell(2);
-        [&builders[..], &cash, &gateways].concat().into_iter().for_each(|id| sale.story.kill(id));
-        sale.kill_peers(survivor);
-        sale.story.wait_ms(100);
-        builders.iter().zip(&backups).for_each(|(&id, disk)| drop(sale.story.swap_disk(id, disk)));
-        [builders, fees, tips, gateways].concat().into_iter().for_each(|id| sale.story.boot(id));
+        kill_peers(&mut sale.story, survivor);
+        switch_off(&mut sale.story, &[BUILDER, CASH, GATEWAYS]);
+        put_back(&mut sale.story, &backups);
+        boot(&mut sale.story, &[BUILDER, FEES, TIPS, GATEWAYS]);
         sale.override_on(survivor, 3000);
         for _ in 0..links_meanwhile {
-            let id = give(&mut sale.story, [1, 0], [FEES, TIPS]);
-            sale.story.wait_ms(2000);
-            assert_eq!(sale.story.tally(&[id]), [("applied", 1)].into());
+            let payments = pay_on(&mut sale.story, &[FEES, TIPS], 60);
+            assert_eq!(sale.story.send(&payments), Err(ApiError::Unavailable));
         }
-        let builder = sale.story.leader(BUILDER);
-        cash.into_iter().for_each(|id| sale.story.boot(id));
-        sale.story.wait_for("the stop", |story| story.replica(builder).unwrap().stoppage.is_some());
-        sale.override_on(builder, 3000);
+        assert!(has_stopped(&sale.story, BUILDER));
+        boot(&mut sale.story, &[CASH]);
+        sale.override_on(backups[0].0, 3000);
         sale.assert_whole();
     }
 }
@@ -1045,10 +897,7 @@ fn override_on_damaged_history(streams: &[u8]) {
     sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
     boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
-    assert!(has_archives() || sale.lists() == [true], "the search has not ended");
-    // The statuses of the old purchases cannot be read.
-    sale.ids.drain(..302);
-    assert_eq!(sale.missing_on(TICKETS), [].into());
+    sale.assert_whole();
 }
 
 const STATUSES: u8 = 1;
@@ -1059,9 +908,7 @@ fn a_ledger_whose_only_copy_of_old_statuses_is_damaged_gets_its_lost_parts_back(
     override_on_damaged_history(&[STATUSES]);
 }
 
-// Known issue: nothing is left to tell it whether it has those parts.
 #[test]
-#[should_panic(expected = "the search has not ended")]
 fn a_ledger_whose_only_copy_of_old_statuses_and_of_their_block_is_damaged_serves_again() {
     override_on_damaged_history(&[STATUSES, LINKED_SECTIONS]);
 }
@@ -1082,7 +929,8 @@ fn override_on_fetched_state(has_history: bool) {
         sale.story.wait_for("the history", |story| !lacks_history(story));
     }
     sale.override_on(survivor, 3000);
-    assert!(has_archives() || sale.lists() == [true], "the search has not ended");
+    sale.assert_whole();
+    sale.sell(1);
 }
 
 #[test]
@@ -1090,14 +938,12 @@ fn a_ledger_serves_again_on_a_survivor_that_has_just_fetched_its_history() {
     override_on_fetched_state(true);
 }
 
-// Known issue: history that never came is like damaged history.
 #[test]
-#[should_panic(expected = "the search has not ended")]
 fn a_ledger_serves_again_on_a_survivor_that_had_yet_to_fetch_its_history() {
     override_on_fetched_state(false);
 }
 
-/// An earlier override has restored the old purchases, so they are in later blocks than their link's.
+/// The survivor has got the old purchases from the archives, at an earlier override.
 fn override_again_with_damage_in(streams: &[u8]) {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
     sale.sell(300);
@@ -1112,13 +958,8 @@ fn override_again_with_damage_in(streams: &[u8]) {
     sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
     boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
-    assert_eq!(sale.lists(), [true, true], "the second search has not ended");
-    let old = sale.ids.len();
     sale.sell(2);
-    assert_eq!(sale.named(), [].into(), "a part was run again");
-    // The statuses of the old purchases may be damaged.
-    sale.ids.drain(..old);
-    assert_eq!(sale.missing_on(TICKETS), [].into());
+    sale.assert_whole();
 }
 
 #[test]
@@ -1141,7 +982,6 @@ fn damage_links(sale: &mut Sale, damaged: &[NodeId]) {
     damaged.iter().for_each(|&id| boot_damaged(&mut sale.story, id, &[LINKS]));
 }
 
-/// The search looks at the last link before each change of the ledger's leader, however old that is.
 #[test]
 fn an_overridden_ledger_serves_again_though_an_old_link_is_damaged_on_an_overridden_builder_group() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -1156,12 +996,10 @@ fn an_overridden_ledger_serves_again_though_an_old_link_is_damaged_on_an_overrid
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.sell(3);
     sale.override_on(survivor, 3000);
-    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
     assert_each_landed_once(&mut sale);
     sale.sell(1);
 }
 
-/// An override of the builder group leaves a gap in the numbers of its links.
 #[test]
 fn lost_parts_come_back_from_damaged_links_on_both_sides_of_an_override_of_the_builder_group() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -1173,11 +1011,10 @@ fn lost_parts_come_back_from_damaged_links_on_both_sides_of_an_override_of_the_b
     sale.sell(300);
     damage_links(&mut sale, &[builder]);
     sale.story.wait_ms(3000);
-    sale.kill_peers(survivor);
+    kill_peers(&mut sale.story, survivor);
     sale.story.boot(survivor);
     sale.override_on(survivor, 3000);
     sale.story.wait_ms(10_000);
-    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
     assert_each_landed_once(&mut sale);
 }
 
@@ -1205,7 +1042,7 @@ fn override_with_a_damaged_link_open(is_lost: fn(Option<&Message>) -> bool) -> S
     let builder = sale.story.leader(BUILDER);
     damage_links(&mut sale, &[builder]);
     sale.override_on(builder, 3000);
-    sale.kill_peers(survivor);
+    kill_peers(&mut sale.story, survivor);
     sale.story.boot(survivor);
     sale.override_on(survivor, 3000);
     sale.story.wait_ms(10_000);
@@ -1214,7 +1051,6 @@ fn override_with_a_damaged_link_open(is_lost: fn(Option<&Message>) -> bool) -> S
 
 #[track_caller]
 fn assert_it_serves_again(sale: &mut Sale) {
-    assert!(has_archives() || sale.lists() == [false], "the search has not ended");
     assert_each_landed_once(sale);
     sale.sell(1);
 }
@@ -1225,9 +1061,7 @@ fn a_damaged_link_that_is_open_on_an_overridden_ledger_ends_as_it_has_on_the_oth
     assert_it_serves_again(&mut override_with_a_damaged_link_open(is_vote));
 }
 
-// Known issue: an overridden ledger waits for a damaged link, if no other ledger has settled one of its open parts.
 #[test]
-#[should_panic(expected = "the search has not ended")]
 fn an_overridden_ledger_serves_again_though_it_alone_has_sealed_a_part_of_a_damaged_link() {
     assert_it_serves_again(&mut override_with_a_damaged_link_open(is_offer));
 }
@@ -1248,16 +1082,15 @@ fn lose_parts_of_damaged_links() -> (Sale, NodeId) {
     damage_links(&mut sale, &builders[..2]);
     sale.story.wait_ms(3000);
     sale.override_on(survivor, 3000);
-    assert!(sale.lists().is_empty(), "the third replica may have those links");
+    assert_each_landed_once(&mut sale);
     (sale, builders[2])
 }
 
 #[test]
-fn the_search_waits_for_a_replica_that_can_mend_a_link() {
+fn lost_parts_have_their_receipts_once_a_replica_is_back_that_can_repair_their_links() {
     let (mut sale, third) = lose_parts_of_damaged_links();
     sale.story.boot(third);
     sale.story.wait_ms(15_000);
-    assert_eq!(sale.lists(), [true]);
     sale.assert_whole();
 }
 
@@ -1266,13 +1099,11 @@ fn lost_parts_come_back_though_their_links_are_damaged_on_every_replica() {
     let (mut sale, third) = lose_parts_of_damaged_links();
     boot_damaged(&mut sale.story, third, &[LINKS]);
     sale.story.wait_ms(15_000);
-    assert_eq!(sale.lists(), [false], "the search must end, and say that it may have missed parts");
     assert_each_landed_once(&mut sale);
 }
 
-/// The ledger asks only once a slot, and serves nothing meanwhile.
 #[test]
-fn a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_too() {
+fn lost_parts_come_back_while_a_restarted_builder_group_has_yet_to_hear_another_ledger() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.sell(3);
@@ -1280,17 +1111,15 @@ fn a_search_that_has_waited_for_another_ledger_does_not_wait_for_the_next_slot_t
     fees.iter().chain(&builders).for_each(|&id| sale.story.kill(id));
     builders.into_iter().for_each(|id| sale.story.boot(id));
     sale.override_on(survivor, 1000);
-    assert!(sale.lists().is_empty(), "it has searched before it had heard every ledger");
+    sale.assert_whole();
 
     sale.story.wait_until_slot_age(0);
     fees.into_iter().for_each(|id| sale.story.boot(id));
     sale.story.wait_ms(999);
-    assert!(has_archives() || sale.lists() == [true], "the search has not ended");
     sale.story.wait_ms(3000);
     sale.assert_whole();
 }
 
-/// Each of the two ledgers is cleared only after those that have lost nothing, and waits until all are cleared.
 #[test]
 fn two_overridden_ledgers_get_their_parts_back_from_a_builder_group_that_has_restarted() {
     for restarts_first in [true, false] {
@@ -1299,7 +1128,7 @@ fn two_overridden_ledgers_get_their_parts_back_from_a_builder_group_that_has_res
         sale.sell(2);
         let survivors = [tickets, sale.story.leader(CASH)];
         let [builders, fees] = [BUILDER, FEES].map(|group| sale.story.members(group));
-        survivors.into_iter().for_each(|survivor| sale.kill_peers(survivor));
+        survivors.into_iter().for_each(|survivor| kill_peers(&mut sale.story, survivor));
         builders.iter().chain(&fees).for_each(|&id| sale.story.kill(id));
         sale.story.wait_ms(100);
         builders.iter().filter(|_| restarts_first).for_each(|&id| sale.story.boot(id));
@@ -1313,7 +1142,6 @@ fn two_overridden_ledgers_get_their_parts_back_from_a_builder_group_that_has_res
     }
 }
 
-/// The added group needs an oath to begin, and the overridden ledger needs the added group.
 #[test]
 fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_override() {
     for (ledger, adds_builder) in [(CASH, true), (TICKETS, true), (CASH, false), (TICKETS, false)] {
@@ -1330,7 +1158,7 @@ fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_overr
         sale.story.wait_ms(3000);
         let [survivor] = sale.leave_behind([ledger]);
         sale.sell(2);
-        sale.kill_peers(survivor);
+        kill_peers(&mut sale.story, survivor);
         let builders = sale.story.members(BUILDER);
         builders.iter().for_each(|&id| sale.story.kill(id));
         sale.story.wait_ms(100);
@@ -1338,10 +1166,6 @@ fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_overr
         sale.override_on(survivor, 3000);
         added.iter().for_each(|&id| sale.story.boot(id));
         sale.story.wait_ms(2000);
-        // Its oldest witness may have lost all trace of an earlier founding.
-        if (ledger, adds_builder) == (CASH, true) {
-            added.iter().for_each(|&id| assert!(sale.story.operate(id, Operation::Vouch)));
-        }
         sale.story.wait_ms(8000);
         assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "{ledger}, {adds_builder}");
         sale.assert_whole();
@@ -1349,7 +1173,7 @@ fn lost_parts_come_back_though_a_group_was_added_and_begins_only_after_the_overr
     }
 }
 
-/// The ledger restores one part in each block, and it or the builder group loses power every few blocks.
+/// The ledger or the builder group loses power every few blocks.
 #[test]
 fn lost_parts_come_back_in_small_blocks_through_restarts() {
     let mut sale = sale_in_blocks_of(1);
@@ -1366,7 +1190,7 @@ fn lost_parts_come_back_in_small_blocks_through_restarts() {
     }
     sale.story.wait_ms(25_000);
     sale.assert_whole();
-    assert_eq!(largest_own_section(&mut sale.story), 1);
+    assert_eq!(largest_own_section(&mut sale.story), 0);
 }
 
 fn four_ledgers() -> Network {
@@ -1399,10 +1223,10 @@ fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_cr
         }
         story.wait_ms(2000);
         assert_eq!(story.status(ids[0]), story.status(ids[1]), "the story needs a chain");
-        sale.kill_peers(survivors[1]);
+        kill_peers(&mut sale.story, survivors[1]);
         survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
         sale.ids = ids;
-        assert_eq!((sale.missing_on(CASH), sale.named()), ([].into(), [].into()));
+        assert_eq!(sale.missing_on(CASH), [].into());
     }
 }
 
@@ -1418,9 +1242,7 @@ fn sale_with_one_unit() -> Sale {
 }
 
 /// In one link the unit goes to user 6, comes back, and is spent. Only the first two bundles share another ledger.
-// Known issue: if a link is lost too, its parts with different other ledgers have lost their order.
 #[test]
-#[should_panic(expected = "a part has taken what a chain needs")]
 fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
     for [chain, last] in [[FEES, TIPS], [TIPS, FEES]] {
         let mut sale = sale_with_one_unit();
@@ -1430,7 +1252,7 @@ fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
         sale.ids = moves.map(|(users, other)| give(&mut sale.story, users, [CASH, other])).into();
         sale.story.wait_ms(2000);
         assert_eq!(sale.story.status(sale.ids[0]), sale.story.status(sale.ids[2]), "the story needs a chain");
-        sale.kill_peers(survivors[1]);
+        kill_peers(&mut sale.story, survivors[1]);
         survivors.into_iter().for_each(|survivor| sale.override_on(survivor, 3000));
         assert_eq!(sale.missing_on(CASH), [].into(), "a part has taken what a chain needs");
     }
@@ -1447,9 +1269,7 @@ fn miss_a_failure(sale: &mut Sale) -> (NodeId, BundleId) {
     (survivor, single)
 }
 
-// Known issue: an override forgets how a saved single ended, and runs it again after the lost parts.
 #[test]
-#[should_panic(expected = "it was told as failed")]
 fn a_saved_single_that_has_failed_does_not_land_after_an_override() {
     let mut sale = sale_with_one_unit();
     let (survivor, single) = miss_a_failure(&mut sale);
@@ -1476,9 +1296,7 @@ fn an_owed_part_gets_what_the_last_lost_part_brings_before_a_saved_single_can_sp
 }
 
 /// The leader logs a single and a cut that nobody else hears of. Under the next leader, a bundle spends the same unit.
-// Known issue: an override keeps the survivor's whole log, so a deposed leader's last singles come before the lost parts.
 #[test]
-#[should_panic(expected = "a single that never ran has taken what a part needs")]
 fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
     let mut sale = sale_with_one_unit();
     let (survivor, payer) = (sale.story.leader(CASH), Story::user(5));
@@ -1496,147 +1314,73 @@ fn a_lost_part_comes_back_before_the_singles_that_only_a_deposed_leader_has() {
     assert_eq!(sale.missing_on(CASH), [].into(), "a single that never ran has taken what a part needs");
 }
 
-/// `TICKETS` goes on from backups, unseen by its witnesses, and sells another seat before it hears of that.
+/// `TICKETS` goes on from backups, unseen by its witnesses, and is offered another seat before it hears of that.
 #[test]
-fn lost_parts_come_back_though_the_override_keeps_the_later_of_two_histories() {
+fn lost_parts_come_back_though_the_survivor_has_a_second_history() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let backups = sale.back_up_tickets();
+    let backups = back_up(&sale.story, &[TICKETS]);
     sale.sell(2);
     sale.sell(1);
     sale.go_on_unnoticed(&backups);
-    sale.sell(1);
+    sale.sell_in_vain();
     let survivor = sale.story.leader(TICKETS);
     sale.story.heal();
     sale.story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
     sale.override_on(survivor, 3000);
     assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
     sale.assert_whole();
-    assert_eq!(sale.lists(), [true]);
 }
 
 #[test]
 fn lost_parts_of_another_history_come_back_though_the_ledger_has_often_missed_slots_since() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let backups = sale.back_up_tickets();
+    let backups = back_up(&sale.story, &[TICKETS]);
     sale.sell(2);
     sale.go_on_unnoticed(&backups);
     for _ in 0..40 {
-        sale.sell(1);
+        sale.sell_in_vain();
         let until_ms = sale.story.now_ms() + 2500;
         sale.story.lose(move |now_ms, from, to, message| {
-            matches!(message, Some(Message::WitnessMessage(_)))
+            could_stop_tickets(from, to, message)
                 || now_ms < until_ms && [from.group, to.group].contains(&TICKETS)
         });
         sale.story.wait_ms(5000);
     }
     let survivor = sale.story.leader(TICKETS);
     sale.override_on(survivor, 3000);
-    assert_eq!((sale.missing_on(TICKETS), sale.lists()), ([].into(), vec![true]));
     sale.assert_whole();
 }
 
 #[test]
 fn lost_parts_of_another_history_come_back_though_the_builder_group_has_lost_their_links() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let backups = sale.back_up_tickets();
+    let backups = back_up(&sale.story, &[TICKETS]);
     let [builder] = sale.leave_behind([BUILDER]);
     sale.sell(2);
-    sale.kill_peers(builder);
+    kill_peers(&mut sale.story, builder);
     sale.go_on_unnoticed(&backups);
-    assert!(sale.story.operate(builder, Operation::Override));
+    sale.story.begin_recovery(builder);
     sale.story.wait_ms(5000);
-    sale.sell(1);
+    sale.sell_in_vain();
     let survivor = sale.story.leader(TICKETS);
     sale.override_on(survivor, 3000);
     assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the other history is missing");
     sale.assert_whole();
 }
 
-/// The ledger has never been overridden, or has its parts back.
 #[test]
-fn a_builder_group_cannot_have_a_part_restored_by_a_ledger_that_does_not_wait_for_it() {
-    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
-    let buyer = Story::user(1);
-    let unsent = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
-    let id = unsent.bundle.id(&sale.network).unwrap();
-    for is_overridden in [false, true] {
-        if is_overridden {
-            sale.override_on(survivor, 3000);
-        }
-        for epoch in 0..3 {
-            let (from, to) = (sale.story.leader(BUILDER), sale.story.leader(TICKETS));
-            let request = forged_restore(&sale.network, epoch, unsent.clone()).into();
-            sale.story.forge(from, to, &Message::Call { serial: u64::MAX - epoch, request, mark: None });
-            sale.story.wait_ms(2000);
-        }
-        assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Absent));
-    }
-}
-
-/// `CASH` voted for the purchase in a link that was void, and the purchase has expired since.
-#[test]
-fn a_builder_group_cannot_have_a_part_restored_that_has_landed_nowhere() {
-    let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
-    let buyer = Story::user(1);
-    let purchase = sale.story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 100, 1));
-    let id = purchase.bundle.id(&sale.network).unwrap();
-    sale.override_apart(survivor);
-    overhear_restores(&mut sale, true);
-    let call = forged_restore_with_vote_at(1, &sale.network, 1, purchase);
-    assert_eq!(send_as_builder(&mut sale, survivor, call), [false]);
-    sale.heal();
-    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Absent));
-    sale.assert_whole();
-}
-
-#[test]
-fn a_ledger_says_that_a_part_has_landed_only_if_it_has() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    sale.story.lose(|_, _, _, message| is_certificate(message));
-    let buyer = Story::user(1);
-    let [open, unsent] =
-        [100, 101].map(|seat| sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, seat, 1)));
-    let [landed, open, unsent] =
-        [sale.ids[0], sale.story.send(&open).unwrap(), unsent.bundle.id(&sale.network).unwrap()];
-    sale.story.wait_ms(2000);
-    assert_eq!(sale.story.ask(0, GetPart { ledger: CASH, id: open }), Err(ApiError::InDoubt));
-    for (ids, has_landed) in [(vec![landed], true), (vec![landed, open], false), (vec![unsent], false)] {
-        let answers = Arc::new(Mutex::new(Vec::new()));
-        let (heard, serial) = (answers.clone(), sale.story.now_ms());
-        sale.story.lose(move |_, _, _, message| match message {
-            Some(Message::Answer { serial: it, response, .. }) if *it == serial => {
-                heard.lock().unwrap().push(matches!(response, Response::Vote(_)));
-                true
-            }
-            message => is_certificate(message),
-        });
-        let link = LinkAt { height: LinkAt::LANDED, slot: 1, group: BUILDER, number: 1 };
-        let request = Request::Vouch { link, peer: TICKETS, ids }.into();
-        let (from, to) = (sale.story.leader(BUILDER), sale.story.leader(CASH));
-        sale.story.forge(from, to, &Message::Call { serial, request, mark: None });
-        sale.story.wait_ms(1000);
-        assert_eq!(*answers.lock().unwrap(), [has_landed]);
-    }
-}
-
-/// The ledger sees the same if its policy has changed since, and if it has vouched for the part on a liar's word.
-#[test]
-fn a_lost_part_that_the_policy_denies_is_neither_run_nor_dropped() {
+fn a_lost_part_comes_back_though_the_policy_now_denies_it() {
     let (mut sale, survivor) = fall_behind(Story::network(&THREE_LEDGERS), TICKETS, 1);
     let deny = [Story::user(1).address()].into();
     sale.story.change_policy(survivor, StandardPolicy { deny, ..StandardPolicy::default() });
     sale.override_on(survivor, 3000);
-    assert_eq!(sale.story.ask(0, GetPart { ledger: TICKETS, id: sale.ids[2] }), Err(ApiError::InDoubt));
-    assert_eq!(sale.named(), [sale.ids[2].to_string()].into());
-    sale.log.0.lock().unwrap().clear();
+    sale.assert_whole();
     sale.story.change_policy(survivor, StandardPolicy::default());
     sale.heal();
     sale.assert_whole();
 }
 
-// Known issue: an overridden ledger waits while its policy denies a lost part, even if only its own false vote let that land.
 #[test]
-#[should_panic(expected = "the ledger still waits")]
 fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_policy_denies() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let (buyer, name) = (Story::user(1), sale.network.name);
@@ -1682,32 +1426,9 @@ fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_po
     assert_ne!(paid, PartStatus::Absent, "the lie has had no effect");
 
     sale.override_on(survivor, 3000);
-    assert!(has_archives() || sale.named() == [id.to_string()].into());
     sale.story.wait_ms(30_000);
     let seat = sale.story.ask(0, GetPart { ledger: TICKETS, id });
-    assert_ne!(seat, Err(ApiError::InDoubt), "the ledger still waits");
-}
-
-/// A call to restore `purchase` on `TICKETS`, by a builder group that has the word of `CASH` that it has landed.
-fn forged_restore(network: &Network, epoch: u64, purchase: SignedBundle) -> Request {
-    forged_restore_with_vote_at(LinkAt::LANDED, network, epoch, purchase)
-}
-
-fn forged_restore_with_vote_at(
-    height: u64,
-    network: &Network,
-    epoch: u64,
-    purchase: SignedBundle,
-) -> Request {
-    let (id, key) = (purchase.bundle.id(network).unwrap(), Story::key(BUILDER));
-    let link = LinkAt { height, slot: 1, group: BUILDER, number: 1 };
-    let share = Share { peer: TICKETS, accepted: root([id]) };
-    let vote = Vote::sign(&Story::key(CASH), (network.name, CASH, link), Vec::new(), vec![share]);
-    let votes = vec![vote.for_peer(&vote.tree(), (CASH, link.height), TICKETS, vec![0]).unwrap()];
-    let parts = vec![(id, Decision::Committed)];
-    let mut certificate = Certificate { link, ledger: TICKETS, parts, votes, signature: vote.signature };
-    certificate.signature = key.sign(&certificate.digest(network.name));
-    Request::Restore { epoch, certificate, ids: vec![id], bundles: vec![purchase] }
+    assert_eq!(seat, Ok(PartStatus::Absent), "the ledger still waits");
 }
 
 /// The operator starts one replica on an old backup, or founds it again.
@@ -1751,9 +1472,9 @@ fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
             sale.story.wait_ms(100);
             sale.story.boot(builder);
             sale.story.wait_ms(10_000);
-            assert_eq!(sale.story.replica(builder).unwrap().standing, Standing::Probing);
+            assert_eq!(sale.story.replica(builder).unwrap().leader, None);
         }
-        assert!(sale.story.operate(builder, Operation::Override));
+        sale.story.begin_recovery(builder);
         sale.story.wait_ms(8000);
         sale.assert_whole();
         assert_eq!(sale.story.send_all(&sale.purchases), sale.ids);
@@ -1767,25 +1488,30 @@ fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
     }
 }
 
-/// The builder group has delivered one link of two, or both, when it is overridden on a replica that has neither.
+/// The ledger has heard only the archives' first answers, or is done, when the builder group is overridden on a replica that
+/// has neither of the links.
 #[test]
 fn lost_parts_come_back_though_the_builder_group_is_overridden_in_the_middle() {
-    for is_delivered in [false, true] {
+    for answers in [3, 6, usize::MAX] {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
         let [survivor, builder] = sale.leave_behind([TICKETS, BUILDER]);
         sale.sell(2);
         sale.sell(1);
-        sale.kill_peers(survivor);
-        let mut restores = 0;
-        sale.story.lose(move |_, from, to, message| {
-            restores += usize::from(matches!(request(message), Some(Request::Restore { .. })));
-            [from, to].contains(&builder)
-                || !is_delivered && restores > 1 && to == survivor && from.group == BUILDER
-        });
+        kill_peers(&mut sale.story, survivor);
+        sale.story.lose(move |_, from, to, _| [from, to].contains(&builder));
         sale.story.wait_ms(3000);
-        assert!(sale.story.operate(survivor, Operation::Override));
+        let mut heard = 0;
+        sale.story.lose(move |_, from, to, _| {
+            let is_answer = from.group == ARCHIVES && to == survivor;
+            heard += usize::from(is_answer);
+            [from, to].contains(&builder) || is_answer && heard > answers
+        });
+        sale.story.begin_recovery(survivor);
         sale.story.wait_ms(5000);
-        sale.override_on(builder, 3000);
+        kill_peers(&mut sale.story, builder);
+        sale.story.lose(move |_, from, to, _| from.group == ARCHIVES && to == survivor);
+        sale.story.wait_ms(3000);
+        sale.override_on(builder, 0);
         sale.assert_whole();
     }
 }
@@ -1808,12 +1534,12 @@ fn a_lost_part_comes_back_though_its_other_ledger_is_slow_to_settle_it() {
         sale.ids.push(sale.story.send(&purchase).unwrap());
         sale.story.wait_ms(4000);
         for next in [builder, survivor] {
-            sale.kill_peers(next);
+            kill_peers(&mut sale.story, next);
             sale.story.lose(move |_, from, to, message| {
                 is_slow(to, message) || next == builder && [from, to].contains(&survivor)
             });
             sale.story.wait_ms(3000);
-            assert!(sale.story.operate(next, Operation::Override));
+            sale.story.begin_recovery(next);
             sale.story.wait_ms(5000);
         }
         sale.heal();
@@ -1834,15 +1560,15 @@ fn override_the_rest_after_tickets(
 
 /// The first half of that, which ends with the loss of the other replicas of `CASH`.
 fn restore_tickets_apart_from(sale: &mut Sale, [tickets, cash, builder]: [NodeId; 3], deaf: Option<Name>) {
-    sale.kill_peers(tickets);
+    kill_peers(&mut sale.story, tickets);
     sale.story.lose(move |_, from, to, message| {
         [from, to].iter().any(|it| [cash, builder].contains(it))
             || Some(to.group) == deaf && is_certificate(message)
     });
     sale.story.wait_ms(3000);
-    assert!(sale.story.operate(tickets, Operation::Override));
+    sale.story.begin_recovery(tickets);
     sale.story.wait_ms(8000);
-    sale.kill_peers(cash);
+    kill_peers(&mut sale.story, cash);
 }
 
 /// `TICKETS` has had the purchases restored, and is all that has them when `CASH` loses them, with their links.
@@ -1881,63 +1607,14 @@ fn an_open_part_is_not_voided_if_its_bundle_has_landed_only_where_it_was_restore
         sale.story.wait_ms(3000);
         override_the_rest_after_tickets(&mut sale, behind, Some(FEES));
         assert_eq!(sale.missing_on(FEES), [].into(), "a fee is not paid");
-        sale.log.0.lock().unwrap().retain(|line| line["level"] == "ERROR");
         sale.assert_whole();
     }
 }
 
-/// Overrides on `survivor`. For a while, one byte is wrong in each certificate that `shower` shows.
-fn override_while_garbled(sale: &mut Sale, survivor: NodeId, shower: Name) {
-    sale.kill_peers(survivor);
-    sale.story.heal();
-    sale.story.wait_ms(3000);
-    assert!(sale.story.operate(survivor, Operation::Override));
-    lie_for(&mut sale.story, shower, 6000, |response| {
-        let certificate = match response {
-            Response::Section(section) => section.settled.as_mut(),
-            Response::Restored { certificate, .. } => certificate.as_deref_mut(),
-            _ => None,
-        };
-        certificate.into_iter().for_each(|it| it.parts[0].0.0[9] ^= 1);
-    });
-    sale.story.wait_ms(8000);
-}
-
+/// The purchase has expired or is cancelled, and is still open on `TICKETS`. `CASH` is overridden on slow clocks, on
+/// a replica that lacks its vote. So is the builder group, on one that lacks the link.
 #[test]
-fn no_wrong_byte_in_the_certificate_of_a_lost_link_keeps_a_part_from_coming_back() {
-    let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    let [tickets, builder] = sale.leave_behind([TICKETS, BUILDER]);
-    sale.sell(2);
-    sale.kill_peers(tickets);
-    sale.override_on(builder, 3000);
-    override_while_garbled(&mut sale, tickets, CASH);
-    sale.assert_whole();
-}
-
-/// Only `TICKETS` has the purchases, and only by the certificate that restored them. The builder group asks for that
-/// after its own override, and again after that of `CASH`.
-#[test]
-fn no_wrong_byte_in_the_certificate_of_a_restored_part_loses_its_bundle() {
-    for garbled_after in [BUILDER, CASH] {
-        let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-        let [tickets, cash, builder] = sale.leave_behind([TICKETS, CASH, BUILDER]);
-        sale.sell(2);
-        restore_tickets_apart_from(&mut sale, [tickets, cash, builder], None);
-        for survivor in [builder, cash] {
-            if survivor.group == garbled_after {
-                override_while_garbled(&mut sale, survivor, TICKETS);
-            } else {
-                sale.override_on(survivor, 3000);
-            }
-        }
-        sale.assert_whole();
-    }
-}
-
-/// The purchase has expired or is cancelled, and is still open on `TICKETS`. `CASH` has lost its vote, is overridden
-/// on slow clocks, and would vouch for anything when the builder group, which has lost the link, asks.
-#[test]
-fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
+fn a_void_part_stays_void_though_its_other_ledger_is_overridden_on_slow_clocks() {
     for (lifetime_s, is_cancelled) in [(3, false), (60, true)] {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
         let behind @ [cash, builder] = sale.leave_behind([CASH, BUILDER]);
@@ -1954,12 +1631,14 @@ fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
         let id = story.send(&purchase).unwrap();
         story.wait_ms(1500);
         if is_cancelled {
+            story.wait_until_slot_age(900);
             story.ask(0, Cancel { cancellation: buyer.cancel(sale.network.name, id) }).unwrap();
         }
         story.wait_ms(6000);
+        assert_eq!(story.tally(&[id]), [(if is_cancelled { "cancelled" } else { "expired" }, 1)].into());
         let part = story.ask(0, GetPart { ledger: TICKETS, id });
         assert_eq!(part, Err(ApiError::InDoubt), "the story needs an open part");
-        behind.into_iter().for_each(|id| sale.kill_peers(id));
+        behind.into_iter().for_each(|id| kill_peers(&mut sale.story, id));
         let story = &mut sale.story;
         story.heal();
         let gateways = story.members(NodeId::GATEWAYS);
@@ -1967,7 +1646,7 @@ fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
         gateways.iter().for_each(|&id| story.move_clock(id, -HOUR_MS));
         story.wait_ms(3000);
         for id in [cash, builder] {
-            assert!(story.operate(id, Operation::Override));
+            story.begin_recovery(id);
             story.wait_ms(5000);
         }
         gateways.iter().chain([&cash]).for_each(|&id| story.move_clock(id, HOUR_MS));
@@ -1979,9 +1658,9 @@ fn a_void_part_stays_void_though_its_other_ledger_awaits_lost_parts() {
     }
 }
 
-/// The ledger holds the marks of many leads when it is asked for the lost links.
+/// The ledger holds the marks of many leads when it is overridden.
 #[test]
-fn lost_links_are_shown_after_many_changes_of_the_builders_leader() {
+fn lost_parts_come_back_amid_many_changes_of_the_builders_leader() {
     for is_cut in [false, true] {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
         let first = sale.override_builder_on_nothing();
@@ -1994,12 +1673,12 @@ fn lost_links_are_shown_after_many_changes_of_the_builders_leader() {
         sale.sell(1);
         let [survivor] = sale.leave_behind([TICKETS]);
         sale.sell(2);
-        sale.kill_peers(survivor);
+        kill_peers(&mut sale.story, survivor);
         sale.story
             .lose(move |_, _, _, message| is_cut && matches!(message, Some(Message::WitnessMessage(_))));
         for turn in 0..24 {
             if turn == 12 {
-                assert!(sale.story.operate(survivor, Operation::Override));
+                sale.story.begin_recovery(survivor);
             }
             let leader = sale.story.leader(BUILDER);
             sale.story.pause(leader, 700);
@@ -2011,9 +1690,9 @@ fn lost_links_are_shown_after_many_changes_of_the_builders_leader() {
     }
 }
 
-/// The lost links are read again at each override of the ledger, which may have pruned its parts of them.
+/// The builder group has lost every disk. The ledger may have pruned its parts of the earlier links when it is overridden.
 #[test]
-fn no_part_lands_twice_when_old_lost_links_are_read_again() {
+fn no_part_lands_twice_when_a_ledger_is_overridden_long_after_its_builder_group() {
     for wait_ms in [0, 20_000, 50_000, 70_000, 130_000] {
         let mut sale = Sale::start(Network { retention_s: Some(30), ..Story::network(&THREE_LEDGERS) });
         sale.sell(2);
@@ -2035,14 +1714,14 @@ fn no_part_lands_twice_when_old_lost_links_are_read_again() {
 fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
     for wait_s in 0..10 {
         let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-        let old = sale.back_up_tickets();
+        let old = back_up(&sale.story, &[TICKETS]);
         sale.sell(1);
         sale.story.wait_ms(1000 * wait_s);
-        let newer = sale.back_up_tickets();
+        let newer = back_up(&sale.story, &[TICKETS]);
         sale.go_on_unnoticed(&old);
-        sale.sell(1);
+        sale.sell_in_vain();
         sale.go_on_unnoticed(&newer);
-        sale.sell(1);
+        sale.sell_in_vain();
         let survivor = sale.story.leader(TICKETS);
         sale.override_on(survivor, 3000);
         assert_eq!(sale.missing_on(TICKETS), [].into(), "a ticket of the history between is missing");
@@ -2054,20 +1733,24 @@ fn lost_parts_come_back_though_the_ledger_has_changed_disks_twice_unnoticed() {
 fn lost_parts_come_back_from_every_history_that_the_ledger_has_had() {
     crate::tell_all(0..4, |seed| {
         let (mut dice, mut sale) = (Dice(seed), Sale::start(Story::network(&THREE_LEDGERS)));
-        let mut backups = vec![sale.back_up_tickets()];
-        for _ in 0..2 + dice.below(4) {
-            sale.sell(1);
+        let mut backups = vec![back_up(&sale.story, &[TICKETS])];
+        for turn in 0..2 + dice.below(4) {
+            if turn == 0 {
+                sale.sell(1)
+            } else {
+                sale.sell_in_vain()
+            }
             sale.story.wait_ms(1000 * dice.below(10));
             let next = dice.below(backups.len() as u64) as usize;
-            backups.push(sale.back_up_tickets());
+            backups.push(back_up(&sale.story, &[TICKETS]));
             sale.go_on_unnoticed(&backups[next]);
             if dice.below(2) == 0 {
-                sale.sell(1);
+                sale.sell_in_vain();
                 let number = (sale.story.leader(TICKETS).number + 1) % 3;
                 sale.story.make_leader(NodeId { group: TICKETS, number });
             }
         }
-        sale.sell(1);
+        sale.sell_in_vain();
         let survivor = sale.story.leader(TICKETS);
         sale.override_on(survivor, 3000);
         sale.assert_whole();
@@ -2075,7 +1758,7 @@ fn lost_parts_come_back_from_every_history_that_the_ledger_has_had() {
 }
 
 /// Tells so many of these steps: a sale, a return to snapshots from before it, and a return to snapshots from after it.
-/// A sale follows each return.
+/// An order follows each return.
 fn go_between_snapshots(steps: usize, wait_s: u64, clocks: ResumedClocks) -> Sale {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     if steps > 0 {
@@ -2084,12 +1767,12 @@ fn go_between_snapshots(steps: usize, wait_s: u64, clocks: ResumedClocks) -> Sal
     }
     for step in 1..steps {
         let (mut snapshot, story) = (go_between_snapshots(step - 1, wait_s, clocks), &mut sale.story);
-        story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+        story.lose(|_, from, to, message| could_stop_tickets(from, to, message));
         for id in story.members(TICKETS) {
             story.resume_machine(id, &mut snapshot.story, clocks);
         }
         story.wait_ms(4000);
-        sale.sell(1);
+        sale.sell_in_vain();
     }
     sale
 }
@@ -2106,7 +1789,6 @@ fn lost_parts_come_back_though_the_ledger_has_gone_to_snapshots_twice_unnoticed(
     }
 }
 
-/// The lies cost only its own search more questions.
 #[test]
 fn lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vote() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
@@ -2142,7 +1824,6 @@ fn lost_parts_come_back_once_to_a_ledger_that_names_another_session_in_every_vot
     }
     sale.override_on(survivor, 3000);
     sale.assert_whole();
-    assert_eq!(sale.lists(), [true]);
 }
 
 /// Money goes round among users who have little, so the order matters, and some bundles are chained.
@@ -2199,7 +1880,7 @@ fn tell(seed: u64) {
     });
     story.wait_ms(dice.pick(&[3000, 3000, 60_000]));
     for &survivor in &survivors {
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(1 + dice.below(2) * dice.below(2000));
         story.revise(|network| *network.members_mut(survivor.group).unwrap() = vec![survivor.number]);
     }
@@ -2238,11 +1919,7 @@ fn tell(seed: u64) {
 
 #[test]
 fn after_random_overrides_of_a_ledger_each_bundle_is_whole_and_has_its_receipt() {
-    let seeds = std::env::var("LOST_PARTS_SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").expect("a range");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+    tell_all(0..8, tell);
 }
 
 /// A purchase lands at some moment of a second, and leaders fail or pause. Its receipt is asked for until it is pruned.
@@ -2293,9 +1970,7 @@ fn a_lost_part_comes_back_if_the_override_is_just_within_the_retention() {
 }
 
 /// The ledger loses one part, long after the builder group has lost 40 links.
-// Known issue: each override of a ledger reads all the links again that a builder group has once lost.
 #[test]
-#[should_panic(expected = "it is asked about old links")]
 fn an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_ago() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     (0..20).for_each(|_| sale.sell(1));
@@ -2303,24 +1978,6 @@ fn an_overridden_ledger_does_not_wait_for_links_that_a_builder_group_lost_long_a
     sale.sell(1);
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.sell(1);
-    sale.kill_peers(survivor);
-    let asked = Arc::new(Mutex::new(BTreeSet::new()));
-    let links = asked.clone();
-    sale.story.lose(move |_, _, _, message| {
-        if let Some(Request::Lacks { link, .. }) = request(message) {
-            links.lock().unwrap().insert(link.number);
-        }
-        false
-    });
-    sale.story.wait_ms(3000);
-    assert!(sale.story.operate(survivor, Operation::Override));
-    sale.story.wait_ms(15_000);
+    sale.override_apart(survivor);
     sale.assert_whole();
-    let count = asked.lock().unwrap().len();
-    assert!(count < 10, "it is asked about old links: {count} in all");
-}
-
-/// SPIKE. With archives there is no search for lost parts, so nothing is logged about one.
-fn has_archives() -> bool {
-    true
 }

@@ -3,6 +3,7 @@
 mod after_overrides;
 mod archives;
 mod chains;
+mod chance;
 mod clock_steps;
 mod clocks;
 mod empty_builder;
@@ -18,6 +19,8 @@ mod lost_decisions;
 mod lost_groups;
 mod lost_links;
 mod lost_parts;
+mod machines;
+mod messages;
 mod old_disks;
 mod other_rules;
 mod outages;
@@ -42,17 +45,23 @@ mod two_histories;
 mod two_voters;
 mod witnesses;
 
-use sb_group::{Message, Request};
 use sb_protocol::{
-    Address, Genesis, Name, ScarceEvent, Step,
+    Address, Genesis, Name, NodeId, ScarceEvent, Step,
     action::kind::{PAYMENTS, TICKETING},
 };
 use sb_sim::Story;
+
+use crate::{
+    chance::tell_all,
+    messages::{is_certificate, is_offer},
+};
 
 const CASH: Name = Name::new("payments-0");
 const FEES: Name = Name::new("payments-1");
 const TICKETS: Name = Name::new("ticketing-0");
 const BUILDER: Name = Name::new("builder-0");
+const ARCHIVES: Name = Story::ARCHIVES;
+const GATEWAYS: Name = NodeId::GATEWAYS;
 const CASH_AND_TICKETS: [(Name, usize); 2] = [(PAYMENTS, 0), (TICKETING, 0)];
 const THREE_LEDGERS: [(Name, usize); 3] = [(PAYMENTS, 0), (PAYMENTS, 1), (TICKETING, 0)];
 const SHOP: Address = Address([7; 20]);
@@ -75,22 +84,4 @@ fn genesis(users: u64, balance: u64) -> Genesis {
 fn buy_seats(buyer: Address, money: Name, first: u32, count: u64) -> Vec<Step> {
     let seats = Step { seat: first, ..Step::buy_ticket(TICKETS, buyer, GIG, count, 1) };
     vec![Step::transfer(money, buyer, SHOP, count), seats]
-}
-
-fn is_offer(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Offer { .. }))
-}
-
-fn is_certificate(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
-}
-
-/// Tells a random story with each of these seeds, or with those of `STORY_SEEDS=0..300`.
-fn tell_all(seeds: std::ops::Range<u64>, tell: fn(u64)) {
-    let seeds = std::env::var("STORY_SEEDS").map_or(seeds, |range| {
-        let (first, end) = range.split_once("..").expect("a range");
-        first.parse().unwrap()..end.parse().unwrap()
-    });
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
 }

@@ -10,7 +10,7 @@ use sb_replica::{
 };
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis};
+use crate::{ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis, machines::kill};
 
 fn everyone(story: &Story) -> Vec<NodeId> {
     [CASH, TICKETS, BUILDER, NodeId::GATEWAYS].into_iter().flat_map(|group| story.members(group)).collect()
@@ -95,7 +95,7 @@ pub(crate) fn cut_off_from_outsiders(story: &mut Story, leader: NodeId) {
     story.lose(move |_, from, to, _| from.group != to.group && [from, to].contains(&leader));
 }
 
-/// The ledger has gone on from old disks, and its leader is cut off. Returns a payment that it has lost.
+/// The ledger has gone on from old disks while the archives are down, and its leader is cut off. Returns a payment that it has lost.
 fn fork_behind_followers() -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
     let members = story.members(CASH);
@@ -105,7 +105,7 @@ fn fork_behind_followers() -> (Story, BundleId) {
     story.wait_ms(10_000);
 
     story.lose(|_, from, to, _| from.group != to.group && [from.group, to.group].contains(&CASH));
-    members.iter().for_each(|&id| story.kill(id));
+    kill(&mut story, &[CASH, ARCHIVES]);
     members.iter().zip(&backups).for_each(|(&id, backup)| drop(story.swap_disk(id, backup)));
     members.iter().for_each(|&id| story.boot(id));
     // Only an operator's mistake lets it go on with no witness.

@@ -1,14 +1,18 @@
 //! Builder groups go back to backups of any age, again and again, while ledgers are down or cut off. The operator vouches
-//! for them, and overrides one that stops. `BACKUP_SEEDS=0..300` tells more of these stories.
+//! for them, and overrides one that stops. `STORY_SEEDS=0..300` tells more of these stories.
 
 use sb_client::api::{GetStatuses, SendBundle};
 use sb_group::{Message, Response};
 use sb_host::MemoryDisk;
-use sb_protocol::{Address, BundleId, Name, Network, NodeId, Status, Step};
+use sb_protocol::{BundleId, Name, Network, NodeId, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, PAYMENTS, is_certificate, random_overrides::Dice};
+use crate::{
+    BUILDER, PAYMENTS,
+    chance::{Dice, marker},
+    is_certificate, tell_all,
+};
 
 struct Run {
     story: Story,
@@ -17,11 +21,6 @@ struct Run {
     ledgers: Vec<Name>,
     /// Each bundle, its ledgers, and whether it was told as failed or unknown after the last restart.
     sent: Vec<(BundleId, Vec<Name>, bool)>,
-}
-
-/// A bundle pays 1 on each of its ledgers to an account of its own, which shows what has landed after any pruning.
-fn marker(number: usize) -> Address {
-    Story::user(1000 + number as u64).address()
 }
 
 impl Run {
@@ -134,7 +133,7 @@ fn tell(seed: u64) {
         assert!(has_gone_back, "intact disks have stopped");
         members[1..].iter().for_each(|&id| run.story.kill(id));
         run.story.wait_ms(3000);
-        assert!(run.story.operate(members[0], Operation::Override));
+        run.story.begin_recovery(members[0]);
     }
     run.story.wait_ms(70_000);
     let Run { mut story, sent, .. } = run;
@@ -155,9 +154,5 @@ fn tell(seed: u64) {
 
 #[test]
 fn after_random_restarts_on_backups_each_bundle_is_whole_and_reads_as_it_has_ended() {
-    let seeds = std::env::var("BACKUP_SEEDS").unwrap_or("0..6".into());
-    let (first, end) = seeds.split_once("..").expect("a range");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+    tell_all(0..6, tell);
 }

@@ -10,10 +10,9 @@ use sb_sim::Story;
 
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS,
+    chance::Dice,
     clocks::{HOUR_MS, members, pay_on},
-    genesis,
-    random_overrides::Dice,
-    tell_all,
+    genesis, tell_all,
 };
 
 const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS];

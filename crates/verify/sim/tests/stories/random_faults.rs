@@ -5,12 +5,10 @@ use std::{cell::RefCell, rc::Rc};
 use sb_client::api::{GetBlock, GetHead, GetStatuses, SendBundle, WaitForOutcome};
 use sb_group::{Message, Request, Response, WitnessMessage};
 use sb_protocol::{Address, BundleId, Name, Network, NodeId, SignedBundle, Status, Step};
-use sb_replica::{Operation, Standing};
+use sb_replica::Standing;
 use sb_sim::Story;
 
-use crate::{
-    BUILDER, CASH, FEES, PAYMENTS, SHOP, is_certificate, is_offer, random_overrides::Dice, tell_all,
-};
+use crate::{BUILDER, CASH, FEES, PAYMENTS, SHOP, chance::Dice, is_certificate, is_offer, tell_all};
 
 const TIPS: Name = Name::new("payments-2");
 
@@ -180,7 +178,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
         };
         survivors.rotate_left(dice.below(2) as usize);
         for survivor in survivors {
-            assert!(story.operate(survivor, Operation::Override));
+            story.begin_recovery(survivor);
             ask_for_a_while(&mut story, dice);
         }
         for survivor in survivors.into_iter().filter(|_| seed % 2 == 0) {
@@ -258,7 +256,7 @@ fn an_added_ledger_begins_after_any_false_oaths_and_never_begins_again() {
         let survivor = story.leader(BUILDER);
         story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
         story.wait_ms(5000);
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(3000);
         let lie = |story: &mut Story, dice: &mut Dice, times| {
             for _ in 0..times {

@@ -1,6 +1,6 @@
 //! Builder groups are overridden on any replica at any moment, while certificates and votes are lost.
 //!
-//! `OVERRIDE_SEEDS=0..500` tells more of these stories.
+//! `STORY_SEEDS=0..500` tells more of these stories.
 
 use sb_client::api::{GetPart, GetReceipt, GetStatuses, SendBundle};
 use sb_group::{Message, Response};
@@ -11,27 +11,10 @@ use sb_protocol::{
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, SHOP, TICKETS, buy_seats, genesis, is_certificate};
+use crate::{BUILDER, CASH, FEES, SHOP, TICKETS, buy_seats, chance::Dice, genesis, is_certificate, tell_all};
 
 const TIPS: Name = Name::new("payments-2");
 const LEDGERS: [Name; 4] = [CASH, FEES, TIPS, TICKETS];
-
-#[derive(Clone)]
-pub(crate) struct Dice(pub(crate) u64);
-
-impl Dice {
-    /// SplitMix64.
-    pub(crate) fn below(&mut self, bound: u64) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        (mixed ^ mixed >> 31) % bound
-    }
-
-    pub(crate) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        choices[self.below(choices.len() as u64) as usize]
-    }
-}
 
 /// A third of the users have nothing, so that some bundles are chained and some fail.
 fn random_bundle(story: &mut Story, dice: &mut Dice) -> SignedBundle {
@@ -90,7 +73,7 @@ fn override_again(story: &mut Story, dice: &mut Dice, first: NodeId) {
     let (survivor, lost) = dice.pick(&[(first, second), (second, first)]);
     story.kill(lost);
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
 }
 
 fn tell(seed: u64) {
@@ -115,7 +98,7 @@ fn tell(seed: u64) {
         };
         from.group == BUILDER && apart.iter().any(is_lost)
     });
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(dice.below(3000));
     let early = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
     match dice.below(4) {
@@ -169,9 +152,5 @@ fn check(
 
 #[test]
 fn after_random_overrides_each_bundle_is_whole_and_has_its_true_status_and_receipt() {
-    let seeds = std::env::var("OVERRIDE_SEEDS").unwrap_or("0..8".into());
-    let (first, end) = seeds.split_once("..").expect("a range");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+    tell_all(0..8, tell);
 }

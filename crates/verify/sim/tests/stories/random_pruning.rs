@@ -10,9 +10,7 @@ use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Sta
 use sb_replica::Standing;
 use sb_sim::Story;
 
-use crate::{
-    BUILDER, CASH, FEES, PAYMENTS, SHOP, is_certificate, is_offer, random_overrides::Dice, tell_all,
-};
+use crate::{BUILDER, CASH, FEES, PAYMENTS, SHOP, chance::Dice, is_certificate, is_offer, tell_all};
 
 const VOUCHER: Name = Name::new("voucher");
 const VOUCHERS: Name = Name::new("voucher-0");

@@ -3,13 +3,14 @@
 
 use sb_client::api::{Cancel, GetPart, GetSettledCertificate, GetStatuses, SendBundle};
 use sb_host::{MemoryDisk, Point};
-use sb_protocol::{
-    Address, BundleId, Decision, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step,
-};
-use sb_replica::Operation;
+use sb_protocol::{BundleId, Decision, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
-use crate::{BUILDER, PAYMENTS, is_certificate, is_offer, random_overrides::Dice, tell_all};
+use crate::{
+    BUILDER, PAYMENTS,
+    chance::{Dice, marker},
+    is_certificate, is_offer, tell_all,
+};
 
 struct Sent {
     id: BundleId,
@@ -26,11 +27,6 @@ struct Run {
     network: Network,
     ledgers: Vec<Name>,
     sent: Vec<Sent>,
-}
-
-/// A bundle pays 1 on each of its ledgers to an account of its own, which shows what has landed after any pruning.
-fn marker(number: usize) -> Address {
-    Story::user(1000 + number as u64).address()
 }
 
 impl Run {
@@ -146,7 +142,7 @@ impl Run {
         self.story.swap_disk(survivor, backup);
         self.story.boot(survivor);
         self.story.wait_ms(3000);
-        assert!(self.story.operate(survivor, Operation::Override));
+        self.story.begin_recovery(survivor);
         for _ in 0..6 {
             for Sent { id, payer, signed, .. } in &self.sent {
                 match self.dice.below(6) {

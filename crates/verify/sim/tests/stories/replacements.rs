@@ -5,7 +5,7 @@ use sb_protocol::{NodeId, Refusal, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, buy_seats, genesis};
+use crate::{BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis};
 
 const HOUR_MS: i64 = 3_600_000;
 const REPLICAS: [NodeId; 3] =
@@ -128,9 +128,11 @@ fn a_survivor_that_is_cut_off_from_the_ledgers_grows_while_a_client_keeps_asking
     let mut story = start();
     let [survivor, lost @ ..] = [0, 1, 2].map(|number| NodeId { group: BUILDER, number });
     lost.into_iter().for_each(|id| story.kill(id));
-    story.lose(|_, from, to, _| !from.is_gateway() && !to.is_gateway() && from.group != to.group);
+    story.lose(|_, from, to, _| {
+        from.group != to.group && [from, to].iter().all(|it| [BUILDER, CASH, TICKETS].contains(&it.group))
+    });
     story.wait_ms(1000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(1000);
     let alice = Story::user(1);
     let sale = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 1));

@@ -1,24 +1,25 @@
-//! A builder group restarts while a ledger is down. It cannot tell whether its disks are backups, so it does nothing
-//! that could contradict what that ledger has settled. An ordinary failover pays nothing for that.
+//! A builder group restarts while a ledger is down. On backups, it must do nothing that could contradict what that
+//! ledger has settled, so the archives stop it. On its own disks, it must not wait for that ledger.
 
 use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, GetStatuses, SendBundle, WaitForOutcome},
+    api::{Cancel, GetCertificate, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
-use sb_group::{Message, Response};
-use sb_host::MemoryDisk;
+use sb_group::{Message, WitnessMessage};
 use sb_protocol::{BundleId, Name, NodeId, PartStatus, SignedBundle, Status, Step};
-use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, is_offer, lost_links::override_on,
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS,
+    buy_seats,
+    clocks::pay_on,
+    genesis, is_certificate, is_offer,
+    lost_links::{assert_applied, ending},
+    machines::{Backups, back_up, boot, grow_back, has_stopped, override_on, put_back, switch_off},
+    messages::{is_vote, is_witness_message},
 };
-
-const GATEWAYS: Name = NodeId::GATEWAYS;
 
 pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
@@ -33,30 +34,13 @@ pub(crate) fn order(story: &mut Story, number: u64, money: Name) -> BundleId {
     story.send(&purchase).unwrap()
 }
 
-pub(crate) fn kill(story: &mut Story, groups: &[Name]) {
-    groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.kill(id)));
-    story.wait_ms(100);
-}
-
-fn boot(story: &mut Story, groups: &[Name]) {
-    groups.iter().for_each(|&group| story.members(group).into_iter().for_each(|id| story.boot(id)));
-}
-
-fn back_up(story: &Story) -> Vec<MemoryDisk> {
-    story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect()
-}
-
 /// The group and the gateways start again, while the ledgers `down` stay so.
-fn restart_on(story: &mut Story, disks: &[MemoryDisk], down: &[Name]) {
-    kill(story, &[&[BUILDER, GATEWAYS], down].concat());
-    story.members(BUILDER).into_iter().zip(disks).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+fn restart_on(story: &mut Story, disks: &Backups, down: &[Name]) {
+    switch_off(story, &[&[BUILDER, GATEWAYS], down].concat());
+    put_back(story, disks);
     story.heal();
     boot(story, &[BUILDER, GATEWAYS]);
     story.wait_ms(5000);
-}
-
-pub(crate) fn is_vote(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
 }
 
 /// Opens a link of a purchase with `CASH` and one with `FEES`. The vote of `TICKETS` is lost.
@@ -71,15 +55,17 @@ pub(crate) fn has_part(story: &mut Story, ledger: Name, id: BundleId) -> Result<
     story.ask(0, GetPart { ledger, id }).map(|it| matches!(it, PartStatus::Included { .. }))
 }
 
-/// The group hears of its loss from the `ledgers` that come back, and is overridden.
+/// The group has stopped without hearing the `ledgers` that are down. They come back, and it is overridden.
+#[track_caller]
 pub(crate) fn stop_and_override(story: &mut Story, ledgers: &[Name]) {
-    let survivor = story.leader(BUILDER);
+    assert!(has_stopped(story, BUILDER), "it goes on from old disks");
     boot(story, ledgers);
-    story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
-    story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(5000);
+    override_on(story, story.members(BUILDER)[0]);
+}
+
+#[track_caller]
+fn assert_no_status(story: &mut Story, id: BundleId) {
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
 }
 
 /// Only `CASH` hears what the group decides after the backups are taken.
@@ -88,7 +74,7 @@ fn a_link_that_backups_have_open_ends_as_the_ledger_that_was_down_has_settled_it
     for is_committed in [true, false] {
         let mut story = start();
         let [id, _] = open_a_link(&mut story);
-        let backups = back_up(&story);
+        let backups = back_up(&story, &[BUILDER]);
         story.lose(move |_, from, to, message| {
             let is_news = !matches!(message, Some(Message::Ping { .. }))
                 && !matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_group::Request::Offer { .. }));
@@ -101,7 +87,7 @@ fn a_link_that_backups_have_open_ends_as_the_ledger_that_was_down_has_settled_it
         restart_on(&mut story, &backups, &[CASH]);
         story.wait_ms(30_000);
         assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
-        assert_eq!(story.tally(&[id]), [("pending", 1)].into());
+        assert_no_status(&mut story, id);
         stop_and_override(&mut story, &[CASH]);
         assert_eq!(
             [CASH, TICKETS].map(|it| has_part(&mut story, it, id)),
@@ -119,18 +105,18 @@ fn a_commit_in_the_last_entries_of_backups_does_not_outweigh_what_a_ledger_has_s
     let deposed = story.leader(BUILDER);
     story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
     story.wait_ms(180);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     story.kill(deposed);
     story.lose(|_, from, to, _| from.group == BUILDER && [TICKETS, FEES].contains(&to.group));
     story.wait_ms(2000);
     assert_eq!(has_part(&mut story, CASH, id), Ok(false), "the story needs a void");
 
     restart_on(&mut story, &backups, &[CASH]);
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    assert_no_status(&mut story, id);
     assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt));
     stop_and_override(&mut story, &[CASH]);
-    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(false), Ok(false)]);
-    assert_eq!(story.tally(&[id]), [("overridden", 1)].into());
+    assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+    assert!(matches!(story.status(id), Status::Applied { at: 2.. }), "its first link was void");
 }
 
 #[test]
@@ -138,12 +124,12 @@ fn an_override_after_a_power_cut_keeps_the_last_commit() {
     let mut story = start();
     let id = order(&mut story, 1, CASH);
     story.wait_until_slot_age(200);
-    let disks = back_up(&story);
+    let disks = back_up(&story, &[BUILDER]);
     restart_on(&mut story, &disks, &[CASH]);
     let survivor = story.leader(BUILDER);
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     boot(&mut story, &[CASH]);
     story.wait_ms(5000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
@@ -155,7 +141,7 @@ fn what_has_landed_since_the_backups_is_not_called_expired_or_unknown_while_its_
     let mut story = start();
     let saved = order(&mut story, 1, CASH);
     story.wait_ms(50);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
     let ids = [saved, order(&mut story, 2, CASH)];
     story.wait_ms(2000);
@@ -163,8 +149,7 @@ fn what_has_landed_since_the_backups_is_not_called_expired_or_unknown_while_its_
 
     restart_on(&mut story, &backups, &[CASH, TICKETS]);
     story.wait_ms(60_000);
-    assert_eq!(story.tally(&[saved]), [("pending", 1)].into());
-    assert_eq!(story.ask(0, GetStatus { id: ids[1] }), Err(ApiError::InDoubt));
+    ids.into_iter().for_each(|id| assert_no_status(&mut story, id));
     stop_and_override(&mut story, &[CASH, TICKETS]);
     assert_eq!(story.tally(&ids), [("applied", 2)].into());
 }
@@ -173,7 +158,7 @@ fn what_has_landed_since_the_backups_is_not_called_expired_or_unknown_while_its_
 fn after_a_power_cut_only_the_bundles_of_a_ledger_that_is_down_wait_for_it() {
     let mut story = start();
     let [id, other] = open_a_link(&mut story);
-    let disks = back_up(&story);
+    let disks = back_up(&story, &[BUILDER]);
     restart_on(&mut story, &disks, &[CASH]);
     let new = order(&mut story, 3, FEES);
     story.wait_ms(2000);
@@ -208,8 +193,8 @@ fn a_failover_leaves_nothing_held_for_a_ledger_that_is_down() {
 }
 
 fn power_cut(story: &mut Story, down: &[Name]) {
-    kill(story, &[BUILDER]);
-    let disks = back_up(story);
+    switch_off(story, &[BUILDER]);
+    let disks = back_up(story, &[BUILDER]);
     restart_on(story, &disks, down);
 }
 
@@ -230,9 +215,9 @@ fn a_failure_in_the_last_entries_of_backups_is_not_told_of_a_bundle_that_has_lan
     story.wait_until_slot_age(990);
     story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
     story.wait_ms(100);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     story.kill(deposed);
-    story.lose(|_, from, to, _| from.group == BUILDER && to.group != BUILDER);
+    story.lose(|_, from, to, _| from.group == BUILDER && ![BUILDER, ARCHIVES].contains(&to.group));
     let (giver, buyer) = (Story::user(1), Story::user(7).address());
     let gift = story.sign(&giver, 20, vec![Step::transfer(CASH, giver.address(), buyer, 1)]);
     story.send(&gift).unwrap();
@@ -242,7 +227,7 @@ fn a_failure_in_the_last_entries_of_backups_is_not_told_of_a_bundle_that_has_lan
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
 
     restart_on(&mut story, &backups, &[CASH, TICKETS]);
-    assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+    assert_no_status(&mut story, id);
     assert!(story.send(&purchase).is_err(), "whoever sends it again would be notified of the failure");
     stop_and_override(&mut story, &[CASH, TICKETS]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
@@ -290,9 +275,9 @@ fn after_a_power_cut_a_bundle_expires_though_its_ledgers_wait_for_another() {
 }
 
 /// The backups have the link open, and only `CASH` has settled it.
-fn settle_on_cash(story: &mut Story) -> (BundleId, Vec<MemoryDisk>) {
+fn settle_on_cash(story: &mut Story) -> (BundleId, Backups) {
     let [id, _] = open_a_link(story);
-    let backups = back_up(story);
+    let backups = back_up(story, &[BUILDER]);
     story.lose(|_, from, to, message| {
         let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
         from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
@@ -303,23 +288,23 @@ fn settle_on_cash(story: &mut Story) -> (BundleId, Vec<MemoryDisk>) {
 }
 
 #[test]
-fn a_ledger_that_is_down_for_many_leads_is_not_cleared_for_that() {
+fn a_link_that_backups_have_open_stays_whole_though_its_ledger_is_down_for_many_leads() {
     let mut story = start();
     let (id, backups) = settle_on_cash(&mut story);
     restart_on(&mut story, &backups, &[CASH]);
+    assert!(has_stopped(&story, BUILDER), "it goes on from old disks");
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    override_on(&mut story, backups[0].0);
+    grow_back(&mut story, backups[0].0);
     outlast_the_remembered_leads(&mut story);
     boot(&mut story, &[CASH]);
+    story.members(CASH).into_iter().for_each(|it| story.publish(it));
     story.wait_ms(5000);
-    // The next leader asks again.
-    pass_the_lead(&mut story);
-    story.wait_ms(5000);
-    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
-    override_the_leader(&mut story);
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
 }
 
 #[test]
-fn after_a_power_cut_a_ledger_that_is_down_for_many_leads_is_cleared() {
+fn after_a_power_cut_nothing_stays_held_though_a_ledger_is_down_for_many_leads() {
     let mut story = start();
     let [id, _] = open_a_link(&mut story);
     power_cut(&mut story, &[CASH]);
@@ -330,8 +315,8 @@ fn after_a_power_cut_a_ledger_that_is_down_for_many_leads_is_cleared() {
 }
 
 fn pass_the_lead(story: &mut Story) {
-    let next = NodeId { number: (story.leader(BUILDER).number + 1) % 3, group: BUILDER };
-    story.make_leader(next);
+    let (leader, members) = (story.leader(BUILDER), story.members(BUILDER));
+    story.make_leader(*members.iter().find(|&&it| it > leader).unwrap_or(&members[0]));
     story.wait_ms(100);
 }
 
@@ -341,21 +326,22 @@ fn outlast_the_remembered_leads(story: &mut Story) {
 
 fn override_the_leader(story: &mut Story) {
     let survivor = story.leader(BUILDER);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
-    story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(5000);
+    override_on(story, survivor);
 }
 
-// Known issue: after a restart of its builder group, a bundle of the last link waits for a ledger that is down.
+/// If that ledger's vote had come, the bundle is applied instead.
 #[test]
-#[should_panic(expected = "it is pending long after its expiry")]
 fn after_a_power_cut_a_bundle_of_the_open_link_expires_though_its_ledger_stays_down() {
-    let mut story = start();
-    let [id, _] = open_a_link(&mut story);
-    power_cut(&mut story, &[CASH]);
-    story.wait_ms(60_000);
-    assert_eq!(story.tally(&[id]), [("expired", 1)].into(), "it is pending long after its expiry");
+    for (unheard, outcome) in [(CASH, "expired"), (TICKETS, "applied")] {
+        let mut story = start();
+        let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
+        story.lose(move |_, from, _, message| from.group == unheard && is_vote(message));
+        story.wait_until_slot_age(100);
+        power_cut(&mut story, &[CASH]);
+        story.wait_ms(60_000);
+        assert_eq!(story.tally(&[id]), [(outcome, 1)].into(), "it is pending long after its expiry");
+        assert_eq!(has_part(&mut story, TICKETS, id), Ok(outcome == "applied"));
+    }
 }
 
 /// The certificate of the forgotten leader is slower than the restart.
@@ -363,7 +349,7 @@ fn after_a_power_cut_a_bundle_of_the_open_link_expires_though_its_ledger_stays_d
 fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
     let mut story = start();
     let [id, _] = open_a_link(&mut story);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     let late = Rc::new(RefCell::new(None));
     let kept = late.clone();
     story.lose(move |_, from, to, message| {
@@ -371,11 +357,11 @@ fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
             kept.borrow_mut().get_or_insert((from, to, message.unwrap().clone()));
         }
         let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
-        from.group == BUILDER && to.group != BUILDER && is_news
+        from.group == BUILDER && ![BUILDER, ARCHIVES].contains(&to.group) && is_news
     });
     story.wait_until_slot_age(750);
-    kill(&mut story, &[BUILDER, GATEWAYS]);
-    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    switch_off(&mut story, &[BUILDER, GATEWAYS]);
+    put_back(&mut story, &backups);
     story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(3000);
@@ -383,12 +369,14 @@ fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
     let (from, to, certificate) = late.take().expect("the story needs a decision");
     story.forge(from, to, &certificate);
     story.wait_ms(3000);
-    assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
-    assert_ne!(has_part(&mut story, CASH, id), Ok(true), "she has paid and has no seat");
+    assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
+    assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
+    stop_and_override(&mut story, &[]);
+    assert_applied(&mut story, id);
 }
 
 /// The backups end in a commit that only a deposed leader had logged. No ledger hears of the leads after it, which void
-/// the purchase, until the last one's certificate comes. Its term is that of the leader which has resumed, or later.
+/// the purchase, until the last one's certificate comes.
 #[test]
 fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
     for (later_leads, fails_over) in [(0, false), (3, false), (3, true)] {
@@ -397,14 +385,16 @@ fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
         let deposed = story.leader(BUILDER);
         story.lose(|_, from, _, message| from.group == BUILDER && message.is_none());
         story.wait_ms(180);
-        let (backups, late) = (back_up(&story), Rc::new(RefCell::new(None)));
+        let (backups, late) = (back_up(&story, &[BUILDER]), Rc::new(RefCell::new(None)));
         let kept = late.clone();
         story.kill(deposed);
         story.lose(move |_, from, to, message| {
             if to.group == CASH && is_certificate(message) {
                 kept.replace(Some((from, message.unwrap().clone())));
             }
-            from.group == BUILDER && to.group != BUILDER && !matches!(message, Some(Message::Ping { .. }))
+            from.group == BUILDER
+                && ![BUILDER, ARCHIVES].contains(&to.group)
+                && !matches!(message, Some(Message::Ping { .. }))
         });
         story.wait_ms(2000);
         for _ in 0..later_leads {
@@ -414,18 +404,14 @@ fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
             story.wait_ms(1000);
         }
 
-        kill(&mut story, &[BUILDER, GATEWAYS]);
-        story
-            .members(BUILDER)
-            .into_iter()
-            .zip(&backups)
-            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        switch_off(&mut story, &[BUILDER, GATEWAYS]);
+        put_back(&mut story, &backups);
         let no_certificate =
             |_, _, to: NodeId, message: Option<&Message>| to.group == CASH && is_certificate(message);
         story.lose(no_certificate);
         boot(&mut story, &[BUILDER, GATEWAYS]);
         story.wait_ms(5000);
-        assert_eq!(has_part(&mut story, TICKETS, id), Ok(true), "the story needs a commit");
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "it decides the link again");
         if fails_over {
             let leader = story.leader(CASH);
             story.kill(leader);
@@ -438,19 +424,22 @@ fn a_late_certificate_of_a_lead_that_no_ledger_has_heard_of_splits_nothing() {
         story.wait_ms(100);
         story.heal();
         story.wait_ms(3000);
-        assert_ne!(has_part(&mut story, CASH, id), Ok(false), "she has a seat and has not paid");
+        assert_eq!(has_part(&mut story, CASH, id), Ok(false), "the story needs a void");
+        assert_ne!(has_part(&mut story, TICKETS, id), Ok(true), "she has a seat and has not paid");
         override_on(&mut story, deposed);
-        assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
+        let (parts, is_applied) = ending(&mut story, id, [CASH, TICKETS]);
+        assert_eq!(parts, [is_applied; 2]);
+        assert!(matches!(story.status(id), Status::Applied { at: 2.. } | Status::Failed(_)));
     }
 }
 
 /// The leader is paused, its followers void its link, and they come back on disks of its own term.
 #[test]
-fn a_leader_that_wakes_beside_old_disks_resumes_too() {
+fn a_leader_that_wakes_beside_old_disks_does_not_decide_its_link_again() {
     for pause_ms in [1500, 1800, 2100, 2500, 3000, 6000] {
         let mut story = start();
         let [id, _] = open_a_link(&mut story);
-        let (backups, sleeper) = (back_up(&story), story.leader(BUILDER));
+        let (backups, sleeper) = (back_up(&story, &[BUILDER]), story.leader(BUILDER));
         story.stall_for(sleeper, 1, pause_ms);
         story.lose(move |_, from, to, _| {
             from.group == BUILDER && [TICKETS, FEES].contains(&to.group) || to == sleeper
@@ -460,8 +449,8 @@ fn a_leader_that_wakes_beside_old_disks_resumes_too() {
         assert_eq!(settled, Ok(false), "the story needs a void");
         let others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != sleeper).collect();
         others.iter().for_each(|&it| story.kill(it));
-        kill(&mut story, &[CASH, GATEWAYS]);
-        others.iter().for_each(|&it| drop(story.swap_disk(it, &backups[usize::from(it.number)])));
+        switch_off(&mut story, &[CASH, GATEWAYS]);
+        others.iter().for_each(|&it| drop(story.swap_disk(it, &backups[usize::from(it.number)].1)));
         story.heal();
         others.iter().for_each(|&it| story.boot(it));
         boot(&mut story, &[GATEWAYS]);
@@ -470,7 +459,7 @@ fn a_leader_that_wakes_beside_old_disks_resumes_too() {
     }
 }
 
-/// `TICKETS` loses its part and the group's marks with it, so it is cleared.
+/// The survivor of `TICKETS` lacks its part, and the group's marks with it.
 #[test]
 fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link() {
     let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
@@ -478,26 +467,23 @@ fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link(
     story.wait_until_slot_age(500);
     let id = order(&mut story, 1, CASH);
     story.wait_ms(50);
-    let (backups, survivor) = (back_up(&story), story.leader(TICKETS));
+    let (backups, survivor) = (back_up(&story, &[BUILDER]), story.leader(TICKETS));
     let old = story.back_up(survivor);
     story.lose(move |_, from, to, _| from.group == BUILDER && [FEES, spare].contains(&to.group));
     story.wait_ms(2000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
     restart_on(&mut story, &backups, &[CASH, TICKETS]);
-    // The group uses the forgotten link's number again.
-    pay_twice(&mut story, 2, [FEES, spare]);
+    let payments = pay_on(&mut story, &[FEES, spare], 5);
+    assert!(story.send(&payments).is_err(), "the group would use the forgotten link's number again");
     story.swap_disk(survivor, &old);
     story.boot(survivor);
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(30_000);
-    let told = story.tally(&[id]);
+    assert_no_status(&mut story, id);
+    assert_eq!(has_part(&mut story, TICKETS, id), Ok(true));
     stop_and_override(&mut story, &[CASH]);
-    story.wait_ms(10_000);
-    assert_eq!(
-        ([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), told),
-        ([Ok(true), Ok(true)], [("pending", 1)].into())
-    );
+    assert_applied(&mut story, id);
 }
 
 /// The survivor's disk is put back to before its override, and is overridden again.
@@ -508,10 +494,10 @@ fn a_second_override_of_one_backup_splits_nothing() {
     let override_on = |story: &mut Story| {
         story.boot(survivor);
         story.wait_ms(3000);
-        assert!(story.operate(survivor, Operation::Override));
+        story.begin_recovery(survivor);
         story.wait_ms(5000);
     };
-    kill(&mut story, &[BUILDER]);
+    switch_off(&mut story, &[BUILDER]);
     let backup = story.back_up(survivor);
     override_on(&mut story);
     story.wait_until_slot_age(500);
@@ -519,7 +505,7 @@ fn a_second_override_of_one_backup_splits_nothing() {
     let id = order(&mut story, 1, CASH);
     story.wait_ms(2000);
     assert_eq!(has_part(&mut story, CASH, id), Ok(true));
-    kill(&mut story, &[BUILDER, CASH, GATEWAYS]);
+    switch_off(&mut story, &[BUILDER, CASH, GATEWAYS]);
     story.swap_disk(survivor, &backup);
     story.heal();
     boot(&mut story, &[GATEWAYS]);
@@ -532,10 +518,10 @@ fn a_second_override_of_one_backup_splits_nothing() {
 #[test]
 fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_have_stepped_back() {
     let mut story = start();
-    let nodes = [BUILDER, CASH, FEES, TICKETS, GATEWAYS].map(|group| story.members(group)).concat();
+    let nodes = [BUILDER, CASH, FEES, TICKETS, GATEWAYS, ARCHIVES].map(|group| story.members(group)).concat();
     nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
     story.wait_ms(40_000);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
     nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
     story.wait_ms(40_000);
@@ -543,14 +529,16 @@ fn what_has_landed_since_the_backups_is_not_called_unknown_though_the_clocks_hav
     story.wait_ms(2000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
     restart_on(&mut story, &backups, &[CASH, TICKETS]);
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    assert_no_status(&mut story, id);
+    stop_and_override(&mut story, &[CASH, TICKETS]);
+    assert_applied(&mut story, id);
 }
 
 /// A bundle lands on `CASH` and on `FEES`, which is newer than the backups and their network file. Both are down when
 /// the group comes back. Those `uninformed` lack that revision then too.
 fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(5, 100));
-    let (backups, informed) = (back_up(&story), story.leader(BUILDER));
+    let (backups, informed) = (back_up(&story, &[BUILDER]), story.leader(BUILDER));
     let mut others: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != informed).collect();
     others.extend(uninformed.iter().filter(|&&it| it != GATEWAYS).flat_map(|&it| story.members(it)));
     let gateways = story.members(GATEWAYS).into_iter().filter(|_| uninformed.contains(&GATEWAYS));
@@ -564,8 +552,8 @@ fn restore_a_file_that_lacks_a_ledger(uninformed: &[Name]) -> (Story, BundleId) 
     story.wait_ms(2000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
 
-    kill(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
-    story.members(BUILDER).into_iter().zip(&backups).for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+    switch_off(&mut story, &[BUILDER, GATEWAYS, CASH, FEES]);
+    put_back(&mut story, &backups);
     old_gateways.iter().for_each(|(id, backup)| story.restore_machine(*id, backup));
     // The one replica with the newer file is not to lead.
     story.wipe(informed);
@@ -587,7 +575,7 @@ fn what_has_landed_on_a_ledger_that_the_restored_file_lacks_is_not_called_unknow
 
     story.members(BUILDER).into_iter().for_each(|it| story.publish(it));
     story.wait_ms(5000);
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
+    assert_no_status(&mut story, id);
     stop_and_override(&mut story, &[CASH, FEES]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
@@ -607,18 +595,16 @@ fn what_has_landed_on_a_ledger_that_no_running_group_knows_is_not_called_unknown
 #[test]
 fn no_call_denies_what_has_landed_on_a_ledger_that_no_running_group_knows() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS]);
-    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+    assert_eq!(story.ask(0, GetReceipt { id }).err(), Some(ApiError::Unavailable));
     let certificate = story.ask(0, GetCertificate { group: BUILDER, link: 1, ledger: CASH });
-    assert_eq!(certificate.err(), Some(ApiError::InDoubt));
+    assert_eq!(certificate.err(), Some(ApiError::Unavailable));
     let outcome = story.ask(0, WaitForOutcome { id, timeout_ms: Some(3000) });
-    assert_eq!(outcome.err(), Some(ApiError::InDoubt));
+    assert_eq!(outcome.err(), Some(ApiError::Unavailable));
     let cancellation = Story::user(1).cancel(Story::network(&THREE_LEDGERS).name, id);
     assert_eq!(story.ask(0, Cancel { cancellation }).err(), Some(ApiError::OutcomeUnknown));
 }
 
-// Known issue: a builder group on backups does not ask a ledger that neither it, nor the gateway, nor any ledger that answers has heard of.
 #[test]
-#[should_panic(expected = "it has landed")]
 fn what_has_landed_on_a_ledger_that_no_running_node_knows_is_not_called_unknown() {
     let (mut story, id) = restore_a_file_that_lacks_a_ledger(&[TICKETS, GATEWAYS]);
     assert_not_unknown(&mut story, id);
@@ -642,9 +628,9 @@ fn a_power_cut_while_a_revision_goes_round_holds_the_last_link_only_until_the_gr
     assert_eq!(ids.map(|id| has_part(&mut story, TICKETS, id)), [Ok(true), Ok(true)]);
 }
 
-/// The failure is doubted for so long that it has left memory, and the override makes the bundle pending again.
+/// The failure is the last before a power cut, and may have left memory by the override.
 #[test]
-fn a_doubted_failure_is_told_again_after_an_override_long_after_its_expiry() {
+fn a_failure_is_told_again_after_a_power_cut_and_an_override_long_after_its_expiry() {
     for down_ms in [0, 120_000] {
         let mut story = start();
         let id = pay_twice(&mut story, 7, [CASH, FEES]);
@@ -652,7 +638,7 @@ fn a_doubted_failure_is_told_again_after_an_override_long_after_its_expiry() {
         let told = story.status(id);
         assert!(matches!(told, Status::Failed { .. }), "the story needs a failure");
         power_cut(&mut story, &[CASH, FEES]);
-        assert_eq!(story.ask(0, GetStatus { id }).map(|it| it.status), Err(ApiError::InDoubt));
+        assert_eq!(story.status(id), told);
         story.wait_ms(down_ms);
         override_the_leader(&mut story);
         boot(&mut story, &[CASH, FEES]);
@@ -677,9 +663,7 @@ fn nothing_stays_held_after_followers_restart_and_the_ledgers_fail_over() {
         followers.iter().for_each(|&it| story.kill(it));
         story.wait_ms(1);
         followers.iter().for_each(|&it| story.boot(it));
-        story.lose(|_, _, _, message| {
-            matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
-        });
+        story.lose(|_, _, _, message| is_witness_message(message));
         story.wait_ms(after_ms);
         ledgers_leaders.into_iter().for_each(|it| story.kill(it));
         story.wait_ms(after_ms);
@@ -693,12 +677,12 @@ fn nothing_stays_held_after_followers_restart_and_the_ledgers_fail_over() {
 /// A repeated offer of the forgotten leader leaves its marks waiting for the next command of `CASH`. That comes after
 /// the question for the marks, and then `CASH` fails over.
 #[test]
-fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_cleared() {
+fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_asked_for_its_marks() {
     for age_ms in (0..1000).step_by(100) {
         let mut story = start();
         let calls = Rc::new(RefCell::new([None, None, None]));
         let keep = |calls: &RefCell<[Option<_>; 3]>, from: NodeId, to: NodeId, message: Option<&Message>| {
-            let is_question = matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_group::Request::Marks));
+            let is_question = matches!(message, Some(Message::WitnessMessage(WitnessMessage::Ask { .. })));
             let kind = [is_offer(message), is_certificate(message), is_question].iter().position(|it| *it);
             if let Some(kind) = kind.filter(|_| to.group == CASH) {
                 calls.borrow_mut()[kind].get_or_insert((from, message.unwrap().clone()));
@@ -711,19 +695,15 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_c
             from.group == TICKETS && is_vote(message)
         });
         story.wait_until_slot_age(100);
-        let (backups, kept) = (back_up(&story), calls.clone());
+        let (backups, kept) = (back_up(&story, &[BUILDER]), calls.clone());
         story.lose(move |_, from, to, message| {
             keep(&kept, from, to, message);
             let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
-            from.group == BUILDER && to.group != BUILDER && is_news
+            from.group == BUILDER && ![BUILDER, ARCHIVES].contains(&to.group) && is_news
         });
         story.wait_until_slot_age(750);
-        kill(&mut story, &[BUILDER, GATEWAYS]);
-        story
-            .members(BUILDER)
-            .into_iter()
-            .zip(&backups)
-            .for_each(|(id, disk)| drop(story.swap_disk(id, disk)));
+        switch_off(&mut story, &[BUILDER, GATEWAYS]);
+        put_back(&mut story, &backups);
         let kept = calls.clone();
         let only_pings = move |_, from: NodeId, to: NodeId, message: Option<&Message>| {
             keep(&kept, from, to, message);
@@ -759,16 +739,15 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_c
         story.forge(certificate.0, new, &certificate.1);
         story.lose(only_pings);
         story.wait_ms(50);
-        assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "the story needs a void");
-        story.heal();
-        story.wait_ms(5000);
+        assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "it decides the link again");
+        stop_and_override(&mut story, &[]);
         let [paid, seated] = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
-        assert_eq!(paid, seated, "she has paid and has no seat, at {age_ms} ms");
+        assert_eq!([paid, seated], [Ok(true), Ok(true)], "she has paid and has no seat, at {age_ms} ms");
     }
 }
 
 #[test]
-fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
+fn no_id_is_in_doubt_after_a_restart_though_two_ledgers_are_down() {
     let mut story = start();
     let landed = order(&mut story, 1, CASH);
     story.wait_ms(5000);
@@ -778,11 +757,10 @@ fn an_id_in_doubt_after_a_restart_is_called_so_in_an_array_too() {
         .bundle
         .id(&Story::network(&THREE_LEDGERS))
         .unwrap();
-    let disks = back_up(&story);
+    let disks = back_up(&story, &[BUILDER]);
     restart_on(&mut story, &disks, &[CASH, TICKETS]);
-    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::InDoubt));
-    let items = story.ask(0, GetStatuses { ids: vec![id, landed] }).unwrap();
-    assert_eq!(items[0].0, Err(ApiError::InDoubt), "the gateway has missed nothing");
+    assert_eq!(story.status(id), Status::Unknown);
+    assert_eq!(story.tally(&[id, landed]), [("applied", 1), ("unknown", 1)].into());
 }
 
 #[test]
@@ -791,7 +769,7 @@ fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
         [0, 50, 600].into_iter().flat_map(|it| [(it, &[BUILDER][..]), (it, &[BUILDER, CASH])])
     {
         let mut story = start();
-        kill(&mut story, &[BUILDER]);
+        switch_off(&mut story, &[BUILDER]);
         boot(&mut story, &[BUILDER]);
         story.leader(BUILDER);
         story.wait_ms(after_ms);
@@ -805,13 +783,10 @@ fn a_failover_just_after_a_restart_keeps_no_certificate_from_a_ledger() {
     }
 }
 
-/// The group restarts. `CASH` logs its question for the marks, but no answer gets through.
+/// The group restarts. `CASH` hears its question for the marks, but no answer gets through.
 fn restart_and_miss_the_marks_of_cash(story: &mut Story) {
-    kill(story, &[BUILDER]);
-    story.lose(|_, from, _, message| {
-        from.group == CASH
-            && matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
-    });
+    switch_off(story, &[BUILDER]);
+    story.lose(|_, from, _, message| from.group == CASH && is_witness_message(message));
     boot(story, &[BUILDER]);
     story.wait_ms(2000);
 }
@@ -823,7 +798,7 @@ fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certific
         let mut story = start();
         restart_and_miss_the_marks_of_cash(&mut story);
         (0..later_leads).for_each(|_| pass_the_lead(&mut story));
-        kill(&mut story, &[CASH]);
+        switch_off(&mut story, &[CASH]);
         story.heal();
         outlast_the_remembered_leads(&mut story);
         if restarts_again {
@@ -843,11 +818,11 @@ fn a_ledger_that_was_asked_just_before_it_was_down_for_many_leads_takes_certific
 
 /// Each replica loses its disk in turn, so the leads that the ledger has heard of reach them all in checkpoints.
 #[test]
-fn replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_heard() {
+fn replicas_that_began_empty_remember_the_leads_that_an_absent_ledger_has_heard() {
     let mut story = start();
     restart_and_miss_the_marks_of_cash(&mut story);
     (0..3).for_each(|_| pass_the_lead(&mut story));
-    kill(&mut story, &[CASH]);
+    switch_off(&mut story, &[CASH]);
     story.heal();
     for id in story.members(BUILDER) {
         story.wait_ms(120_000);
@@ -865,39 +840,22 @@ fn replicas_that_began_empty_remember_the_leads_that_an_uncleared_ledger_has_hea
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
 }
 
-/// The backups are from the lead that has resumed, so the group keeps the end of that lead. `CASH` has seen more of it.
+/// The backups are from the lead that followed a restart. `CASH` has seen more of that lead.
 #[test]
-fn a_ledger_that_has_seen_more_of_a_remembered_lead_is_not_cleared() {
+fn a_link_that_backups_have_open_stays_whole_though_the_group_had_just_restarted() {
     let mut story = start();
     restart_and_miss_the_marks_of_cash(&mut story);
-    let is_marks = |message: Option<&Message>| {
-        matches!(message, Some(Message::Answer { response: Response::Marks { .. }, .. }))
-    };
-    let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
-    story.lose(move |_, from, _, message| is_marks(message) || from.group == TICKETS && is_vote(message));
-    story.wait_until_slot_age(100);
-    let backups = back_up(&story);
-    story.lose(move |_, from, to, message| {
-        let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
-        is_marks(message) || from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
-    });
-    story.wait_until_slot_age(750);
-    assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
+    let (id, backups) = settle_on_cash(&mut story);
     restart_on(&mut story, &backups, &[CASH]);
-    outlast_the_remembered_leads(&mut story);
-    boot(&mut story, &[CASH]);
-    story.wait_ms(5000);
-    pass_the_lead(&mut story);
-    story.wait_ms(5000);
     assert_eq!(has_part(&mut story, TICKETS, id), Err(ApiError::InDoubt), "she has paid and has no seat");
-    override_the_leader(&mut story);
+    stop_and_override(&mut story, &[CASH]);
     assert_eq!([CASH, TICKETS].map(|it| has_part(&mut story, it, id)), [Ok(true), Ok(true)]);
 }
 
 /// The operator makes a change while the builder group is down, which then starts with its old network file.
 fn miss_a_revision() -> Story {
     let mut story = start();
-    kill(&mut story, &[BUILDER]);
+    switch_off(&mut story, &[BUILDER]);
     story.revise(|network| network.retention_s = Some(86_400));
     story.wait_ms(1000);
     boot(&mut story, &[BUILDER]);
@@ -911,18 +869,14 @@ fn order_with_no_money(story: &mut Story) -> BundleId {
     id
 }
 
-// Known issue: a restarted builder group that has missed a revision fails no bundle.
 #[test]
-#[should_panic(expected = "it is still pending")]
 fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
     let mut story = miss_a_revision();
     let id = order_with_no_money(&mut story);
     assert!(matches!(story.status(id), Status::Failed(_)), "it is still pending");
 }
 
-// Known issue: nor does it let one expire.
 #[test]
-#[should_panic(expected = "they are still pending")]
 fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
     let mut story = miss_a_revision();
     story.wait_until_slot_age(500);
@@ -931,7 +885,6 @@ fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
     assert_eq!(story.tally(&ids), [("expired", 2)].into(), "they are still pending");
 }
 
-/// The backups say that the ledgers have shown their marks, which was before the purchase landed.
 #[test]
 fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
     let mut story = miss_a_revision();
@@ -939,12 +892,12 @@ fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back(
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
     let id = order(&mut story, 1, CASH);
     story.wait_ms(100);
-    let backups = back_up(&story);
+    let backups = back_up(&story, &[BUILDER]);
     story.wait_ms(2000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "the story needs a commit");
     restart_on(&mut story, &backups, &[CASH, TICKETS]);
     story.wait_ms(60_000);
-    assert_eq!(story.tally(&[id]), [("pending", 1)].into(), "it has landed");
+    assert_no_status(&mut story, id);
     stop_and_override(&mut story, &[CASH, TICKETS]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
@@ -970,7 +923,7 @@ fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one
     network.builders.push(Story::builder(1, 1));
     story.revise(|it| it.builders.push(Story::builder(1, 1)));
     story.wait_ms(3000);
-    kill(&mut story, &[BUILDER]);
+    switch_off(&mut story, &[BUILDER]);
     story.heal();
     story.wait_ms(3000);
     let alice = Story::user(1);
@@ -994,19 +947,19 @@ fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one
     assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::InDoubt));
 }
 
-/// `FEES` is down all along, so the group is still asking after its restart or its override when a ledger is added.
+/// `FEES` is down all along. The group restarts or is overridden, and then a ledger is added.
 #[test]
 fn a_ledger_that_is_added_while_another_is_awaited_takes_bundles_and_fails_them() {
     for is_overridden in [false, true] {
         let mut story = start();
         order(&mut story, 1, FEES);
         story.wait_ms(2000);
-        kill(&mut story, &[FEES]);
+        switch_off(&mut story, &[FEES]);
         if is_overridden {
             let survivor = story.leader(BUILDER);
             override_on(&mut story, survivor);
         } else {
-            kill(&mut story, &[BUILDER]);
+            switch_off(&mut story, &[BUILDER]);
             boot(&mut story, &[BUILDER]);
             story.wait_ms(3000);
         }

@@ -8,7 +8,6 @@ use std::sync::{
 use sb_client::api::GetPart;
 use sb_group::{Message, Response};
 use sb_protocol::{BundleId, NodeId, PartStatus, Status};
-use sb_replica::Operation;
 use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
@@ -74,7 +73,7 @@ fn override_after(
 
     let until_ms = story.now_ms() + apart_ms;
     story.lose(move |now_ms, from, to, _| (from.group, to.group) == (BUILDER, CASH) && now_ms < until_ms);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(70_000);
     let [is_paid, has_ticket] = [CASH, TICKETS]
         .map(|ledger| matches!(story.ask(0, GetPart { ledger, id }).unwrap(), PartStatus::Included { .. }));

@@ -11,8 +11,10 @@ use sb_replica::Operation;
 use sb_sim::{ResumedClocks, Story};
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, TICKETS, is_offer,
-    restarted_builder::{has_part, is_vote, kill, open_a_link, order, start, stop_and_override},
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, SHOP, TICKETS, is_offer,
+    machines::{has_stopped, kill, switch_off},
+    messages::is_vote,
+    restarted_builder::{has_part, open_a_link, order, start, stop_and_override},
 };
 
 /// Tells a story up to a link that is open at this age of its slot.
@@ -37,7 +39,7 @@ fn resume_with_a_link_open(
     });
     story.wait_until_slot_age(750);
     assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
-    kill(&mut story, &[CASH, BUILDER, NodeId::GATEWAYS]);
+    switch_off(&mut story, &[CASH, BUILDER, NodeId::GATEWAYS]);
     story.wait_ms(3000);
 
     story.lose(move |_, from, _, message| is_committed && from.group == TICKETS && is_vote(message));
@@ -62,9 +64,7 @@ fn a_link_that_snapshots_have_open_ends_as_the_ledger_that_was_down_has_settled_
     }
 }
 
-// Known issue: a builder group that goes on from snapshots before its clocks are set can split its open link.
 #[test]
-#[should_panic(expected = "she has paid and has no seat")]
 fn snapshots_split_no_link_though_their_clocks_are_not_set() {
     let (.., seated) = resume_with_a_link_open((100, true), ResumedClocks::Stale);
     assert_ne!(seated, Ok(false), "she has paid and has no seat");
@@ -77,7 +77,7 @@ fn resume_without_a_payment(clocks: ResumedClocks, down: &[Name]) -> (Story, Bun
     let id = story.send(&payment).unwrap();
     story.wait_ms(3000);
     assert!(matches!(story.status(id), Status::Applied { .. }));
-    kill(&mut story, down);
+    switch_off(&mut story, down);
     story.members(CASH).into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, clocks));
     (story, id)
 }
@@ -87,18 +87,14 @@ fn payment(story: &mut Story, number: u64) -> SignedBundle {
     story.sign(&payer, 60, vec![Step::transfer(CASH, payer.address(), SHOP, 1)])
 }
 
-fn has_stopped(story: &mut Story) -> bool {
-    story.members(CASH).into_iter().any(|id| story.replica(id).unwrap().stoppage.is_some())
-}
-
 #[test]
 fn a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied() {
     for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn, ResumedClocks::Stale] {
-        for down in [&[][..], &[BUILDER]] {
+        for down in [&[][..], &[BUILDER], &[BUILDER, ARCHIVES]] {
             let (mut story, id) = resume_without_a_payment(clocks, down);
             let status = story.ask(0, GetStatus { id }).map(|it| it.status);
             assert_eq!(status, Err(ApiError::Unavailable), "it was applied, with {clocks:?}");
-            assert!(has_stopped(&mut story));
+            assert!(has_stopped(&story, CASH));
         }
     }
 }
@@ -106,7 +102,7 @@ fn a_ledger_on_snapshots_does_not_call_a_payment_unknown_that_it_has_applied() {
 #[test]
 fn a_ledger_on_snapshots_acknowledges_no_single_to_a_gateway_that_has_seen_more() {
     for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn, ResumedClocks::Stale] {
-        let (mut story, _) = resume_without_a_payment(clocks, &[BUILDER]);
+        let (mut story, _) = resume_without_a_payment(clocks, &[BUILDER, ARCHIVES]);
         let payment = payment(&mut story, 2);
         assert!(story.send(&payment).is_err(), "{clocks:?}");
     }
@@ -117,14 +113,17 @@ fn a_ledger_on_snapshots_acknowledges_no_single_to_a_gateway_that_has_seen_more(
 fn a_ledger_on_snapshots_is_stopped_by_a_witness_that_it_hears_only_later() {
     for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn] {
         for (witness, down) in [(BUILDER, NodeId::GATEWAYS), (NodeId::GATEWAYS, BUILDER)] {
-            let (mut story, _) = resume_without_a_payment(clocks, &[down]);
+            let (mut story, _) = resume_without_a_payment(clocks, &[down, ARCHIVES]);
             story.lose(move |_, from, to, _| {
                 [(CASH, witness), (witness, CASH)].contains(&(from.group, to.group))
             });
             story.wait_ms(20_000);
             story.heal();
             story.wait_ms(2000);
-            assert!(has_stopped(&mut story), "it goes on without the payment, with {clocks:?} and {witness}");
+            assert!(
+                has_stopped(&story, CASH),
+                "it goes on without the payment, with {clocks:?} and {witness}"
+            );
         }
     }
 }
@@ -146,12 +145,10 @@ fn a_ledger_whose_clocks_keep_leaping_keeps_its_leader_and_needs_no_builder() {
     }
     story.heal();
     story.wait_ms(3000);
-    assert_eq!((has_stopped(&mut story), story.leader(CASH)), (false, leader));
+    assert_eq!((has_stopped(&story, CASH), story.leader(CASH)), (false, leader));
 }
 
-// Known issue: a ledger on snapshots serves until it hears a witness that has seen more.
 #[test]
-#[should_panic(expected = "it was applied")]
 fn a_ledger_on_snapshots_calls_no_payment_unknown_though_its_witnesses_are_down_or_have_restarted() {
     let (mut story, id) = resume_without_a_payment(ResumedClocks::WallIsSet, &[BUILDER, NodeId::GATEWAYS]);
     story.members(NodeId::GATEWAYS).into_iter().for_each(|it| story.boot(it));
@@ -161,16 +158,14 @@ fn a_ledger_on_snapshots_calls_no_payment_unknown_though_its_witnesses_are_down_
 
 #[test]
 fn an_idle_ledger_on_snapshots_is_stopped_though_its_clocks_are_not_set() {
-    for down in [BUILDER, NodeId::GATEWAYS] {
-        let (mut story, _) = resume_without_a_payment(ResumedClocks::Stale, &[down]);
+    for down in [[BUILDER, ARCHIVES], [GATEWAYS, ARCHIVES], [BUILDER, GATEWAYS]] {
+        let (mut story, _) = resume_without_a_payment(ResumedClocks::Stale, &down);
         story.wait_ms(1000);
-        assert!(has_stopped(&mut story), "it goes on without the payment, with {down} down");
+        assert!(has_stopped(&story, CASH), "it goes on without the payment, with {down:?} down");
     }
 }
 
-// Known issue: if its clocks are not set, a ledger on snapshots goes unnoticed once its log is as long as the forgotten one.
 #[test]
-#[should_panic(expected = "it was applied")]
 fn a_ledger_on_snapshots_whose_clocks_are_not_set_is_stopped_by_a_witness_that_it_hears_only_later() {
     let (mut story, id) = resume_without_a_payment(ResumedClocks::Stale, &[]);
     story.lose(|_, from, to, _| (from.group == CASH) != (to.group == CASH));
@@ -180,9 +175,7 @@ fn a_ledger_on_snapshots_whose_clocks_are_not_set_is_stopped_by_a_witness_that_i
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
 }
 
-// Known issue: a ledger on snapshots goes unnoticed if its clock leaps more than 128 times before it hears a witness.
 #[test]
-#[should_panic(expected = "it goes on without the payment after 600 leaps")]
 fn a_ledger_on_snapshots_is_stopped_though_its_clock_has_often_leapt_before_it_hears_a_witness() {
     for leaps in [100, 600] {
         let (mut story, _) = resume_without_a_payment(ResumedClocks::WallIsSet, &[]);
@@ -195,7 +188,7 @@ fn a_ledger_on_snapshots_is_stopped_though_its_clock_has_often_leapt_before_it_h
         }
         story.heal();
         story.wait_ms(3000);
-        assert!(has_stopped(&mut story), "it goes on without the payment after {leaps} leaps");
+        assert!(has_stopped(&story, CASH), "it goes on without the payment after {leaps} leaps");
     }
 }
 
@@ -233,7 +226,7 @@ fn a_step_of_all_clocks_of_a_builder_group_leaves_nothing_held() {
 fn a_builder_group_that_sleeps_or_leaps_again_and_again_needs_no_witness_to_go_on() {
     for (is_paused, gap_ms) in [(false, 30), (false, 400), (true, 30), (true, 400)] {
         let (mut story, witnesses) = (start(), [CASH, FEES, TICKETS, NodeId::GATEWAYS]);
-        kill(&mut story, &witnesses);
+        switch_off(&mut story, &witnesses);
         for _ in 0..5 {
             for id in story.members(BUILDER) {
                 if is_paused { story.stall_for(id, 1, 2500) } else { story.move_clock(id, 2100) }
@@ -289,9 +282,7 @@ fn a_clock_that_keeps_leaping_does_not_stop_a_group_that_needs_its_replica() {
     }
 }
 
-// Known issue: a pause of half of a builder group counts as its restart, and keeps the last bundles of a ledger that is down held.
 #[test]
-#[should_panic(expected = "its seat is still held")]
 fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
     let mut story = start();
     let id = order(&mut story, 1, CASH);
@@ -308,7 +299,7 @@ fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
 fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a_change_of_leader() {
     let mut story = start();
     let (leader, members) = (story.leader(CASH), story.members(CASH));
-    kill(&mut story, &[BUILDER]);
+    switch_off(&mut story, &[BUILDER]);
     // The marks that are sent for keeping come only twice a second, so a short spell may see none.
     let is_keep = |message: Option<&Message>| {
         matches!(message, Some(Message::WitnessMessage(WitnessMessage::Keep { .. })))
@@ -326,7 +317,7 @@ fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a
     story.wait_ms(1500);
     assert!(matches!(story.status(id), Status::Applied { .. }));
 
-    kill(&mut story, &[CASH]);
+    switch_off(&mut story, &[CASH, ARCHIVES]);
     story.lose(|_, from, to, _| [from, to].contains(&NodeId::gateway(0)));
     for (&member, backup) in members.iter().zip(&backups) {
         story.swap_disk(member, backup);
@@ -340,13 +331,13 @@ fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a
     story.wait_ms(300);
     let status = story.ask(0, GetStatus { id }).map(|it| it.status);
     assert_eq!(status, Err(ApiError::Unavailable), "it was applied");
-    assert!(has_stopped(&mut story));
+    assert!(has_stopped(&story, CASH));
 }
 
 /// Sends a payment that has 5 s to live, well before its cut, while only gateway 0 hears its ledger.
 fn until_a_payment_is_saved() -> (Story, BundleId) {
     let (mut story, payer) = (start(), Story::user(1));
-    kill(&mut story, &[BUILDER]);
+    switch_off(&mut story, &[BUILDER]);
     story.kill(NodeId::gateway(1));
     story.wait_until_slot_age(300);
     let payment = story.sign(&payer, 5, vec![Step::transfer(CASH, payer.address(), SHOP, 1)]);
@@ -379,7 +370,7 @@ fn a_ledger_on_old_disks_tells_no_other_outcome_when_it_is_polled() {
     story.wait_ms(1500);
     assert!(matches!(story.status(id), Status::Applied { .. }));
 
-    kill(&mut story, &[CASH]);
+    switch_off(&mut story, &[CASH, ARCHIVES]);
     story.lose(|_, from, to, _| from.is_gateway() || to.is_gateway());
     story.wait_ms(6000);
     for (&member, backup) in members.iter().zip(&backups) {
@@ -395,7 +386,7 @@ fn a_ledger_on_old_disks_tells_no_other_outcome_when_it_is_polled() {
     let wait = wait_unheard(&mut story, id);
     assert_tells_no_outcome(&mut story, wait);
     story.wait_ms(2000);
-    assert!(has_stopped(&mut story));
+    assert!(has_stopped(&story, CASH));
 }
 
 /// The leader on the snapshot still has a watch for the gateway, and so tells it without being called.
@@ -411,6 +402,7 @@ fn a_ledger_on_snapshots_tells_no_other_outcome_in_a_notice() {
     story.wait_ms(8000);
     assert!(matches!(story.status(id), Status::Applied { .. }));
 
+    kill(&mut story, &[ARCHIVES]);
     let wait = wait_unheard(&mut story, id);
     let members = story.members(CASH);
     members.into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, ResumedClocks::RanOn));

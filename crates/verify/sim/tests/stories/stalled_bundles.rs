@@ -12,8 +12,8 @@ use sb_protocol::{
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
-    random_overrides::Dice,
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, chance::Dice, genesis,
+    is_certificate,
 };
 
 fn purchase(story: &mut Story, money: Name, seat: u32, lifetime_s: u32) -> SignedBundle {

@@ -1,18 +1,21 @@
-//! A builder group that has gone on from old disks has given the same numbers to two series of links. An override
-//! keeps one series, and must learn from the ledgers what the other has done.
+//! A builder group goes on from old disks on the operator's word, and hears neither its witnesses nor its archives. Nobody may
+//! hear of that second history, and an override on either must keep all of the first.
 //!
-//! `HISTORY_SEEDS=0..300` tells more of the random stories.
+//! `STORY_SEEDS=0..300` tells more of the random stories.
 
 use sb_client::api::{GetPart, GetReceipt, SendBundle};
 use sb_group::{Message, Response};
-use sb_host::MemoryDisk;
-use sb_protocol::{Address, BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
-use sb_replica::{Operation, probe::Loss};
+use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, random_overrides::Dice,
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, THREE_LEDGERS, TICKETS, buy_seats,
+    chance::{Dice, marker},
+    genesis, is_certificate,
+    lost_links::{ending, pay_twice, purchase},
+    machines::{Backups, back_up, boot, override_on, put_back, recover_within, switch_off, vouch_for},
+    messages::is_witness_message,
+    tell_all,
 };
 
 /// The user with this number buys the seat with it, and hears that it is applied.
@@ -26,54 +29,60 @@ fn buy(story: &mut Story, number: u64) -> BundleId {
 }
 
 /// Returns the story and a backup of each builder replica, which has one link.
-fn start() -> (Story, Vec<MemoryDisk>) {
+fn start() -> (Story, Backups) {
     let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(12, 100));
     buy(&mut story, 1);
-    let backups = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    let backups = back_up(&story, &[BUILDER]);
     (story, backups)
 }
 
-fn is_witness_message(message: Option<&Message>) -> bool {
-    matches!(message, Some(Message::WitnessMessage(_)))
-}
-
 /// Has the group go on from `backups`, unseen by its witnesses. Returns the disks that it had.
-fn go_back(story: &mut Story, backups: &[MemoryDisk]) -> Vec<MemoryDisk> {
+fn go_back(story: &mut Story, backups: &Backups) -> Backups {
     go_back_unheard_by(story, backups, None)
 }
 
 /// The same, while no certificate reaches the `deaf` ledger.
-fn go_back_unheard_by(story: &mut Story, backups: &[MemoryDisk], deaf: Option<Name>) -> Vec<MemoryDisk> {
-    let members = story.members(BUILDER);
-    members.iter().for_each(|&id| story.kill(id));
-    story.wait_ms(100);
-    story.lose(move |_, _, to, message| {
-        is_witness_message(message) || Some(to.group) == deaf && is_certificate(message)
+fn go_back_unheard_by(story: &mut Story, backups: &Backups, deaf: Option<Name>) -> Backups {
+    switch_off(story, &[BUILDER]);
+    story.lose(move |_, from, to, message| {
+        is_witness_message(message)
+            || is_with_archives(from, to)
+            || Some(to.group) == deaf && is_certificate(message)
     });
-    let had = members.iter().zip(backups).map(|(&id, backup)| story.swap_disk(id, backup)).collect();
-    members.iter().for_each(|&id| story.boot(id));
+    let had = put_back(story, backups);
+    boot(story, &[BUILDER]);
     story.wait_ms(1000);
-    members.iter().for_each(|&id| assert!(story.operate(id, Operation::Vouch)));
+    vouch_for(story, BUILDER);
     story.wait_ms(3000);
     had
+}
+
+fn is_with_archives(from: NodeId, to: NodeId) -> bool {
+    [(BUILDER, ARCHIVES), (ARCHIVES, BUILDER)].contains(&(from.group, to.group))
+}
+
+/// Sends a bundle to the second history, which must not acknowledge it or give it to a ledger.
+fn send_in_vain(story: &mut Story, signed: SignedBundle) {
+    let id = signed.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+    let call = story.begin(0, SendBundle { bundle: signed.into() });
+    story.wait_ms(2000);
+    assert_ne!(story.answer_so_far::<SendBundle>(call), Some(Ok(id)), "a second history has told of it");
+    assert_eq!(story.ask(0, GetPart { ledger: CASH, id }), Ok(PartStatus::Absent));
+}
+
+fn buy_in_vain(story: &mut Story, number: u64) {
+    let purchase = purchase(story, number, 600);
+    send_in_vain(story, purchase);
 }
 
 /// Lets the group hear that it has two histories, and stops all of it but the replica that it returns.
 fn stop(story: &mut Story) -> NodeId {
     let survivor = story.leader(BUILDER);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
-    story.wait_for("the stop", |story| {
-        story.replica(survivor).unwrap().stoppage.is_some_and(|it| it.loss == Loss::Forked)
-    });
+    story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.heal();
     survivor
-}
-
-fn override_on(story: &mut Story, survivor: NodeId) {
-    story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(5000);
 }
 
 fn assert_whole(story: &mut Story, id: BundleId) {
@@ -85,44 +94,46 @@ fn assert_whole(story: &mut Story, id: BundleId) {
 }
 
 #[test]
-fn an_override_that_keeps_the_earlier_history_splits_no_bundle_of_the_later() {
+fn an_override_on_a_disk_of_the_earlier_history_splits_no_bundle() {
     let (mut story, backups) = start();
-    let mut ids: Vec<_> = (2..=6).map(|number| buy(&mut story, number)).collect();
+    let ids: Vec<_> = (2..=6).map(|number| buy(&mut story, number)).collect();
     let true_disks = go_back(&mut story, &backups);
-    ids.push(buy(&mut story, 7));
-    story.lose(|_, _, to, message| {
-        is_witness_message(message) || to.group == TICKETS && is_certificate(message)
+    buy_in_vain(&mut story, 7);
+    story.lose(|_, from, to, message| {
+        is_witness_message(message)
+            || is_with_archives(from, to)
+            || to.group == TICKETS && is_certificate(message)
     });
-    ids.push(buy(&mut story, 8));
+    buy_in_vain(&mut story, 8);
 
     let survivor = stop(&mut story);
     story.kill(survivor);
-    story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+    story.swap_disk(survivor, &true_disks[usize::from(survivor.number)].1);
     story.boot(survivor);
     override_on(&mut story, survivor);
     ids.into_iter().rev().for_each(|id| assert_whole(&mut story, id));
 }
 
-/// The lost link lies below later ones on both ledgers. Its number is below the group's last, or above it.
+/// The second history is longer than the first, or shorter.
 #[test]
-fn an_override_that_keeps_the_later_history_splits_no_bundle_of_the_earlier() {
+fn an_override_on_a_disk_of_the_later_history_splits_no_bundle() {
     for (links_before, links_after) in [(0, 4), (2, 4), (4, 2)] {
         let (mut story, backups) = start();
         let mut buyers = 2..;
         buyers.by_ref().take(links_before).for_each(|number| _ = buy(&mut story, number));
         story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
-        let mut ids = vec![buy(&mut story, buyers.next().unwrap())];
+        let id = buy(&mut story, buyers.next().unwrap());
         go_back(&mut story, &backups);
-        ids.extend(buyers.take(links_after).map(|number| buy(&mut story, number)));
+        buyers.take(links_after).for_each(|number| buy_in_vain(&mut story, number));
 
         let survivor = stop(&mut story);
         override_on(&mut story, survivor);
-        ids.into_iter().for_each(|id| assert_whole(&mut story, id));
+        assert_whole(&mut story, id);
     }
 }
 
 /// The backups have the purchase in an open link. It is then committed, and `TICKETS` does not hear of that.
-fn back_up_an_open_link() -> (Story, Vec<MemoryDisk>, BundleId) {
+fn back_up_an_open_link() -> (Story, Backups, BundleId) {
     let (mut story, _) = start();
     story.wait_until_slot_age(500);
     story.lose(|_, _, _, message| {
@@ -132,7 +143,7 @@ fn back_up_an_open_link() -> (Story, Vec<MemoryDisk>, BundleId) {
     let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, 2, 1));
     let id = story.send(&purchase).unwrap();
     story.wait_until_slot_age(100);
-    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     buy(&mut story, 3);
     assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
@@ -154,7 +165,7 @@ fn an_override_finishes_a_link_that_was_decided_twice_as_a_ledger_has_settled_it
     for links_after in [0, 2] {
         let (mut story, backups, id) = back_up_an_open_link();
         go_back_unheard_by(&mut story, &backups, Some(TICKETS));
-        (4..4 + links_after).for_each(|number| _ = buy(&mut story, number));
+        (4..4 + links_after).for_each(|number| buy_in_vain(&mut story, number));
         let survivor = stop(&mut story);
         override_on(&mut story, survivor);
         assert_whole(&mut story, id);
@@ -162,13 +173,13 @@ fn an_override_finishes_a_link_that_was_decided_twice_as_a_ledger_has_settled_it
 }
 
 /// The backups have the purchase pending. It is then committed, and only `CASH` settles it.
-fn back_up_a_pending_purchase(story: &mut Story, lifetime_s: u32) -> (Vec<MemoryDisk>, BundleId) {
+fn back_up_a_pending_purchase(story: &mut Story, lifetime_s: u32) -> (Backups, BundleId) {
     story.wait_until_slot_age(500);
     let buyer = Story::user(1);
     let purchase = story.sign(&buyer, lifetime_s, buy_seats(buyer.address(), CASH, 1, 1));
     let id = story.send(&purchase).unwrap();
     story.wait_ms(100);
-    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    let backups = back_up(story, &[BUILDER]);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     story.wait_ms(2000);
     assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
@@ -179,18 +190,13 @@ fn three_ledgers(retention_s: Option<u32>) -> Story {
     Story::start(0, Network { retention_s, ..Story::network(&THREE_LEDGERS) }, genesis(12, 100))
 }
 
-/// The user with this number pays on `CASH` and `FEES`, in a link of its own.
-fn pay_twice(story: &mut Story, number: u64) {
-    let payer = Story::user(number);
-    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, payer.address(), SHOP, 1));
-    let payments = story.sign(&payer, 10, steps.into());
-    let id = story.send(&payments).unwrap();
-    story.wait_ms(2000);
-    assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a commit");
+fn pay_in_vain(story: &mut Story, number: u64) {
+    let payments = pay_twice(story, number);
+    send_in_vain(story, payments);
 }
 
-/// The group goes on from `backups`, and never reaches `TICKETS`. It gives `CASH` some links `meanwhile`, and is overridden.
-fn override_without_tickets(story: &mut Story, backups: &[MemoryDisk], meanwhile: impl Fn(&mut Story)) {
+/// The group goes on from `backups`, and never reaches `TICKETS`. It is sent some bundles `meanwhile`, and is overridden.
+fn override_without_tickets(story: &mut Story, backups: &Backups, meanwhile: impl Fn(&mut Story)) {
     story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
     go_back(story, backups);
     meanwhile(story);
@@ -198,7 +204,7 @@ fn override_without_tickets(story: &mut Story, backups: &[MemoryDisk], meanwhile
     story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
     story.heal();
     story.wait_ms(3000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(1000);
 }
 
@@ -210,27 +216,29 @@ fn paid_and_seated(story: &mut Story, id: BundleId) -> [bool; 2] {
     [story.balance(CASH, Story::user(1).address()) == Ok(99), matches!(ticket, PartStatus::Included { .. })]
 }
 
-/// `CASH` is searched back to the restart, and shows the purchase.
 #[test]
 fn a_bundle_of_the_earlier_history_is_not_called_overridden_before_all_its_ledgers_are_heard() {
     let mut story = three_ledgers(None);
     let (backups, id) = back_up_a_pending_purchase(&mut story, 60);
-    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 2));
+    override_without_tickets(&mut story, &backups, |story| pay_in_vain(story, 2));
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
     assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 }
 
-/// `CASH` is searched back to a link that `FEES` has open, past a later one that only `TICKETS` has open.
+/// `FEES` has one link open, and `TICKETS` a later one.
 #[test]
-fn a_search_that_has_passed_a_link_before_any_ledger_showed_it_open_splits_nothing() {
+fn two_links_of_the_earlier_history_stay_whole_that_are_open_on_different_ledgers() {
     let mut story = three_ledgers(None);
-    let backups: Vec<_> = story.members(BUILDER).into_iter().map(|id| story.back_up(id)).collect();
+    let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, _, to, message| to.group != CASH && is_certificate(message));
-    pay_twice(&mut story, 2);
+    let payments = pay_twice(&mut story, 2);
+    let earlier = story.send(&payments).unwrap();
+    story.wait_ms(2000);
     let id = buy(&mut story, 1);
-    override_without_tickets(&mut story, &backups, |story| pay_twice(story, 3));
+    override_without_tickets(&mut story, &backups, |story| pay_in_vain(story, 3));
     assert_eq!(paid_and_seated(&mut story, id), [true; 2]);
+    assert_eq!(ending(&mut story, earlier, [CASH, FEES]), ([true; 2], true));
 }
 
 #[test]
@@ -238,7 +246,7 @@ fn a_bundle_that_the_earlier_history_had_settled_everywhere_reads_as_applied() {
     let (mut story, backups) = start();
     let id = buy(&mut story, 2);
     go_back(&mut story, &backups);
-    buy(&mut story, 3);
+    buy_in_vain(&mut story, 3);
     let survivor = stop(&mut story);
     override_on(&mut story, survivor);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "it has landed");
@@ -249,7 +257,7 @@ fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole
     let mut story = three_ledgers(Some(15));
     let (backups, _) = back_up_a_pending_purchase(&mut story, 10);
     override_without_tickets(&mut story, &backups, |story| {
-        (0..30).for_each(|round| pay_twice(story, 2 + round % 10));
+        (0..30).for_each(|round| pay_in_vain(story, 2 + round % 10));
     });
     let paid = story.balance(CASH, Story::user(1).address()) == Ok(99);
     assert!(paid, "the story needs a payment");
@@ -265,24 +273,19 @@ fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole
 #[test]
 fn a_link_of_the_earlier_history_stays_whole_though_the_clocks_have_stepped_back_since() {
     let mut story = three_ledgers(None);
-    let nodes = [BUILDER, CASH, FEES, TICKETS, NodeId::GATEWAYS].map(|group| story.members(group)).concat();
+    let nodes = story.nodes();
     nodes.iter().for_each(|&id| story.move_clock(id, 200_000));
     story.wait_ms(40_000);
     let (backups, id) = back_up_a_pending_purchase(&mut story, 500);
     nodes.iter().for_each(|&id| story.move_clock(id, -200_000));
     override_without_tickets(&mut story, &backups, |story| {
         story.wait_ms(40_000);
-        (2..5).for_each(|number| pay_twice(story, number));
+        (2..5).for_each(|number| pay_in_vain(story, number));
     });
     assert_eq!(paid_and_seated(&mut story, id), [true; 2], "she has paid and has no seat");
 }
 
 const LEDGERS: [Name; 4] = [CASH, FEES, Name::new("payments-2"), Name::new("payments-3")];
-
-/// A bundle pays 1 on each of its ledgers to an account of its own, which shows what has landed after any pruning.
-fn marker(number: usize) -> Address {
-    Story::user(1000 + number as u64).address()
-}
 
 /// Sends bundles for some seconds, while ledgers miss certificates. Half of the payers have only what others give them.
 fn send_at_random(story: &mut Story, dice: &mut Dice, sent: &mut Vec<SignedBundle>) {
@@ -315,7 +318,7 @@ fn tell(seed: u64) {
     // In half of the stories a link is being decided.
     let age_ms = dice.below(20);
     story.wait_until_slot_age(if seed.is_multiple_of(2) { 900 } else { age_ms });
-    let backups: Vec<_> = members.iter().map(|&id| story.back_up(id)).collect();
+    let backups = back_up(&story, &[BUILDER]);
     send_at_random(&mut story, dice, &mut sent);
     let true_disks = go_back(&mut story, &backups);
     send_at_random(&mut story, dice, &mut sent);
@@ -323,14 +326,15 @@ fn tell(seed: u64) {
     members.iter().for_each(|&id| story.kill(id));
     let (survivor, keeps_the_earlier) = (dice.pick(&members), dice.below(2) == 0);
     if keeps_the_earlier {
-        story.swap_disk(survivor, &true_disks[usize::from(survivor.number)]);
+        story.swap_disk(survivor, &true_disks[usize::from(survivor.number)].1);
     }
     story.boot(survivor);
     let apart = LEDGERS.map(|ledger| (ledger, story.now_ms() + dice.below(2) * dice.below(30_000)));
     story.lose(move |now_ms, from, to, _| {
         from.group == BUILDER && apart.iter().any(|&(it, until_ms)| it == to.group && now_ms < until_ms)
     });
-    override_on(&mut story, survivor);
+    story.wait_ms(3000);
+    recover_within(&mut story, survivor, 5000);
     if dice.below(2) == 0 {
         story.kill(survivor);
         story.wait_ms(dice.below(3000));
@@ -349,9 +353,5 @@ fn tell(seed: u64) {
 
 #[test]
 fn after_random_overrides_of_two_histories_each_bundle_is_whole() {
-    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..10".into());
-    let (first, end) = seeds.split_once("..").expect("a range");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+    tell_all(0..10, tell);
 }

@@ -1,4 +1,6 @@
 //! Whose word a group that has restarted waits for, and whose it does not.
+//!
+//! Archives that are up settle nearly all of this by themselves. So most of these stories have them down.
 
 use std::{
     cell::{Cell, RefCell},
@@ -14,27 +16,20 @@ use sb_replica::{Operation, probe::Loss};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, old_disks::cut_off_from_outsiders, random_overrides::Dice,
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS,
+    buy_seats,
+    chance::Dice,
+    genesis, is_certificate,
+    machines::{back_up, boot, kill, kill_peers, nodes, put_back},
+    old_disks::cut_off_from_outsiders,
+    tell_all,
 };
 
-const GATEWAYS: Name = NodeId::GATEWAYS;
 const EVERYONE: [Name; 4] = [CASH, TICKETS, BUILDER, GATEWAYS];
+const WITH_ARCHIVES: [Name; 5] = [CASH, TICKETS, BUILDER, GATEWAYS, ARCHIVES];
 
 fn start() -> Story {
     Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100))
-}
-
-fn nodes(story: &Story, groups: &[Name]) -> Vec<NodeId> {
-    groups.iter().flat_map(|&group| story.members(group)).collect()
-}
-
-fn kill(story: &mut Story, groups: &[Name]) {
-    nodes(story, groups).into_iter().for_each(|id| story.kill(id));
-}
-
-fn boot(story: &mut Story, groups: &[Name]) {
-    nodes(story, groups).into_iter().for_each(|id| story.boot(id));
 }
 
 /// Has Alice's `steps` applied, and says how long that took.
@@ -50,21 +45,13 @@ fn pay(story: &mut Story) -> (BundleId, u64) {
     land(story, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)])
 }
 
-fn back_up(story: &Story, ids: &[NodeId]) -> Vec<(NodeId, MemoryDisk)> {
-    ids.iter().map(|&id| (id, story.back_up(id))).collect()
-}
-
-fn restore(story: &mut Story, backups: &[(NodeId, MemoryDisk)]) {
-    backups.iter().for_each(|(id, disk)| drop(story.swap_disk(*id, disk)));
-}
-
-/// A payment lands, the payments ledger and `others` lose power, and the ledger's disks go back to before it.
+/// A payment lands, its ledger, the archives and `others` lose power, and the ledger's disks go back to before it.
 fn lose_a_payment(story: &mut Story, others: &[Name]) -> BundleId {
-    let backups = back_up(story, &story.members(CASH));
+    let backups = back_up(story, &[CASH]);
     let (id, _) = pay(story);
     story.wait_ms(3_000);
-    kill(story, &[&[CASH], others].concat());
-    restore(story, &backups);
+    kill(story, &[&[CASH, ARCHIVES], others].concat());
+    put_back(story, &backups);
     id
 }
 
@@ -87,7 +74,7 @@ fn assert_stopped_without_a_fork(story: &mut Story) {
 #[test]
 fn a_ledger_restarts_while_the_whole_builder_and_a_gateway_are_down() {
     let mut story = start();
-    kill(&mut story, &[BUILDER]);
+    kill(&mut story, &[BUILDER, ARCHIVES]);
     story.kill(NodeId::gateway(1));
     // The gateway has its mark again half a second after a restart.
     story.kill(NodeId::gateway(0));
@@ -224,12 +211,12 @@ fn lose_the_regular_marks(story: &mut Story, also: impl Fn(&Message) -> bool + '
     });
 }
 
-/// The group loses power at once, and comes back on `backups`.
+/// The group and the archives lose power at once. The group comes back on `backups`.
 #[track_caller]
 fn stops_on(story: &mut Story, backups: &[(NodeId, MemoryDisk)]) {
     let (first, group) = (backups[0].0, backups[0].0.group);
-    kill(story, &[group]);
-    restore(story, backups);
+    kill(story, &[group, ARCHIVES]);
+    put_back(story, backups);
     story.wait_ms(100);
     story.heal();
     boot(story, &[group]);
@@ -253,7 +240,7 @@ fn old_disks_do_not_lose_what_was_acknowledged_a_moment_ago() {
             }
             lose_the_regular_marks(&mut story, |_| false);
             story.wait_ms(10);
-            let backups = back_up(&story, &story.members(home));
+            let backups = back_up(&story, &[home]);
             let bundle = story.sign(&alice, 600, steps.clone());
             story.send(&bundle).unwrap();
             stops_on(&mut story, &backups);
@@ -286,7 +273,7 @@ fn old_disks_do_not_lose_an_outcome_that_was_told_a_moment_ago() {
             told.set(told.get() || tells);
             !tells
         });
-        let backups = back_up(&story, &story.members(CASH));
+        let backups = back_up(&story, &[CASH]);
         // A gateway polls the replicas when the leader does not answer its watch.
         story.begin(is_polled.into(), WaitForOutcome { id, timeout_ms: Some(5_000) });
         story.wait_for("the outcome", |_| is_told.get());
@@ -308,7 +295,7 @@ fn old_disks_do_not_lose_their_part_of_a_bundle_that_was_applied_a_moment_ago() 
         story.wait_until_slot_age(950);
         assert!(matches!(story.status(id), Status::Pending(_)));
         lose_the_regular_marks(&mut story, |_| false);
-        let backups = back_up(&story, &story.members(CASH));
+        let backups = back_up(&story, &[CASH]);
         let outcome = story.ask(0, WaitForOutcome { id, timeout_ms: Some(5_000) }).unwrap();
         assert!(matches!(outcome.status, Status::Applied { .. }));
         stops_on(&mut story, &backups);
@@ -355,7 +342,7 @@ fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) 
         matches!(it, Some(Message::Answer { response: Response::Vote(_), .. } | Message::WitnessMessage(_)))
     });
     story.wait_until_slot_age(100);
-    let backups = back_up(&story, &story.members(BUILDER));
+    let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, message| {
         let is_regular = matches!(message, Some(Message::WitnessMessage(_)));
         let is_cut_off = to.is_gateway() || to.group == TICKETS && is_certificate(message);
@@ -385,15 +372,13 @@ fn old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead()
     assert!(story.replica(next).unwrap().stoppage.is_some(), "it goes on from old disks");
 }
 
-// Known issue: old disks on half of a group lose their last moments if the gateways restart too.
 #[test]
-#[should_panic(expected = "it goes on from old disks")]
 fn old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart() {
     let mut story = start();
     story.lose(|_, from, to, _| from.group == CASH && to.group == BUILDER);
     lose_a_payment(&mut story, &[GATEWAYS]);
     story.heal();
-    boot(&mut story, &[CASH, GATEWAYS]);
+    boot(&mut story, &[CASH, GATEWAYS, ARCHIVES]);
     is_never_led(&mut story, 3_000);
 }
 
@@ -408,10 +393,10 @@ fn network_of(replicas: u16) -> Network {
 /// A payment lands, everything loses power, and the replicas of `groups` get founders' blank disks.
 fn found_again(replicas: u16, groups: &[Name]) -> (Story, BundleId) {
     let new = Story::found(0, network_of(replicas), genesis(2, 100));
-    let blank = back_up(&new, &nodes(&new, groups));
+    let blank = back_up(&new, groups);
     let mut story = Story::start(0, network_of(replicas), genesis(2, 100));
     let id = lose_a_payment(&mut story, &[TICKETS, BUILDER, GATEWAYS]);
-    restore(&mut story, &blank);
+    put_back(&mut story, &blank);
     (story, id)
 }
 
@@ -448,7 +433,7 @@ fn a_new_network_begins_by_itself_whichever_side_is_late_and_whenever_it_loses_p
             boot(&mut story, &[late]);
             story.wait_ms(cut_after_ms);
             // Lone replicas that have all led need the operator after a restart of everything.
-            let restarted = if replicas == 1 { &[late][..] } else { &EVERYONE };
+            let restarted = if replicas == 1 { &[late][..] } else { &WITH_ARCHIVES };
             kill(&mut story, restarted);
             boot(&mut story, restarted);
             story.wait_ms(3_000);
@@ -487,10 +472,10 @@ fn a_group_that_is_added_while_its_witnesses_are_down_begins_when_they_are_back(
 /// The ledger's disks go back, and the builder group is founded again. Returns once the ledger has waited for 5 s.
 fn old_disks_beside_a_witness_that_is_founded_again() -> Story {
     let new = Story::found(0, network_of(3), genesis(2, 100));
-    let blank = back_up(&new, &new.members(BUILDER));
+    let blank = back_up(&new, &[BUILDER]);
     let mut story = start();
     lose_a_payment(&mut story, &[TICKETS, BUILDER, GATEWAYS]);
-    restore(&mut story, &blank);
+    put_back(&mut story, &blank);
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(1_000);
     boot(&mut story, &[CASH]);
@@ -508,8 +493,9 @@ fn a_witness_that_is_founded_again_and_overridden_does_not_vouch_for_old_disks()
     let mut story = old_disks_beside_a_witness_that_is_founded_again();
     let members = story.members(BUILDER);
     members[1..].iter().for_each(|&id| story.kill(id));
+    boot(&mut story, &[ARCHIVES]);
     story.wait_ms(1_000);
-    assert!(story.operate(members[0], Operation::Override));
+    story.begin_recovery(members[0]);
     story.leader(BUILDER);
     is_never_led(&mut story, 5_000);
 }
@@ -567,9 +553,9 @@ fn a_new_network_outlasts_a_power_cut_while_only_one_side_has_marks_of_the_other
                 deaf.contains(&to.group) && from.group != to.group && !is_question && !is_oath
             });
             story.wait_ms(cut_after_ms);
-            kill(&mut story, &EVERYONE);
+            kill(&mut story, &WITH_ARCHIVES);
             story.heal();
-            boot(&mut story, &EVERYONE);
+            boot(&mut story, &WITH_ARCHIVES);
             story.wait_ms(3_000);
             land(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 1));
         }
@@ -612,16 +598,16 @@ fn groups_that_are_founded_again_still_wait_once_they_have_a_later_revision() {
 fn a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_a_newer_builder_group() {
     for ledger in [CASH, FEES] {
         let mut story = Story::found(0, network_of(3), genesis(2, 100));
-        let mut blank = back_up(&story, &story.members(CASH));
+        let mut blank = back_up(&story, &[CASH]);
         story.wait_ms(3_000);
         if ledger == FEES {
             let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
             story.revise(|it| it.ledgers.push(added));
-            blank = back_up(&story, &story.members(FEES));
+            blank = back_up(&story, &[FEES]);
         }
         story.wait_ms(5_000);
         kill(&mut story, &[ledger, GATEWAYS]);
-        restore(&mut story, &blank);
+        put_back(&mut story, &blank);
         add_a_builder_group(&mut story);
         kill(&mut story, &[BUILDER]);
         boot(&mut story, &[ledger, GATEWAYS]);
@@ -635,16 +621,16 @@ fn a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_a_newer_builder_
     }
 }
 
-/// The operator has accepted the loss of the builder group's data, but not of the ledger's.
+/// The operator has recovered the builder group, but not the ledger.
 #[test]
 fn a_ledger_that_is_founded_again_does_not_begin_on_the_word_of_an_overridden_builder_group() {
     let (mut story, _) = found_again(3, &[CASH, BUILDER]);
-    boot(&mut story, &EVERYONE);
+    boot(&mut story, &WITH_ARCHIVES);
     is_never_led(&mut story, 3_000);
     let survivor = story.members(BUILDER)[0];
     story.members(BUILDER).into_iter().skip(1).for_each(|id| story.kill(id));
     story.revise(|it| it.builders[0].members = vec![survivor.number]);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     is_never_led(&mut story, 5_000);
 
     let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
@@ -682,17 +668,11 @@ fn a_group_that_is_added_does_not_wait_for_a_witness_that_is_down() {
     story.leader(added.name);
 }
 
-/// Overrides `group` on its leader, and lists only that one.
 fn override_on_the_leader(story: &mut Story, group: Name) {
     let survivor = story.leader(group);
-    story.members(group).into_iter().filter(|&it| it != survivor).for_each(|it| story.kill(it));
+    kill_peers(story, survivor);
     story.wait_ms(2_000);
-    assert!(story.operate(survivor, Operation::Override));
-    story.wait_ms(30);
-    story.revise(|it| {
-        let members = if group == CASH { &mut it.ledgers[0].members } else { &mut it.builders[0].members };
-        *members = vec![survivor.number];
-    });
+    story.recover(survivor);
 }
 
 #[test]
@@ -723,7 +703,7 @@ fn an_added_ledger_begins_though_an_overridden_builder_group_has_once_sworn_that
 fn cut_the_power_at_random(seed: u64) {
     let dice = &mut Dice(seed);
     let mut story = Story::found(seed, network_of(3), genesis(2, 100));
-    let (mut groups, mut changes) = (EVERYONE.to_vec(), BTreeSet::new());
+    let (mut groups, mut changes) = (WITH_ARCHIVES.to_vec(), BTreeSet::new());
     for round in 0..6 {
         let change = dice.below(5);
         if round > 0 && change < 3 && changes.insert(change) {
@@ -762,28 +742,26 @@ fn cut_the_power_at_random(seed: u64) {
     land(&mut story, buy_seats(Story::user(1).address(), CASH, 1, 1));
 }
 
-/// `POWER_CUT_SEEDS=300` tells more of them.
 #[test]
 fn intact_disks_go_on_by_themselves_after_any_power_cuts() {
-    let seeds = std::env::var("POWER_CUT_SEEDS").map_or(10, |it| it.parse().unwrap());
-    (0..seeds).for_each(cut_the_power_at_random);
+    tell_all(0..10, cut_the_power_at_random);
 }
 
 #[test]
 fn an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_on_older_disks() {
     let mut story = start();
-    let mut backups = back_up(&story, &story.members(BUILDER));
+    let mut backups = back_up(&story, &[BUILDER]);
     let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
     story.revise(|it| it.ledgers.push(added));
-    backups.extend(back_up(&story, &story.members(FEES)));
+    backups.extend(back_up(&story, &[FEES]));
     story.wait_ms(3_000);
     land(&mut story, vec![Step::transfer(FEES, Story::user(1).address(), SHOP, 1)]);
     kill(&mut story, &[FEES, BUILDER, GATEWAYS]);
-    restore(&mut story, &backups);
+    put_back(&mut story, &backups);
     story.revise(|it| it.builders[0].members = vec![0]);
     boot(&mut story, &[BUILDER, GATEWAYS]);
     story.wait_ms(2_000);
-    assert!(story.operate(story.members(BUILDER)[0], Operation::Override));
+    story.begin_recovery(story.members(BUILDER)[0]);
     boot(&mut story, &[FEES]);
     story.wait_ms(5_000);
     assert_eq!(story.replica(story.members(FEES)[0]).unwrap().leader, None, "it begins anew");
@@ -798,7 +776,7 @@ fn a_ledger_that_is_added_after_an_override_begins_though_the_builder_group_has_
     story.wait_ms(2_000);
     // A leader keeps house 650 ms into each second. This one does not get that far.
     story.wait_until_slot_age(700);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(500);
     story.kill(survivor);
     let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
@@ -809,24 +787,22 @@ fn a_ledger_that_is_added_after_an_override_begins_though_the_builder_group_has_
     assert!(story.replica(story.members(FEES)[0]).unwrap().leader.is_some(), "it does not begin");
 }
 
-// Known issue: an added group that is founded again looks new to a witness that was overridden before it had heard of it.
 #[test]
-#[should_panic(expected = "it begins anew")]
 fn an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_that_had_lost_its_name() {
     let mut story = start();
     let survivor = story.members(BUILDER)[0];
     let backup = story.back_up_machine(survivor);
     let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
     story.revise(|it| it.ledgers.push(added));
-    let unused = back_up(&story, &story.members(FEES));
+    let unused = back_up(&story, &[FEES]);
     story.wait_ms(3_000);
     land(&mut story, vec![Step::transfer(FEES, Story::user(1).address(), SHOP, 1)]);
     kill(&mut story, &[FEES, BUILDER, GATEWAYS]);
-    restore(&mut story, &unused);
+    put_back(&mut story, &unused);
     story.restore_machine(survivor, &backup);
     story.boot(survivor);
     story.wait_ms(2_000);
-    assert!(story.operate(survivor, Operation::Override));
+    story.begin_recovery(survivor);
     story.wait_ms(2_000);
     story.revise(|it| it.builders[0].members = vec![0]);
     boot(&mut story, &[FEES, GATEWAYS]);
@@ -839,18 +815,18 @@ fn an_added_ledger_that_is_founded_again_does_not_begin_beside_a_builder_group_t
 fn an_added_builder_group_that_is_founded_again_does_not_begin_beside_ledgers_on_older_disks() {
     let mut story = start();
     let ledgers = [CASH, TICKETS].map(|it| story.members(it)[0]);
-    let (mut backups, added) = (back_up(&story, &ledgers), Story::builder(1, u32::MAX));
+    let (mut backups, added) = (back_up(&story, &[CASH, TICKETS]), Story::builder(1, u32::MAX));
     let group = added.name;
     story.revise(|it| it.builders.push(added));
-    backups.extend(back_up(&story, &story.members(group)));
+    backups.extend(back_up(&story, &[group]));
     story.leader(group);
     story.wait_ms(3_000);
     kill(&mut story, &[group, CASH, TICKETS, GATEWAYS]);
-    restore(&mut story, &backups);
+    put_back(&mut story, &backups);
     story.revise(|it| it.ledgers.iter_mut().for_each(|ledger| ledger.members = vec![0]));
     boot(&mut story, &[CASH, TICKETS, GATEWAYS]);
     story.wait_ms(2_000);
-    assert!(ledgers.into_iter().all(|id| story.operate(id, Operation::Override)));
+    ledgers.into_iter().for_each(|id| story.begin_recovery(id));
     story.wait_ms(3_000);
     kill(&mut story, &[CASH, TICKETS]);
     boot(&mut story, &[group, CASH, TICKETS]);
@@ -859,7 +835,7 @@ fn an_added_builder_group_that_is_founded_again_does_not_begin_beside_ledgers_on
 }
 
 #[test]
-fn a_ledger_whose_first_start_an_override_has_come_before_begins_on_the_operators_word() {
+fn a_ledger_whose_first_start_an_override_has_come_before_begins_by_itself() {
     let mut story = start();
     let added = Story::network(&THREE_LEDGERS).ledger(FEES).unwrap().clone();
     story.revise(|it| it.ledgers.push(added));
@@ -867,26 +843,17 @@ fn a_ledger_whose_first_start_an_override_has_come_before_begins_on_the_operator
     override_on_the_leader(&mut story, BUILDER);
     boot(&mut story, &[FEES]);
     story.wait_ms(5_000);
-    for id in story.members(FEES) {
-        let advice = story.replica(id).unwrap().waiting_for;
-        assert!(advice.as_ref().is_some_and(|it| it.contains("to show that its group is new")), "{advice:?}");
-    }
-    story.members(FEES).into_iter().for_each(|id| assert!(story.operate(id, Operation::Vouch)));
-    story.leader(FEES);
+    assert!(story.replica(story.members(FEES)[0]).unwrap().leader.is_some(), "it does not begin");
 }
 
-// Known issue: a network whose groups are all founded again begins anew.
 #[test]
-#[should_panic(expected = "it goes on from old disks")]
 fn a_group_that_is_founded_again_with_its_witnesses_does_not_begin_anew() {
     let (mut story, _) = found_again(3, &[CASH, TICKETS, BUILDER]);
-    boot(&mut story, &EVERYONE);
+    boot(&mut story, &WITH_ARCHIVES);
     is_never_led(&mut story, 3_000);
 }
 
-// Known issue: a ledger that restarts together with every gateway waits for a builder group.
 #[test]
-#[should_panic(expected = "it waits for a witness")]
 fn a_ledger_and_all_gateways_restart_while_the_whole_builder_is_down() {
     let mut story = start();
     kill(&mut story, &[BUILDER, CASH, GATEWAYS]);
@@ -900,7 +867,7 @@ fn a_ledger_and_all_gateways_restart_while_the_whole_builder_is_down() {
 fn the_operator_stands_in_for_witnesses_that_cannot_be_started() {
     let mut story = start();
     let (id, _) = pay(&mut story);
-    kill(&mut story, &EVERYONE);
+    kill(&mut story, &WITH_ARCHIVES);
     boot(&mut story, &[CASH, GATEWAYS]);
     story.wait_ms(2_000);
     for replica in story.members(CASH) {

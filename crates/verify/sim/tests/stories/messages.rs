@@ -1,0 +1,23 @@
+//! The kinds of message that stories lose.
+
+use sb_group::{Message, Request, Response};
+
+pub(crate) fn request(message: Option<&Message>) -> Option<&Request> {
+    if let Some(Message::Call { request, .. }) = message { Some(request) } else { None }
+}
+
+pub(crate) fn is_offer(message: Option<&Message>) -> bool {
+    matches!(request(message), Some(Request::Offer { .. }))
+}
+
+pub(crate) fn is_vote(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+}
+
+pub(crate) fn is_certificate(message: Option<&Message>) -> bool {
+    matches!(request(message), Some(Request::Settle(_)))
+}
+
+pub(crate) fn is_witness_message(message: Option<&Message>) -> bool {
+    matches!(message, Some(Message::WitnessMessage(_)))
+}
