@@ -246,3 +246,35 @@ test('the issuer closes a ledger, and lets one organiser in', async () => {
   await run(issuer, { action: 'grant', to: bob.address })
   assert.equal((await run(bob, gig)).status, Status.applied)
 })
+
+test('a mistyped address is refused before anything is signed, and one in a single case is taken', async () => {
+  const meant = '0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed'
+  const typed = meant.replace('605', '650')
+  const balance = (account) => client.call('sb_getBalance', { ledger: 'payments-0', account })
+  assert.throws(() => client.build([pay(alice, typed, 1)]), /checksum/)
+  const byHand = client.build([pay(alice, meant, 1)])
+  byHand.steps[0].to = typed
+  await assert.rejects(client.sign(byHand, alice), /checksum/)
+  await assert.rejects(balance(typed), /checksum/)
+
+  for (const to of [meant, meant.toLowerCase(), `0x${meant.slice(2).toUpperCase()}`]) {
+    await client.sendAndWait(await client.sign(client.build([pay(alice, to, 1)]), alice))
+  }
+  assert.equal((await balance(meant)).value, 3)
+})
+
+test('a number may be a bigint, and an unused field undefined', async () => {
+  const step = { ...pay(alice, bob.address, 5n), seat: undefined, asset: undefined, accepts: undefined }
+  const { height } = await client.sendAndWait(await client.sign(client.build([step]), alice))
+  const block = await client.call('sb_getBlock', { ledger: 'payments-0', height: BigInt(height) })
+  assert.equal(block.own.at(-1).bundle.steps[0].amount, 5)
+  assert.throws(() => client.build([pay(alice, bob.address, 2n ** 53n + 1n)]), RangeError)
+})
+
+test('a user and password in a URL reach the proxy as a header', async (t) => {
+  const proxy = createServer(({ headers }, response) => response.end(JSON.stringify({ result: headers.authorization })))
+  await once(proxy.listen(0, '127.0.0.1'), 'listening')
+  t.after(() => proxy.close())
+  const { info } = await connect(`http://shop:s%40fé@127.0.0.1:${proxy.address().port}`)
+  assert.equal(info, `Basic ${Buffer.from('shop:s@fé').toString('base64')}`)
+})

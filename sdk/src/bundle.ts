@@ -1,6 +1,6 @@
 // Building, naming and signing bundles. None of this needs a connection.
 
-import { concat, hashTypedData, isAddressEqual, slice, toHex, zeroAddress } from 'viem'
+import { concat, hashTypedData, isAddress, isAddressEqual, slice, toHex, zeroAddress } from 'viem'
 import type { Account, Address, Hex, LocalAccount, Transport, WalletClient, Chain } from 'viem'
 import type { Bundle, NetworkInfo, SignedBundle, Step, StepInput } from './types.js'
 
@@ -15,17 +15,44 @@ export type BuildOptions = {
 const DEFAULT_LIFETIME_S = 60
 /** The home in the id of a bundle that touches several ledgers. */
 const LINKED = 0xffff
-const UNUSED = { to: zeroAddress, asset: '', amount: 0, price: 0, seat: 0, payment: 0, accepts: [] }
 
 /** A new bundle. Each has a salt of its own, so building twice and sending both pays twice. */
 export function buildBundle({ network }: NetworkInfo, steps: StepInput[], options: BuildOptions = {}): Bundle {
   const lifetimeS = options.lifetimeS ?? Math.min(DEFAULT_LIFETIME_S, network.maxLifetimeS)
   return {
     network: network.name,
-    steps: steps.map((step): Step => ({ ...UNUSED, ...step })),
+    steps: steps.map(buildStep),
     expiresAt: Math.floor(Date.now() / 1000) + lifetimeS,
     salt: toHex(crypto.getRandomValues(new Uint8Array(8))),
   }
+}
+
+function buildStep(step: StepInput): Step {
+  const { from, to = zeroAddress, asset = '', amount = 0, price = 0, seat = 0, payment = 0, accepts = [] } = step
+  return {
+    ...step,
+    from: checkedAddress('from', from),
+    to: checkedAddress('to', to),
+    asset,
+    amount: exactNumber('amount', amount),
+    price: exactNumber('price', price),
+    seat: exactNumber('seat', seat),
+    payment: exactNumber('payment', payment),
+    accepts,
+  }
+}
+
+/** An address in capitals alone has no checksum, but viem would refuse it. */
+function checkedAddress(field: string, typed: Address): Address {
+  const address = /^0x[0-9A-F]+$/.test(typed) ? typed.toLowerCase() : typed
+  if (isAddress(address)) return address
+  throw new Error(`${field}: ${typed} is mistyped: it needs 40 digits, and any capitals must match its checksum (EIP-55)`)
+}
+
+function exactNumber(field: string, value: number | bigint): number {
+  if (typeof value !== 'bigint') return value
+  if (value >= 0 && value <= Number.MAX_SAFE_INTEGER) return Number(value)
+  throw new RangeError(`${field}: ${value} is not between 0 and 2^53 - 1`)
 }
 
 /** The id that the network will give it: four bytes of expiry, two of home, and 26 of the digest. */

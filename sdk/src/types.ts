@@ -21,8 +21,10 @@ export type Step = {
   accepts: string[]
 }
 
-/** A step without the fields that its action does not use. */
-export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & Partial<Step>
+/** A step without the fields that its action does not use. A number may be a bigint. */
+export type StepInput = Pick<Step, 'ledger' | 'action' | 'from'> & {
+  [Field in keyof Step]?: (Step[Field] extends number ? number | bigint : Step[Field]) | undefined
+}
 
 /** Stands for every account in a `grant` or `revoke`. */
 export const ANYONE: Address = '0xffffffffffffffffffffffffffffffffffffffff'
@@ -32,7 +34,13 @@ export type Bundle = { network: string; steps: Step[]; expiresAt: number; salt: 
 
 export type SignedBundle = { bundle: Bundle; signatures: Hex[] }
 
-/** Why a bundle failed. A step counts from 1, and is absent for one that expired, or was cancelled or overridden. */
+/**
+ * The `reason` of a single whose every copy was destroyed before it reached an archive, and which an operator has
+ * given up. It is the only failure that can follow an `applied`.
+ */
+export const LOST = 'lost'
+
+/** Why a bundle failed. A step counts from 1, and is absent for one that expired, or was cancelled, overridden or lost. */
 export type Failure = { reason: string; step?: number | null; ledger?: string | null }
 
 /**
