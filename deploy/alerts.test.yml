@@ -30,3 +30,30 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, group: payments-0 }
             exp_annotations: { summary: "One more failure stops payments-0" }
+
+  - name: alerts on rates fire at the default scrape interval
+    interval: 1m
+    input_series:
+      - { series: 'superbuilder_height{group="payments-0"}', values: 0 60 120x6 }
+      - { series: 'superbuilder_height{group="payments-1"}', values: 0+60x8 }
+      - { series: 'superbuilder_keys_stored{group="payments-0"}', values: 9x8 }
+      - { series: 'superbuilder_keys_stored{group="payments-1"}', values: 9x8 }
+      - { series: 'superbuilder_backlog{group="builder-0",ledger="payments-0"}', values: 0+6000x8 }
+      - { series: 'superbuilder_bundles_overloaded_total{node="gateway/0"}', values: 0+100x8 }
+      - { series: 'superbuilder_bundles_overloaded_total{node="gateway/1"}', values: 0x4 1x3 }
+    alert_rule_test:
+      - eval_time: 6m30s
+        alertname: LedgerMissesSlots
+        exp_alerts:
+          - exp_labels: { severity: page, group: payments-0 }
+            exp_annotations: { summary: "payments-0 seals fewer than one block a slot" }
+      - eval_time: 6m30s
+        alertname: BundlesWaitForALedger
+        exp_alerts:
+          - exp_labels: { severity: page, group: builder-0, ledger: payments-0 }
+            exp_annotations: { summary: "Bundles for payments-0 pile up in builder-0" }
+      - eval_time: 6m30s
+        alertname: Overloaded
+        exp_alerts:
+          - exp_labels: { severity: page, node: gateway/0 }
+            exp_annotations: { summary: "gateway/0 tells clients to come back later" }

@@ -1,5 +1,6 @@
 # Prometheus alert rules. Scrape every node's monitor port under the job `superbuilder`.
 # docs/operations.md says what to do about each. The bounds suit slots of one second.
+# No range is shorter than three minutes, so that each holds two samples at the default scrape interval of one minute.
 groups:
   - name: superbuilder
     rules:
@@ -22,8 +23,8 @@ groups:
         annotations: { summary: "{{ $labels.group }} has stopped, because acknowledged data may be gone" }
 
       - alert: LedgerMissesSlots
-        expr: max by (group) (delta(superbuilder_height[1m])) < 50 and max by (group) (max_over_time(superbuilder_keys_stored[1h]))
-        for: 15s
+        expr: max by (group) (irate(superbuilder_height[3m])) < 0.8 and max by (group) (max_over_time(superbuilder_keys_stored[1h]))
+        for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} seals fewer than one block a slot" }
 
@@ -49,12 +50,12 @@ groups:
         annotations: { summary: "{{ $labels.group }} has no majority with the same state" }
 
       - alert: BundlesWaitForALedger
-        expr: min_over_time(superbuilder_backlog[1m]) > 1000 and deriv(superbuilder_backlog[1m]) > 50
+        expr: min_over_time(superbuilder_backlog[3m]) > 1000 and deriv(superbuilder_backlog[3m]) > 50
         labels: { severity: page }
         annotations: { summary: "Bundles for {{ $labels.ledger }} pile up in {{ $labels.group }}" }
 
       - alert: Overloaded
-        expr: rate(superbuilder_bundles_overloaded_total[1m]) > 0
+        expr: irate(superbuilder_bundles_overloaded_total[3m]) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} tells clients to come back later" }
@@ -81,6 +82,17 @@ groups:
         expr: superbuilder_state_bytes / superbuilder_state_cap_bytes >= 0.8
         labels: { severity: page }
         annotations: { summary: "The state of {{ $labels.group }} is at {{ $value | humanizePercentage }} of its cap" }
+
+      - alert: DiskHangs
+        expr: superbuilder_disk_since_sync_ms >= 4000
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.node }} saves nothing" }
+
+      - alert: PublicCertificateExpires
+        expr: superbuilder_public_certificate_needs_renewal == 1
+        labels: { severity: page }
+        annotations: { summary: "The public certificate of {{ $labels.node }} is not valid, or soon will not be" }
 
       - alert: DiskIsSlow
         expr: histogram_quantile(0.99, rate(superbuilder_fsync_ms_bucket[5m])) > 50
