@@ -19,7 +19,7 @@ fn a_ledger_of_our_kind_is_added_with_our_policy_and_one_of_a_misspelt_kind_is_n
     let description = format!(
         "issuer = '0x{}'\nnetwork = {{ ledgers = {{ payments = 1 }}, replicas = 1 }}\n\
          [[host]]\nname = 'only'\naddress = '{address}'",
-        "11".repeat(20)
+        "22".repeat(20)
     );
     fs::write(folder.path().join("town.toml"), description).unwrap();
     assert!(succeeds("init town.toml --out ."));

@@ -73,7 +73,7 @@ fn nodes_to_run(folder: &HostFolder) -> Result<Vec<NodeId>> {
 fn make_genesis(folder: &HostFolder) -> Result<()> {
     let path = folder.recipe_file();
     if path.exists() && !folder.genesis_file().exists() {
-        let read = || toml::from_str::<Recipe>(&std::fs::read_to_string(&path)?)?.genesis();
+        let read = || toml::from_str::<Recipe>(&sb_node::read_text(&path)?)?.genesis();
         folder.write_genesis(&read().with_context(|| path.display().to_string())?)?;
     }
     Ok(())

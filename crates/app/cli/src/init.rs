@@ -1,16 +1,18 @@
 //! `superbuilder init`
 
-use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sb_lab::scenario::{Overrides, Scenario};
 use sb_node::deploy::{Deployment, Description, Shape};
-use sb_protocol::{Genesis, Name};
+use sb_protocol::{Address, Genesis, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::output::say;
+
+/// The `issuer` of deploy/example.toml.
+const PLACEHOLDER: Address = Address([0x11; 20]);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -62,7 +64,7 @@ pub(crate) fn run(
     description.hosts.vector_signatures |= vector_signatures;
     let deployment = match scenario {
         Some(path) => {
-            let scenario = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+            let scenario = sb_node::read_text(&path)?;
             let recipe = Recipe { set, scenario };
             let shape = recipe.scenario()?.network;
             description.network = shape.applied_to(description.network);
@@ -76,6 +78,11 @@ pub(crate) fn run(
             }
             let issuer =
                 description.issuer.context("`issuer` is missing: somebody must be able to issue money")?;
+            ensure!(
+                issuer != PLACEHOLDER,
+                "`issuer` is the example's placeholder, whose key nobody has, and it can never be changed: \
+                 put the address that `superbuilder key new` prints"
+            );
             let genesis = Genesis {
                 issuer,
                 creators: description.creators.clone(),

@@ -44,7 +44,10 @@ pub(crate) fn run(Arguments::New { file, format }: Arguments) -> Result<ExitCode
 pub(crate) fn read(source: &str) -> Result<Wallet> {
     let text = match source.starts_with("0x") {
         true => source.to_owned(),
-        false => fs::read_to_string(source).context("cannot read the file of --key")?,
+        false => {
+            let file = fs::read(source).context("cannot read the file of --key")?;
+            sb_protocol::text::decode(&file).context("in the file of --key")?.into_owned()
+        }
     };
     let secret = const_hex::decode_to_array(text.trim()).ok();
     secret.and_then(Wallet::from_secret).context("--key is not a secp256k1 key of 32 bytes in hexadecimal")

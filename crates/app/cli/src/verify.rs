@@ -28,7 +28,8 @@ pub(crate) struct Arguments {
 
 /// The exit status is 1 if the receipt proves nothing.
 pub(crate) fn run(Arguments { receipt, network, format }: Arguments) -> Result<ExitCode> {
-    match verify(&read(&receipt)?, &read_network(&network)?) {
+    let json = fs::read(&receipt).with_context(|| format!("cannot read {}", receipt.display()))?;
+    match verify(&json, &read_network(&network)?) {
         Ok((id, receipt)) => {
             let text = format!("{id} is in a signed block of each of its ledgers:{}", places(&receipt));
             format.print(&json!({ "valid": true, "id": id, "bundle": receipt.bundle }), text)?;
@@ -42,18 +43,15 @@ pub(crate) fn run(Arguments { receipt, network, format }: Arguments) -> Result<E
 }
 
 fn verify(json: &[u8], network: &Network) -> Result<(BundleId, Receipt)> {
-    let receipt: Receipt = serde_json::from_slice(json)?;
+    let receipt: Receipt = serde_json::from_str(&sb_protocol::text::decode(json)?)?;
     Ok((receipt.verify(network)?, receipt))
 }
 
 fn read_network(path: &Path) -> Result<Network> {
     if path.extension().is_some_and(|extension| extension == "json") {
-        let info: NetworkInfo = serde_json::from_slice(&read(path)?).context("in the file of --network")?;
+        let info: NetworkInfo =
+            serde_json::from_str(&sb_node::read_text(path)?).context("in the file of --network")?;
         return Ok(info.network);
     }
     Ok(NetworkFile::load(path)?.network)
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

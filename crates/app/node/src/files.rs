@@ -35,8 +35,13 @@ impl<T, E: Display> InFile<T> for Result<T, E> {
     }
 }
 
+/// Reads a file that a person may have saved, with any editor or shell.
+pub fn read_text(path: &Path) -> Result<String, SetupError> {
+    Ok(sb_protocol::text::decode(&fs::read(path).in_file(path)?).in_file(path)?.into_owned())
+}
+
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
-    toml::from_str(&fs::read_to_string(path).in_file(path)?).in_file(path)
+    toml::from_str(&read_text(path)?).in_file(path)
 }
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), SetupError> {
@@ -48,7 +53,7 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, SetupError> {
     if fs::metadata(path).in_file(path)?.mode() & 0o077 != 0 {
         return Err(SetupError::new(path, "a key file must be private: chmod 600 it"));
     }
-    fs::read_to_string(path).in_file(path)
+    read_text(path)
 }
 
 pub(crate) fn write_secret(path: &Path, secret: &impl AsRef<[u8]>) -> Result<(), SetupError> {

@@ -7,6 +7,7 @@
 //! | core | runs the role's [`Process`](sb_host::Process), and reads and writes the sockets to other nodes |
 //! | log, store, read, compute | run the process's jobs, one pool for each [`Lane`](sb_host::Lane) |
 //! | side | dials, shakes hands, and serves the admin and monitor ports |
+//! | probe | checks that an idle disk still saves what it is given |
 //! | rpc | on a gateway, serve the public API |
 //!
 //! # Ports
@@ -47,7 +48,7 @@ mod transport;
 pub use child::{NodeProcess, die_with};
 pub use config::{Listen, NodeConfig};
 pub use core_thread::{Hosted, Remote};
-pub use files::SetupError;
+pub use files::{SetupError, read_text};
 pub use host::FileDisk;
 pub use network_file::{Announcement, Endpoint, NetworkFile, Revision, Seal};
 pub use node::{Node, Stop};

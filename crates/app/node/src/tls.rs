@@ -6,7 +6,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{Acceptor, WebPkiClientVerifier};
@@ -94,7 +94,7 @@ impl Credentials {
     pub fn load(network: Name, authority: &Path, identity: &Path) -> Result<Self, SetupError> {
         let mut roots = RootCertStore::empty();
         let root =
-            CertificateDer::from_pem_slice(&fs::read(authority).in_file(authority)?).in_file(authority)?;
+            CertificateDer::from_pem_slice(files::read_text(authority)?.as_bytes()).in_file(authority)?;
         roots.add(root).in_file(authority)?;
 
         let secret = files::read_secret(identity)?;

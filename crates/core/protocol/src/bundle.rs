@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Address, Hash, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712, sabotage::Bug,
+    text,
 };
 
 /// The most steps in a bundle.
@@ -68,16 +69,16 @@ pub struct Step {
     #[serde(default)]
     pub asset: Name,
     /// How much, or how many.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "text::number")]
     pub amount: u64,
     /// The price of one.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "text::number")]
     pub price: u64,
     /// The first numbered seat, counting from 1.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "text::number")]
     pub seat: u32,
     /// The number, counting from 1, of the transfer in this bundle that pays for this step.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "text::number")]
     pub payment: u8,
     /// The money that a seller takes: ledgers (`payments-0`) or families of them (`payments`).
     #[serde(default)]
@@ -104,6 +105,7 @@ pub struct Bundle {
     /// The steps. Those on one ledger run in this order.
     pub steps: Vec<Step>,
     /// The last moment at which it may land, in seconds since 1970.
+    #[serde(deserialize_with = "text::number")]
     pub expires_at: u32,
     /// Makes it unique.
     pub salt: Salt,

@@ -25,6 +25,7 @@ pub mod sabotage;
 mod schema;
 mod status;
 mod summary;
+pub mod text;
 mod wallet;
 mod weight;
 pub mod wire;

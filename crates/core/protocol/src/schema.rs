@@ -26,7 +26,7 @@ fn hexadecimal<T>() -> String {
 
 text_schemas! {
     Name: format!("^[a-z0-9._-]{{0,{}}}$", Name::MAX_BYTES), "The name of a network, group, action or asset.";
-    Address: hexadecimal::<Self>(), "An Ethereum address.";
+    Address: hexadecimal::<Self>(), "An Ethereum address. One in mixed case must match its EIP-55 checksum.";
     Signature: hexadecimal::<Self>(), "An EIP-712 signature: `r`, `s` and `v`.";
     Salt: hexadecimal::<Self>(), "Random bytes that tell two otherwise equal bundles apart.";
     BundleId: hexadecimal::<Self>(), "A bundle's id, which depends on its body alone.";

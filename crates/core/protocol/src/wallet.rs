@@ -8,7 +8,8 @@ use crate::{Bundle, BundleId, Cancellation, Hash, Name, SignedBundle, byte_strin
 byte_string!(
     /// An account: the last 20 bytes of the Keccak-256 of a public key.
     Address,
-    20
+    20,
+    crate::text::address
 );
 
 byte_string!(

@@ -93,10 +93,13 @@ impl<'a> Flavor<'a> for Metered<'a> {
     }
 }
 
-/// Declares a fixed-size byte string: `0x…` in JSON, raw bytes on the wire.
+/// Declares a fixed-size byte string: `0x…` in JSON, raw bytes on the wire. `$parse` reads its text.
 #[macro_export]
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $length:literal) => {
+        $crate::byte_string!($(#[$doc])* $name, $length, $crate::text::hexadecimal);
+    };
+    ($(#[$doc:meta])* $name:ident, $length:literal, $parse:path) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
         pub struct $name(pub [u8; $length]);
@@ -126,9 +129,9 @@ macro_rules! byte_string {
         }
 
         impl std::str::FromStr for $name {
-            type Err = const_hex::FromHexError;
+            type Err = $crate::text::BadText;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                const_hex::decode_to_array(text).map(Self)
+                $parse(text).map(Self)
             }
         }
 
@@ -151,7 +154,7 @@ macro_rules! byte_string {
                         write!(f, "{} bytes in hexadecimal", $length)
                     }
                     fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<$name, E> {
-                        text.parse().map_err(|_| E::invalid_length(text.len() / 2, &self))
+                        text.parse().map_err(E::custom)
                     }
                     fn visit_bytes<E: serde::de::Error>(self, bytes: &[u8]) -> Result<$name, E> {
                         bytes.try_into().map($name).map_err(|_| E::invalid_length(bytes.len(), &self))

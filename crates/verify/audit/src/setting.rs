@@ -99,7 +99,8 @@ impl Setting {
 
 impl SettingFile {
     fn parse(bytes: &[u8]) -> io::Result<Self> {
-        let json: serde_json::Value = serde_json::from_slice(bytes)?;
+        let json: serde_json::Value =
+            serde_json::from_str(&sb_protocol::text::decode(bytes).map_err(damaged)?)?;
         if json["version"] != VERSION {
             let found = &json["version"];
             return Err(damaged(format!(

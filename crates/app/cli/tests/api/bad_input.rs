@@ -30,6 +30,11 @@ fn refusals() -> Vec<(&'static str, Value, i32)> {
         ("a negative amount", altered("/bundle/steps/0/amount", json!(-1)), 1001),
         ("an amount past 64 bits", altered("/bundle/steps/0/amount", json!(1e30)), 1001),
         ("a name with capitals", altered("/bundle/steps/0/ledger", json!("Payments-0")), 1001),
+        (
+            "a mistyped address",
+            altered("/bundle/steps/0/to", json!("0x5aAeb6503F3E94C9b9A09f33669435E7Ef1BeAed")),
+            1001,
+        ),
         ("a short signature", altered("/signatures/0", json!("0x1234")), 1001),
         ("too many steps", spoilt(|it| it.steps = vec![it.steps[0].clone(); MAX_STEPS + 1]), 1002),
         ("another network", spoilt(|it| it.network = Name::new("other")), 1003),

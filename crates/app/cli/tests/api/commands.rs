@@ -123,3 +123,79 @@ async fn a_failed_print_is_an_ordinary_error_and_send_names_its_bundle() {
         assert_eq!(output.status.code(), Some(2), "an error that cannot be printed keeps its status");
     }
 }
+
+/// The text as Windows' editors and shells save it.
+fn as_saved(text: &str) -> [Vec<u8>; 4] {
+    let plain = text.replace('\n', "\r\n");
+    let marked = format!("\u{feff}{plain}");
+    let wide = |order: fn(u16) -> [u8; 2]| marked.encode_utf16().flat_map(order).collect();
+    [plain.into(), wide(u16::to_le_bytes), wide(u16::to_be_bytes), marked.into()]
+}
+
+#[tokio::test]
+async fn files_read_the_same_however_they_were_saved() {
+    let running = Running::start(1).await;
+    let path = |name: &str| running.folder.path().join(name);
+    let step = format!("payments-0 transfer to={} amount=1", merchant().address());
+    let key = const_hex::encode_prefixed(alice().secret());
+    let report = succeed(&running, &["send", "--key", &key, &step]);
+    let receipt = succeed(&running, &["receipt", report["id"].as_str().unwrap()]);
+    let files = [
+        ("alice.key", key + "\n"),
+        ("receipt.json", format!("{receipt:#}")),
+        ("network.toml", fs::read_to_string(path("operator/network.toml")).unwrap()),
+        (
+            "network.json",
+            json!(running.client.call(sb_client::api::GetNetwork {}).await.unwrap()).to_string(),
+        ),
+        ("hosts.toml", "[[host]]\nname = 'a'\naddress = '127.0.0.1'\n".into()),
+        (
+            "scenario.toml",
+            "seed = 1\nduration_s = 1\nnetwork = { payments = 1, replicas = 1, users = 10 }\n".into(),
+        ),
+    ];
+    for form in 0..as_saved("").len() {
+        for (name, text) in &files {
+            fs::write(path(name), &as_saved(text)[form]).unwrap();
+        }
+        succeed(&running, &["send", "--key", "alice.key", &step]);
+        succeed(&running, &["verify", "receipt.json", "--network", "network.toml"]);
+        succeed(&running, &["verify", "receipt.json", "--network", "network.json"]);
+        let init = ["init", "hosts.toml", "--scenario", "scenario.toml", "--out", &format!("form-{form}")];
+        let output = command(&running).args(init).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_mistyped_address_is_refused_wherever_it_is_typed() {
+    let running = Running::start(1).await;
+    let path = |name: &str| running.folder.path().join(name);
+    let (meant, key) =
+        ("0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed", const_hex::encode_prefixed(alice().secret()));
+    let (typed, pay) =
+        (meant.replace("605", "650"), |to: &str| format!("payments-0 transfer to={to} amount=1"));
+    fs::write(path("issuer.toml"), format!("issuer = '{typed}'")).unwrap();
+    fs::write(path("creators.toml"), format!("issuer = '{meant}'\ncreators = ['{typed}']")).unwrap();
+    let config = running.local.log_file("payments-0/0".parse().unwrap()).with_file_name("node.toml");
+    sb_node::NodeConfig::edit(&config, |it| it.policy = format!("deny = ['{typed}']").parse().unwrap())
+        .unwrap();
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/example.toml");
+    let cases: [(&[&str], &str); 6] = [
+        (&["send", "--key", &key, &pay(&typed)], "checksum"),
+        (&["balance", "payments-0", &typed], "checksum"),
+        (&["init", "issuer.toml", "--out", "new"], "checksum"),
+        (&["init", "creators.toml", "--out", "new"], "checksum"),
+        (&["init", example, "--out", "new"], "placeholder"),
+        (&["admin", "reload", "payments-0", "--operator", "operator"], "checksum"),
+    ];
+    for (arguments, word) in cases {
+        let output = command(&running).args(arguments).output().unwrap();
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(word),
+            "{output:?}"
+        );
+    }
+    assert!(!path("new").exists());
+    succeed(&running, &["send", "--key", &key, &pay(meant)]);
+}

@@ -41,7 +41,7 @@ fn the_keys_of_a_new_network_keep_their_folders() {
     let description = format!(
         "issuer = '0x{}'\nnetwork = {{ ledgers = {{ payments = 1 }}, replicas = 1 }}\n\
          [[host]]\nname = 'only'\naddress = '127.0.0.1'",
-        "11".repeat(20)
+        "22".repeat(20)
     );
     fs::write(folder.path().join("town.toml"), description).unwrap();
     assert_syncs_every_name(folder.path(), "init town.toml --out new/town");

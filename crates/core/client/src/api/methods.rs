@@ -2,7 +2,7 @@
 
 use sb_protocol::{
     Address, Block, BlockSummary, Bundle, BundleId, Cancellation, Certificate, Name, PartStatus, Receipt,
-    SignedHeader,
+    SignedHeader, text,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -98,7 +98,7 @@ methods! {
         #[serde(deserialize_with = "bounded::items")]
         bundles: Vec<Submission>,
         /// An outcome subscription of this connection, on which each saved bundle's outcome is to come.
-        #[serde(default)]
+        #[serde(default, deserialize_with = "text::optional_number")]
         notify: Option<u64>,
     } -> Vec<Item<BundleId>>;
 
@@ -137,13 +137,14 @@ methods! {
         /// The bundle.
         id: BundleId,
         /// How long to wait: 30,000 at most, which is the default.
-        #[serde(default)]
+        #[serde(default, deserialize_with = "text::optional_number")]
         timeout_ms: Option<u64>,
     } -> Report;
 
     /// Adds bundles to an outcome subscription of this connection.
     "sb_watchOutcomes": WatchOutcomes {
         /// The subscription.
+        #[serde(deserialize_with = "text::number")]
         subscription: u64,
         /// The bundles.
         #[serde(deserialize_with = "bounded::items")]
@@ -175,6 +176,7 @@ methods! {
         /// The event.
         event: Name,
         /// The seat, counting from 1.
+        #[serde(deserialize_with = "text::number")]
         seat: u32,
     } -> Reading<Option<Address>>;
 
@@ -243,6 +245,7 @@ methods! {
         /// The ledger.
         ledger: Name,
         /// The height to wait for.
+        #[serde(deserialize_with = "text::number")]
         height: u64,
     } -> u64;
 
@@ -251,6 +254,7 @@ methods! {
         /// The ledger.
         ledger: Name,
         /// The height, counting from 1.
+        #[serde(deserialize_with = "text::number")]
         height: u64,
     } -> SignedHeader;
 
@@ -259,6 +263,7 @@ methods! {
         /// The ledger.
         ledger: Name,
         /// The height, counting from 1.
+        #[serde(deserialize_with = "text::number")]
         height: u64,
     } -> Block;
 
@@ -267,6 +272,7 @@ methods! {
         /// The ledger.
         ledger: Name,
         /// The height, counting from 1.
+        #[serde(deserialize_with = "text::number")]
         height: u64,
     } -> EncodedBlock;
 
@@ -276,6 +282,7 @@ methods! {
         /// The ledger.
         ledger: Name,
         /// The lowest height that is wanted.
+        #[serde(deserialize_with = "text::number")]
         from_height: u64,
     } -> Vec<BlockSummary>;
 
@@ -284,6 +291,7 @@ methods! {
         /// The builder group.
         group: Name,
         /// The link's number, as in an applied bundle's status.
+        #[serde(deserialize_with = "text::number")]
         link: u64,
         /// The ledger.
         ledger: Name,
@@ -295,6 +303,7 @@ methods! {
         /// The builder group.
         group: Name,
         /// The height of the block that sealed its link.
+        #[serde(deserialize_with = "text::number")]
         height: u64,
         /// The ledger, which is the one that answers.
         ledger: Name,
@@ -340,7 +349,7 @@ subscriptions! {
         /// The ledger.
         ledger: Name,
         /// The first height to send. The default is the next block.
-        #[serde(default)]
+        #[serde(default, deserialize_with = "text::optional_number")]
         from_height: Option<u64>,
     } -> Block;
 
@@ -349,7 +358,7 @@ subscriptions! {
         /// The ledger.
         ledger: Name,
         /// The first height to send. The default is the next block.
-        #[serde(default)]
+        #[serde(default, deserialize_with = "text::optional_number")]
         from_height: Option<u64>,
     } -> SignedHeader;
 }

@@ -5,5 +5,6 @@ mod form;
 mod merkle;
 mod receipts;
 mod sample;
+mod text;
 mod vectors;
 mod weight;

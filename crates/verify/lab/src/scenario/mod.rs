@@ -94,7 +94,8 @@ pub struct Scenario {
 impl Scenario {
     /// Reads a scenario file.
     pub fn load(path: &Path, overrides: &Overrides) -> Result<Self, BadScenario> {
-        let text = std::fs::read_to_string(path).map_err(|error| BadScenario::new(path.display(), error))?;
+        let text =
+            sb_node::read_text(path).map_err(|error| BadScenario::new(path.display(), error.problem))?;
         let mut scenario = Self::parse(&text, overrides)?;
         if scenario.name.is_empty() {
             scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
