@@ -165,7 +165,7 @@ enum Upkeep {
         #[arg(long, required = true)]
         no_disk_is_old: bool,
     },
-    /// Have nodes read their `[policy]` and their host's network file again.
+    /// Have nodes read their `[policy]`, their host's network file and any public certificate again.
     Reload {
         /// Only the nodes of these groups.
         groups: Vec<Name>,

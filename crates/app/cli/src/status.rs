@@ -75,7 +75,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         say!("{}", serde_json::to_string_pretty(&plain.collect::<BTreeMap<_, _>>())?)?;
     } else {
         say!("network {}, revision {}", file.network.name, file.network.revision)?;
-        say!("{}\n", signatures(&statuses))?;
+        say!("{}\n{}\n", signatures(&statuses), versions(&statuses))?;
         print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
         file.network
             .groups()
@@ -84,6 +84,16 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     }
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn versions(statuses: &Statuses) -> String {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    statuses.values().flatten().for_each(|status| *counts.entry(&status.version).or_default() += 1);
+    let on_nodes: String = counts
+        .iter()
+        .map(|(version, count)| format!(", {version} on {count} of {} nodes", statuses.len()))
+        .collect();
+    format!("version {} here{on_nodes}", env!("CARGO_PKG_VERSION"))
 }
 
 fn signatures(statuses: &Statuses) -> String {

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
 use sb_archive::export::{ExportAnswer, ExportRequest};
 use sb_group::{Configuration, MemberHint};
@@ -15,6 +16,7 @@ use crate::admin::{ExportJob, Health, NodeStatus, Operation, RoleStatus};
 use crate::host::RealHost;
 use crate::mailbox::Mailbox;
 use crate::policy::PolicySource;
+use crate::rpc::PublicCertificate;
 use crate::transport::Envelope;
 
 /// With less room than this on its disk, a node calls itself degraded.
@@ -52,6 +54,11 @@ pub trait Hosted: Process + 'static {
 
     /// Takes another policy. Only a ledger has a use for one.
     fn set_policy(&mut self, _policy: Box<dyn Policy>) {}
+
+    /// Takes the public certificate that its config names now. Only a gateway has a use for one.
+    fn renew(&mut self, _host: &dyn Host, _new: Option<PublicCertificate>) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 type Call<P> = Box<dyn FnOnce(&mut Core<P>) + Send>;
@@ -152,12 +159,20 @@ impl<P: Hosted> Core<P> {
             }
         }
         role.gauges.insert("disk_written_bytes_total".into(), self.host.disk_written_bytes() as f64);
+        let disk = self.host.disk_health();
+        role.gauges.insert("disk_since_sync_ms".into(), disk.since_sync().as_millis() as f64);
+        role.worsen(match disk.at(Instant::now()) {
+            // A gateway needs its disk only while some ledger is cut off from its archives.
+            Health::Down(why) if self.id.is_gateway() => Health::Degraded(why),
+            health => health,
+        });
         role.gauges.insert("vector_calls_total".into(), sb_protocol::vector_calls() as f64);
         let (points, measures) = (self.host.metrics.points(), self.host.metrics.measures());
         let ahead_ms = role.replica.as_ref().map_or(0, |replica| replica.group_ahead_of_wall_ms.max(0));
         let time_ms = self.host.wall_ms().saturating_add_signed(ahead_ms);
         NodeStatus {
             id: self.id,
+            version: env!("CARGO_PKG_VERSION").into(),
             run: self.run,
             time_ms,
             revision: self.file.network.revision,

@@ -94,6 +94,7 @@ impl Metrics {
             Health::Degraded(_) => 1,
             Health::Down(_) => 0,
         };
+        page.add("gauge", &format!("build_info{{version=\"{}\"}}", status.version), 1);
         page.add("gauge", "health", health);
         page.add("gauge", "ready", u8::from(status.role.ready));
         page.add("gauge", "leading", u8::from(status.role.leading));

@@ -12,7 +12,7 @@ use sb_host::Host;
 use sb_ledger::{LedgerConfig, LedgerLeader, LedgerSettings, Policy};
 use sb_protocol::{GroupKey, PublicKey};
 
-use crate::admin::{Health, Operation, ReplicaStatus, RoleStatus, Standing};
+use crate::admin::{Health, MemberStatus, Operation, ReplicaStatus, RoleStatus, Standing};
 use crate::operator::read_group_key;
 use crate::rpc::live_page;
 use crate::{Hosted, NetworkFile, Node, PolicyMaker, SetupError, Stop, standard_policy};
@@ -148,13 +148,17 @@ impl From<ServerStatus> for RoleStatus {
     }
 }
 
+fn is_sound(member: &MemberStatus) -> bool {
+    member.standing == Some(Standing::Good) && !member.is_disk_hung
+}
+
 fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
     // Followers need not hear from each other, so only the leader speaks for the group.
-    let unwell =
-        replica.members.iter().filter(|member| replica.leading && member.standing != Some(Standing::Good));
+    let unwell = replica.members.iter().filter(|member| replica.leading && !is_sound(member));
     let mut troubles: Vec<String> = unwell
         .map(|member| match member.standing {
             Some(Standing::Diverged) => format!("the state of replica {} has diverged", member.number),
+            Some(_) if member.is_disk_hung => format!("the disk of replica {} hangs", member.number),
             Some(_) => format!("replica {} is not in good standing", member.number),
             None => format!("replica {} does not answer", member.number),
         })
@@ -176,7 +180,7 @@ fn troubles_of(replica: &ReplicaStatus) -> Vec<String> {
 
 fn gauges_of(replica: &ReplicaStatus) -> BTreeMap<String, f64> {
     let voters = replica.members.iter().filter(|member| member.voter);
-    let good_voters = voters.clone().filter(|member| member.standing == Some(Standing::Good));
+    let good_voters = voters.clone().filter(|member| is_sound(member));
     let gauges = [
         ("voters", voters.count() as f64),
         ("good_voters", good_voters.count() as f64),

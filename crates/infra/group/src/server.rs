@@ -634,7 +634,12 @@ impl<L: Leader> Server<L> {
             }
             Message::Ping { awaited } => {
                 lead.role.heard(cx, from);
-                lead.pong(cx, &route, awaited, cx.replica.hears_majority());
+                lead.pong(
+                    cx,
+                    &route,
+                    awaited,
+                    cx.replica.hears_majority() && !cx.replica.is_stalled_by_disks(),
+                );
             }
             Message::Checked { job, verdicts } if from.group == cx.group => {
                 if let Some((purpose, verdicts)) =

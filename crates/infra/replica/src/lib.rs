@@ -70,5 +70,7 @@ pub use log::{Entry, Payload, Position};
 pub use machine::{Barrier, EncodeHead, Event, Machine, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
-pub use status::{MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage};
+pub use status::{
+    HUNG_DISK_MS, MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage,
+};
 pub use wal::{FORMAT_VERSION, found, record};

@@ -167,7 +167,8 @@ impl Peer {
     }
 
     pub(crate) fn is_healthy(&self, now_ms: u64) -> bool {
-        self.recent_report(now_ms).is_some_and(|report| report.standing == Standing::Good)
+        self.recent_report(now_ms)
+            .is_some_and(|report| report.standing == Standing::Good && report.fsync_ms < crate::HUNG_DISK_MS)
     }
 
     pub(crate) fn round_trip_ms(&self) -> u64 {

@@ -12,6 +12,8 @@ use crate::{
 
 /// Whether a recovery or a restore is right depends on what all the groups and archives hold, which no replica sees.
 const ADVICE: &str = "`superbuilder status` says how to recover the group";
+/// A disk that takes this long to save anything counts as hung, and nobody counts on its node.
+pub const HUNG_DISK_MS: u64 = 4_000;
 
 /// How far a replica has come since it started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +174,9 @@ pub struct MemberStatus {
     pub voter: bool,
     /// `None` if it does not answer.
     pub standing: Option<Standing>,
+    /// Whether its log has waited for its disk for [`HUNG_DISK_MS`].
+    #[serde(default)]
+    pub is_disk_hung: bool,
     /// How much of the log it is known to have. Only a leader knows.
     pub matched_index: Option<u64>,
 }
@@ -185,6 +190,7 @@ pub(crate) fn members(consensus: &Consensus, me: u16, now_ms: u64) -> Vec<Member
         number,
         voter: consensus.members().voters.contains(&number),
         standing: standing(number),
+        is_disk_hung: consensus.is_disk_hung(number),
         matched_index: consensus.matched(number),
     };
     consensus.members().all().map(member).collect()
@@ -201,6 +207,7 @@ pub(crate) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
             "a majority to agree, since its state differs from that of replicas {disputed_by:?}: start any \
              that is down, or correct the wrong ones and run `superbuilder admin rebuild` on them"
         ),
+        Standing::Good if consensus.is_own_disk_hung() => "its disk to save its log".into(),
         Standing::Good if consensus.leader().is_some() => return None,
         _ if consensus.stoppage().is_some() => format!("a disk that it has lost, or a recovery: {ADVICE}"),
         _ if consensus.is_left_out() => {

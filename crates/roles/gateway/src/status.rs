@@ -2,7 +2,7 @@
 
 use sb_client::api::{GroupHealth, Health, Traffic};
 use sb_host::Host;
-use sb_protocol::{Name, Refusal, Status};
+use sb_protocol::{Name, NodeId, Refusal, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
@@ -74,7 +74,7 @@ impl Gateway {
         GatewayStatus {
             behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
             groups: self.groups.len(),
-            leaderless: groups.filter(|&name| self.caller.leader(host, name).is_none()).collect(),
+            leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
             saving: self.groups.values().map(|group| group.saving.load().total()).sum(),
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
@@ -83,9 +83,16 @@ impl Gateway {
         }
     }
 
+    /// A leader that answers does not count once it has long been unable to serve, as when its followers' disks hang.
+    fn serving_leader(&self, host: &dyn Host, name: Name) -> Option<NodeId> {
+        self.caller
+            .leader(host, name)
+            .filter(|_| !self.groups[&name].is_down(host.uptime_ms(), &self.config.network))
+    }
+
     /// Whether it can be of any use to a client.
     pub(crate) fn hears_a_leader(&self, host: &dyn Host) -> bool {
-        self.groups.keys().any(|&name| self.caller.leader(host, name).is_some())
+        self.groups.keys().any(|&name| self.serving_leader(host, name).is_some())
     }
 
     pub(crate) fn traffic(&self) -> Traffic {
@@ -96,7 +103,7 @@ impl Gateway {
     pub(crate) fn health(&self, host: &dyn Host) -> Health {
         let group = |name| GroupHealth {
             name,
-            leader: self.caller.leader(host, name).map(|leader| leader.number),
+            leader: self.serving_leader(host, name).map(|leader| leader.number),
             silent_ms: host.uptime_ms() - self.groups[&name].heard_ms,
             pulse: self.caller.pulse(name).cloned(),
         };

@@ -4,6 +4,7 @@ mod changes;
 mod drivers;
 mod fleet;
 mod forks;
+mod health;
 mod homes;
 mod hosts;
 mod interruptions;

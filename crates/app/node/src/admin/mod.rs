@@ -27,7 +27,7 @@ const MAX_LINE_BYTES: u64 = 16 << 20;
 pub enum Request {
     /// Answered with a [`NodeStatus`].
     Status,
-    /// Reads the network file and the policy again.
+    /// Reads the network file, the policy and a gateway's public certificate again.
     Reload,
     /// Replaces the network file, then reloads.
     Publish(NetworkFile),
@@ -81,11 +81,29 @@ pub struct RoleStatus {
     pub committed: Option<Revision>,
 }
 
+impl RoleStatus {
+    /// Takes in the health of something that the role depends on. The worse state wins, and every reason is kept.
+    pub(crate) fn worsen(&mut self, other: Health) {
+        use Health::{Degraded, Down, Good};
+        self.ready &= !matches!(other, Down(_));
+        self.health = match (other, self.health.clone()) {
+            (Good, health) | (health, Good) => health,
+            (Degraded(first), Degraded(second)) => Degraded(format!("{first}; {second}")),
+            (Down(first), Down(second) | Degraded(second)) | (Degraded(second), Down(first)) => {
+                Down(format!("{first}; {second}"))
+            }
+        };
+    }
+}
+
 /// What a node says of itself.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// Who it is.
     pub id: NodeId,
+    /// The version of its program.
+    #[serde(default)]
+    pub version: String,
     /// Drawn when its process started.
     pub run: u64,
     /// The revision of its host's network file, when the node last read that.

@@ -15,6 +15,7 @@ use tokio_rustls::server::TlsStream;
 use super::{Request, read_line, write_line};
 use crate::host::Snare;
 use crate::listener::{self, within};
+use crate::rpc::PublicCertificate;
 use crate::tls::{Purpose, refusal};
 use crate::{Credentials, Hosted, Identity, NetworkFile, NodeConfig, Remote, SetupError, Strike};
 
@@ -53,7 +54,7 @@ impl<P: Hosted> AdminServer<P> {
                 write_line(&mut stream, &Ok::<_, String>(())).await?;
                 return super::export::serve(stream, &self.remote).await;
             }
-            Request::Reload => self.reload(None).await,
+            Request::Reload => self.reload(None).await.and(self.renew_certificate().await),
             Request::Publish(file) => self.reload(Some(file)).await,
             Request::Propose(file) => self.remote.with_core(move |core| core.propose(&file)).await,
             Request::Operate(operation) => {
@@ -100,6 +101,20 @@ impl<P: Hosted> AdminServer<P> {
         let (file, policy) =
             read.await.expect("a panic stops the process").map_err(|error| error.to_string())?;
         self.remote.with_core(|core| core.reload(file, policy)).await
+    }
+
+    async fn renew_certificate(&self) -> Result<(), String> {
+        let config_file = self.config_file.lock().await;
+        let path = config_file.clone();
+        let read = tokio::task::spawn_blocking(move || {
+            let NodeConfig { id, rpc, .. } = NodeConfig::load(&path)?;
+            rpc.tls.as_ref().filter(|_| id.is_gateway()).map(PublicCertificate::load).transpose()
+        });
+        let renewed = match read.await.expect("a panic stops the process") {
+            Ok(new) => self.remote.call(|process, host| process.renew(host, new)).await,
+            Err(error) => Err(error.to_string()),
+        };
+        renewed.map_err(|why| format!("its public certificate was not renewed: {why}"))
     }
 
     async fn watch_trap(&self, mut stream: Stream, point: &str, strike: Strike) -> io::Result<()> {

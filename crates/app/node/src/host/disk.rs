@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use sb_host::Disk;
 
+use super::disk_health::{DiskHealth, PROBE_AFTER};
 use crate::files::{self, InFile};
 use crate::{SetupError, Switches};
 
@@ -31,6 +32,7 @@ pub struct FileDisk {
     slow_disk_ms: AtomicU64,
     is_full: AtomicBool,
     written_bytes: AtomicU64,
+    pub(super) health: DiskHealth,
 }
 
 impl FileDisk {
@@ -55,6 +57,7 @@ impl FileDisk {
             slow_disk_ms: AtomicU64::new(0),
             is_full: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
+            health: DiskHealth::new(),
         })
     }
 
@@ -109,14 +112,48 @@ impl FileDisk {
         if self.is_full.load(Relaxed) { Err(Errno::NOSPC.into()) } else { Ok(()) }
     }
 
-    fn before_sync(&self) -> io::Result<()> {
+    fn sync_with(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let began = Instant::now();
         std::thread::sleep(Duration::from_millis(self.slow_disk_ms.load(Relaxed)));
-        self.check_room()
+        self.check_room().and_then(|()| sync()).inspect(|()| self.health.note_sync(began))
+    }
+
+    /// Starts a thread that syncs a byte whenever nothing else is synced, until the disk is dropped.
+    pub(super) fn keep_probing(self: &Arc<Self>) {
+        let disk = Arc::downgrade(self);
+        let probing = move || {
+            let mut file = None;
+            while let Some(pause) = disk.upgrade().map(|disk| disk.probe_if_idle(&mut file)) {
+                std::thread::sleep(pause);
+            }
+        };
+        std::thread::Builder::new().name("probe".into()).spawn(probing).expect("a thread can be started");
+    }
+
+    /// Returns when to look again. The `file` has no name, so it is in no listing and no copy of the directory.
+    fn probe_if_idle(&self, file: &mut Option<File>) -> Duration {
+        if self.health.since_sync() >= PROBE_AFTER {
+            let create = || {
+                // On some file systems it does have a name, for a moment.
+                let _naming = lock(&self.naming);
+                tempfile::tempfile_in(&self.path)
+            };
+            let probed = self.sync_with(|| {
+                let open = file.take().map_or_else(create, Ok)?;
+                open.write_all_at(&[0], 0)?;
+                file.insert(open).sync_data()
+            });
+            if let Err(error) = probed {
+                tracing::warn!(%error, "cannot write to the data directory");
+                return PROBE_AFTER;
+            }
+        }
+        PROBE_AFTER.saturating_sub(self.health.since_sync())
     }
 
     /// Names the file in the error, whose kind stays.
     fn on<T>(&self, file: &str, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        work().map_err(|error| {
+        self.health.watch(work).map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", self.path.join(file).display()))
         })
     }
@@ -156,7 +193,7 @@ impl Disk for FileDisk {
     }
 
     fn sync(&self, file: &str) -> io::Result<()> {
-        self.on(file, || self.before_sync().and_then(|()| self.handle(file, false)?.sync_data()))
+        self.on(file, || self.sync_with(|| self.handle(file, false)?.sync_data()))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -171,7 +208,7 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.on("", || self.before_sync().and_then(|()| self.directory.sync_all()))
+        self.on("", || self.sync_with(|| self.directory.sync_all()))
     }
 }
 

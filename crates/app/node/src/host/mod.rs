@@ -1,6 +1,7 @@
 //! The real world, as a [`Host`].
 
 mod disk;
+mod disk_health;
 mod faults;
 mod lanes;
 mod pool;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 pub use disk::FileDisk;
+use disk_health::DiskHealth;
 use faults::Faults;
 pub(crate) use faults::Snare;
 use lanes::Lanes;
@@ -34,6 +36,7 @@ pub(crate) struct RealHost {
 
 impl RealHost {
     pub(crate) fn new(transport: Transport, disk: Arc<FileDisk>, config: &NodeConfig) -> Self {
+        disk.keep_probing();
         let done = transport.mailbox();
         let faults = config.lab.is_some().then(Faults::default);
         let signature_code = SignatureCode::new(config.vector_signatures);
@@ -73,6 +76,10 @@ impl RealHost {
 
     pub(crate) fn disk_written_bytes(&self) -> u64 {
         self.disk.written_bytes()
+    }
+
+    pub(crate) fn disk_health(&self) -> &DiskHealth {
+        &self.disk.health
     }
 
     pub(crate) fn disk_free_bytes(&self) -> Option<u64> {

@@ -11,6 +11,7 @@ use sb_host::{Bytes, Channel, Done, Fatal, Host, Process};
 use sb_protocol::NodeId;
 use tokio::sync::{mpsc, oneshot};
 
+use super::certificate::CurrentCertificate;
 use super::overload::{
     permits::Permit,
     shedder::Shedder,
@@ -26,6 +27,7 @@ type Caller = oneshot::Sender<Result<Reply, ApiError>>;
 /// A gateway, and the way back to each of its callers.
 pub(super) struct Bridge {
     pub(super) gateway: Gateway,
+    pub(super) certificate: Option<Arc<CurrentCertificate>>,
     next_call: u64,
     /// Each call keeps its connection's permit, since its task ends as soon as the client hangs up.
     callers: HashMap<CallId, (Caller, Arc<Permit>)>,
@@ -33,8 +35,8 @@ pub(super) struct Bridge {
 }
 
 impl Bridge {
-    pub(super) fn new(gateway: Gateway) -> Self {
-        Self { gateway, next_call: 0, callers: HashMap::new(), feeds: HashMap::new() }
+    pub(super) fn new(gateway: Gateway, certificate: Option<Arc<CurrentCertificate>>) -> Self {
+        Self { gateway, certificate, next_call: 0, callers: HashMap::new(), feeds: HashMap::new() }
     }
 
     fn deliver(&mut self, output: Output) {

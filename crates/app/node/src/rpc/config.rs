@@ -1,12 +1,8 @@
 //! The `[rpc]` table of a gateway's config.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
-use tokio_rustls::TlsAcceptor;
-
-use crate::files::{InFile, SetupError, read_secret};
 
 /// How the public port is served.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,18 +68,5 @@ impl Default for Limits {
 impl RpcConfig {
     pub(crate) fn is_default(&self) -> bool {
         *self == Self::default()
-    }
-}
-
-impl PublicTls {
-    pub(super) fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
-        let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
-        let chain = chain.in_file(&self.certificate)?;
-        let key = PrivateKeyDer::from_pem_slice(read_secret(&self.key)?.as_bytes()).in_file(&self.key)?;
-        let config = rustls::ServerConfig::builder_with_provider(crate::tls::provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .in_file(&self.certificate)?;
-        Ok(Arc::new(config).into())
     }
 }

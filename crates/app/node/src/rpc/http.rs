@@ -28,12 +28,12 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::timeout,
 };
-use tokio_rustls::TlsAcceptor;
 use tower::{Service, layer::util::Identity};
 
 use super::{
-    Limits, RpcConfig,
+    Limits,
     bridge::{Bridge, BridgeHandle},
+    certificate::CurrentCertificate,
     methods,
     overload::{
         batches::BoundedBatches,
@@ -44,7 +44,7 @@ use super::{
     session::{LEAST_CALL_BYTES, Session},
     socket::Socket,
 };
-use crate::{Remote, SetupError, monitor};
+use crate::{Remote, monitor};
 
 /// For the TLS handshake, and for a request's headers.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ pub type Pages = Arc<dyn Fn(&str) -> Option<Page> + Send + Sync>;
 /// The public port's server.
 pub(super) struct Server {
     limits: Limits,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<CurrentCertificate>>,
     bridge_handle: BridgeHandle,
     pages: Pages,
     methods: Methods,
@@ -79,9 +79,12 @@ pub(super) struct Server {
 }
 
 impl Server {
-    /// Fails if the TLS files cannot be used.
-    pub(super) fn new(config: &RpcConfig, bridge: Remote<Bridge>, pages: Pages) -> Result<Self, SetupError> {
-        let limits = config.limits;
+    pub(super) fn new(
+        limits: Limits,
+        tls: Option<Arc<CurrentCertificate>>,
+        bridge: Remote<Bridge>,
+        pages: Pages,
+    ) -> Self {
         // Pings make a live client speak, and the socket closes a silent one.
         let pings = PingConfig::new()
             .ping_interval(Duration::from_millis((limits.silence_ms / 3).max(1)))
@@ -94,16 +97,16 @@ impl Server {
             .set_batch_request_config(BatchRequestConfig::Limit(limits.batch_calls))
             .set_message_buffer_capacity(limits.unanswered_bytes / LEAST_CALL_BYTES + 1)
             .enable_ws_ping(pings);
-        Ok(Self {
+        Self {
             limits,
-            tls: config.tls.as_ref().map(|tls| tls.acceptor()).transpose()?,
+            tls,
             bridge_handle: BridgeHandle { bridge, shedder: Arc::default(), room: Room::of_gateway().into() },
             pages,
             methods: methods::all().into(),
             json_rpc: jsonrpsee::server::Server::builder().set_config(json_rpc.build()).to_service_builder(),
             running: stop_channel(),
             permits: Permits::default(),
-        })
+        }
     }
 
     /// Serves for as long as it is polled.
@@ -142,7 +145,8 @@ impl Server {
         let socket = Socket::new(stream, session.clone(), &self.limits, eviction);
         match &self.tls {
             Some(tls) => {
-                self.speak_http(timeout(GREETING_TIMEOUT, tls.accept(socket)).await??, session).await
+                self.speak_http(timeout(GREETING_TIMEOUT, tls.acceptor().accept(socket)).await??, session)
+                    .await
             }
             None => self.speak_http(socket, session).await,
         }

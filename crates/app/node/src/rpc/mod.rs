@@ -10,6 +10,7 @@
 //! ```
 
 mod bridge;
+mod certificate;
 mod config;
 mod http;
 mod live_page;
@@ -20,6 +21,7 @@ mod session;
 mod socket;
 mod subscriptions;
 
+pub use certificate::PublicCertificate;
 pub use config::{Limits, PublicTls, RpcConfig};
 pub use http::{Page, Pages};
 pub(crate) use live_page::live_page;

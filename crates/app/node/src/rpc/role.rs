@@ -8,7 +8,7 @@ use sb_group::Configuration;
 use sb_host::Host;
 use sb_protocol::Name;
 
-use super::{Pages, bridge::Bridge, http::Server};
+use super::{Pages, PublicCertificate, bridge::Bridge, certificate::CurrentCertificate, http::Server};
 use crate::{
     Hosted, Node, Stop,
     admin::{Health, RoleStatus},
@@ -28,14 +28,18 @@ impl Node {
             .thread_name("rpc")
             .enable_all()
             .build()?;
+        let certificate = self.config.rpc.tls.as_ref().map(CurrentCertificate::load).transpose()?;
         self.run(|host, remote| {
-            workers.spawn(Server::new(&self.config.rpc, remote.clone(), pages)?.serve(listener));
+            workers.spawn(
+                Server::new(self.config.rpc.limits, certificate.clone(), remote.clone(), pages)
+                    .serve(listener),
+            );
             let config = GatewayConfig {
                 number: self.config.id.number,
                 network: self.configuration().network,
                 rulebook,
             };
-            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?))
+            Ok(Bridge::new(Gateway::new(config, self.disk(), host)?, certificate))
         })
     }
 }
@@ -55,7 +59,7 @@ impl Hosted for Bridge {
             _ => Health::Degraded(troubles.join("; ")),
         };
         let ready = !matches!(health, Health::Down(_));
-        RoleStatus {
+        let mut role = RoleStatus {
             health,
             ready,
             leading: false,
@@ -63,6 +67,21 @@ impl Hosted for Bridge {
             gauges: gauges(&status),
             replica: None,
             committed: None,
+        };
+        if let Some(certificate) = &self.certificate {
+            let health = certificate.health(host.wall_ms());
+            role.gauges.insert("public_certificate_expiry_s".into(), certificate.expiry_s() as f64);
+            role.gauges.insert("public_certificate_needs_renewal".into(), f64::from(health != Health::Good));
+            role.worsen(health);
+        }
+        role
+    }
+
+    fn renew(&mut self, host: &dyn Host, new: Option<PublicCertificate>) -> Result<(), String> {
+        match (&self.certificate, new) {
+            (Some(current), Some(new)) => current.renew(new, host.wall_ms()),
+            (None, None) => Ok(()),
+            _ => Err("turning `tls` on or off takes a restart".into()),
         }
     }
 

@@ -50,7 +50,7 @@ impl Consensus {
         Some(self.peers.get(&number)?.report.as_ref()?.lag_ms)
     }
 
-    /// Voters that have been heard lately and are in good standing.
+    /// Voters that have been heard lately, are in good standing, and whose disks are not hung.
     pub(crate) fn healthy_peers(&self, now_ms: u64) -> impl Iterator<Item = u16> + '_ {
         self.other_voters()
             .filter(move |voter| self.peers.get(voter).is_some_and(|peer| peer.is_healthy(now_ms)))

@@ -31,6 +31,7 @@ impl Consensus {
             || self.doubted_leader(now_ms).is_some();
         let usual_ms = if is_settled { SETTLED_PING_MS } else { BRISK_PING_MS };
         self.ping_at_ms = now_ms + if is_wary { WARY_PING_MS } else { usual_ms };
+        self.retry_hung_disk();
         for number in self.acquaintances() {
             self.ping(host, number);
         }

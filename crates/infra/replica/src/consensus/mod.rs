@@ -8,6 +8,7 @@ mod divergence;
 mod election;
 mod fitness;
 mod gossip;
+mod hung_disks;
 mod lead;
 mod loss;
 mod members;

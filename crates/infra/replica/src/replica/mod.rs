@@ -347,15 +347,20 @@ impl<M: Machine> Replica<M> {
         self.consensus.hears_majority()
     }
 
-    /// The other voters that are in good standing and have answered within half a second.
+    /// Whether its group can commit nothing, because disks hang.
+    pub fn is_stalled_by_disks(&self) -> bool {
+        self.consensus.is_stalled_by_disks()
+    }
+
+    /// The other voters that are in good standing, have working disks, and have answered within half a second.
     pub fn healthy_peers(&self) -> Vec<u16> {
         self.consensus.healthy_peers(self.consensus.turn_at_ms()).collect()
     }
 
-    /// Those, and this replica, in order.
+    /// Those, and this replica if its disk works, in order.
     pub fn healthy_members(&self) -> Vec<u16> {
         let mut healthy = self.healthy_peers();
-        healthy.push(self.config.id.number);
+        healthy.extend((!self.consensus.is_own_disk_hung()).then_some(self.config.id.number));
         healthy.sort_unstable();
         healthy
     }
