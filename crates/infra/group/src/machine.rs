@@ -284,7 +284,7 @@ pub(crate) struct Head<'a> {
     digest: u32,
     ledgers: Vec<Name>,
     late: Late,
-    core: Option<&'a [u8]>,
+    pub(crate) core: Option<&'a [u8]>,
 }
 
 impl<C: RoleState> GroupMachine<C> {
@@ -440,6 +440,10 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     fn restore(setup: &Self::Setup, store: &mut Store, head: &[u8]) -> Result<Self, StoreError> {
         let head = wire::decode(head).or_else(|_| migrate::head(head));
         Self::open(setup, store, head.expect("a head that passed its checksum"))
+    }
+
+    fn check_format_8(head: &[u8], epoch: u64, commands: &[bytes::Bytes]) -> Result<(), String> {
+        migrate::check::<C>(head, epoch, commands).map_err(|unfinished| unfinished.to_string())
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {

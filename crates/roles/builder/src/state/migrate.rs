@@ -10,7 +10,9 @@ use std::{
 };
 
 use sb_group::{Change, Command, Format8, Unfinished};
-use sb_protocol::{BundleId, Certificate, CheckedBundle, Failure, LinkAt, Name, Reason, Status, wire};
+use sb_protocol::{
+    BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Reason, Status, wire,
+};
 use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
@@ -168,12 +170,32 @@ struct Unreleased {
 
 /// A link that was being decided when the group restarted.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Interrupted {
+pub(super) struct Interrupted {
     link: Option<Arc<Link>>,
     /// The bundles whose decisions are withheld from certificates.
     ids: BTreeSet<BundleId>,
     _commits: BTreeMap<BundleId, Pending>,
     uncleared: BTreeSet<Name>,
+}
+
+impl Interrupted {
+    /// Signs the decisions for `ledger`, but for those that wait for an uncleared ledger.
+    pub(super) fn instalment(
+        &self,
+        BuilderSetup { network, key, .. }: &BuilderSetup,
+        ledger: Name,
+    ) -> Option<Certificate> {
+        let link = self.link.as_ref()?;
+        let parts = self.uncleared.iter().filter_map(|&it| link.certificate(it)).flat_map(|it| it.parts);
+        let doubted: BTreeSet<_> = parts.map(|(id, _)| id).filter(|id| self.ids.contains(id)).collect();
+        let has_chained = (link.first_chained as usize) < link.size();
+        let withheld = if has_chained && !doubted.is_empty() { &self.ids } else { &doubted };
+        let mut certificate = link.sign(*network, key, ledger)?;
+        for (_, decision) in certificate.parts.iter_mut().filter(|(id, _)| withheld.contains(id)) {
+            *decision = Decision::Open;
+        }
+        Some(Certificate { signature: key.sign(&certificate.digest(*network)), ..certificate })
+    }
 }
 
 /// The state of format 8 on which the results of its entries depend.
@@ -218,19 +240,8 @@ impl Replay {
         }
     }
 
-    /// The instalment for `ledger` of the link with this `number`, if a restart has interrupted that.
-    pub(super) fn instalment(&self, setup: &BuilderSetup, number: u64, ledger: Name) -> Option<Certificate> {
-        let Interrupted { link, ids, uncleared, .. } = self.interrupted.get(&number)?;
-        let link = link.as_ref()?;
-        let parts = uncleared.iter().filter_map(|&it| link.certificate(it)).flat_map(|it| it.parts);
-        let doubted: BTreeSet<_> = parts.map(|(id, _)| id).filter(|id| ids.contains(id)).collect();
-        let has_chained = (link.first_chained as usize) < link.size();
-        let withheld = if has_chained && !doubted.is_empty() { ids } else { &doubted };
-        let mut certificate = link.certificate(ledger)?;
-        for (_, decision) in certificate.parts.iter_mut().filter(|(id, _)| withheld.contains(id)) {
-            *decision = sb_protocol::Decision::Open;
-        }
-        Some(Certificate { signature: setup.key.sign(&certificate.digest(setup.network)), ..certificate })
+    pub(super) fn interrupted(&self, number: u64) -> Option<&Interrupted> {
+        self.interrupted.get(&number)
     }
 
     fn note_link_change(&mut self) {

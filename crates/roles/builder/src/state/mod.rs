@@ -322,10 +322,8 @@ impl BuilderState {
         if let Some(link) = self.head.open.get(&at.number) {
             return link.sign(network, key, ledger);
         }
-        if let Some(instalment) =
-            self.head.replay.as_ref().and_then(|it| it.instalment(&self.setup, at.number, ledger))
-        {
-            return Some(instalment);
+        if let Some(link) = self.head.replay.as_ref().and_then(|replay| replay.interrupted(at.number)) {
+            return link.instalment(&self.setup, ledger);
         }
         let is_pruned =
             self.decided.reader(store).is_pruned(at.number) && !self.head.aside.contains_key(&at.number);

@@ -40,6 +40,7 @@ struct Head8 {
     overridden: Option<(u64, u64)>,
     recovery: Option<Recovery8>,
     owed: IndexMap<BundleId, Arc<CheckedBundle>>,
+    _is_owed_due: bool,
     restored: BTreeMap<Name, (u64, GroupSignature)>,
     _retired: BTreeMap<Name, Retired8>,
 }
