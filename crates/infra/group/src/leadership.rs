@@ -51,7 +51,6 @@ pub(crate) enum Checking {
 enum Awaited {
     Save(Vec<Saving>),
     Cancel(Call, BundleId),
-    Marks(Call),
 }
 
 pub(crate) struct Leadership<L> {
@@ -120,14 +119,6 @@ impl<L: Leader> Leadership<L> {
         match request {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
-            }
-            // The caller's own mark is logged first, since it shuts out the certificates of earlier leaders.
-            Request::Marks => {
-                // Older marks that still wait for the role's next command would take its place in the log.
-                self.log_mark(cx, call.from.group);
-                let marks = cx.resources.unlogged.take().unwrap_or_default();
-                let proposal_id = cx.propose_any(&Command::Witness(marks));
-                self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Marks(call))));
             }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
@@ -316,10 +307,6 @@ impl<L: Leader> Leadership<L> {
                 cx.reach_once_answered(Point::AfterSave);
             }
             Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),
-            Some((_, Awaited::Marks(call))) => {
-                let marks = self.witness.all(call.from.group).collect();
-                cx.answer(call, Response::Marks { marks, is_recovering: L::is_recovering(cx) })
-            }
             None => {}
         }
     }

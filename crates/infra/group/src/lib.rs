@@ -67,10 +67,7 @@ pub use recovery::{
 };
 pub use rpc::{
     caller::{CallEvent, CallId, Caller},
-    message::{
-        CancelOutcome, Message, NoStatus, OpenLinks, OpenPart, Request, Response, SealedSection, Stamp,
-        Trouble,
-    },
+    message::{CancelOutcome, Message, NoStatus, OpenLinks, Request, Response, Stamp, Trouble},
     responder::Call,
     route::Route,
 };

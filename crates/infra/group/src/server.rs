@@ -613,20 +613,12 @@ impl<L: Leader> Server<L> {
         self.as_leader(host, |lead, cx| match message {
             Message::Call { serial, request, mark } => {
                 lead.witness.note(cx.network, from.group, mark, true);
-                if matches!(*request, Request::Marks) && request.is_allowed_from(from, cx.network) {
-                    lead.witness.note_asker(from.group, mark);
-                }
                 if route.relays() > 0 {
                     cx.host.reach(Point::RelayedCall);
                 }
-                // The epoch of an inquiry shuts out all earlier ones, so only the group's signature counts for it.
-                let is_inquiry =
-                    matches!(*request, Request::SectionBefore { .. } | Request::RestoredFrom { .. });
-                let mark = mark.filter(|it| !is_inquiry || it.is_signed_by(cx.network, from.group));
                 cx.resources.responder.accept(Call { from, serial }, route, mark.map_or(0, |it| it.epoch()));
                 if matches!(*request, Request::Settle(_))
                     && lead.witness.outdates(cx.network, from.group, mark)
-                    || is_inquiry && lead.witness.has_unchecked(cx.network, from.group, mark)
                 {
                     return cx.answer(Call { from, serial }, Response::Trouble(Trouble::Unavailable));
                 }
@@ -650,16 +642,7 @@ impl<L: Leader> Server<L> {
             }
             message => {
                 lead.witness.overhear(cx.network, from.group, &message);
-                // What a ledger shows of its sections is worth less if its mark shows an override.
-                if let Message::Answer {
-                    response:
-                        Response::Vote(_)
-                        | Response::Section(_)
-                        | Response::NoSectionFrom(_)
-                        | Response::Forgotten { .. },
-                    ..
-                } = message
-                {
+                if let Message::Answer { response: Response::Vote(_), .. } = message {
                     lead.log_mark(cx, from.group);
                 }
                 lead.role.receive(cx, route, message)

@@ -190,14 +190,6 @@ impl Witness {
         self.keep(group, signed, is_leaders, None);
     }
 
-    /// Notes that the lead of `signed`, which has been noted, asks for the marks.
-    pub(crate) fn note_asker(&mut self, group: Name, signed: Option<SignedMark>) {
-        let held: BTreeSet<_> = self.all(group).map(|it| it.mark.lead).collect();
-        let askers = self.askers.entry(group).or_default();
-        askers.extend(signed.map(|it| it.mark.lead));
-        askers.retain(|lead| held.contains(lead));
-    }
-
     /// Keeps `signed`, and lets go of the marks that its lead has checked by the one that it `replaces`.
     fn keep(&mut self, group: Name, signed: SignedMark, is_leaders: bool, replaces: Option<Mark>) {
         let is_checked = |it: &SignedMark| {

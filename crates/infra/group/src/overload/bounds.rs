@@ -3,7 +3,7 @@
 
 use sb_execution::{Key, MAX_CELL_BYTES};
 use sb_host::MAX_MESSAGE_BYTES;
-use sb_protocol::{KEYS_PER_WEIGHT, LinkAt, MAX_AMOUNT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
+use sb_protocol::{KEYS_PER_WEIGHT, MAX_AMOUNT, Network, NodeId, SignedBundle, sabotage::Bug, wire};
 
 use crate::{Message, Request};
 
@@ -45,8 +45,6 @@ impl Request {
     pub const MAX_STAGING_WEIGHT: usize = 4 * Self::MAX_BATCH_WEIGHT;
     /// The most that the bundles of one link may weigh.
     pub const MAX_LINK_WEIGHT: usize = 1 << 18;
-    /// The most that the bundles of one [`Request::Restore`] may weigh. Their signatures are checked in line.
-    pub const MAX_RESTORED_WEIGHT: usize = 256;
     /// The most ids in one [`Request::Status`], [`Request::Recall`] or [`Request::Stage`].
     pub const MAX_IDS: usize = 16_384;
 
@@ -82,29 +80,7 @@ impl Request {
                 is_builder && *number <= MAX_AMOUNT && parts.len() <= max_parts(network)
             }
             Self::Settle(certificate) => is_builder && certificate.parts.len() <= Self::MAX_LINK_WEIGHT,
-            Self::Pass { .. }
-            | Self::OpenLinks
-            | Self::StagedBefore { .. }
-            | Self::Marks
-            | Self::Delivered { .. } => is_builder,
-            Self::Bodies(ids) => is_builder && ids.len() <= Self::MAX_RESTORED_WEIGHT,
-            Self::Restore { certificate, ids, bundles, .. } => {
-                is_builder
-                    && certificate.link.group == caller.group
-                    && certificate.parts.len() <= Self::MAX_LINK_WEIGHT
-                    && ids.len() == bundles.len()
-                    && may_be_restored_at_once(bundles.iter())
-            }
-            Self::SectionBefore { retired, .. } | Self::RestoredFrom { retired, .. } => {
-                is_builder && retired.len() <= u16::MAX.into()
-            }
-            Self::Release { needed } => is_builder && needed.len() <= Self::MAX_IDS,
-            Self::Vouch { link, ids, .. } if link.height == LinkAt::LANDED => {
-                is_builder && link.group == caller.group && ids.len() <= Self::MAX_RESTORED_WEIGHT
-            }
-            Self::Vouch { link, ids, .. } | Self::Lacks { link, ids, .. } => {
-                is_builder && link.group == caller.group && ids.len() <= max_parts(network)
-            }
+            Self::Pass { .. } | Self::OpenLinks => is_builder,
             _ => is_gateway,
         }
     }
@@ -112,11 +88,6 @@ impl Request {
 
 fn is_one_batch(bundles: &[SignedBundle]) -> bool {
     bundles.iter().map(|signed| signed.bundle.weight()).sum::<usize>() <= Request::MAX_BATCH_WEIGHT
-}
-
-pub(crate) fn may_be_restored_at_once<'a>(bundles: impl Iterator<Item = &'a SignedBundle>) -> bool {
-    let weights = bundles.map(|signed| signed.bundle.weight().max(signed.signatures.len()).max(1));
-    weights.sum::<usize>() <= Request::MAX_RESTORED_WEIGHT
 }
 
 fn are_at_most(keys: &[Key], most: usize) -> bool {

@@ -7,9 +7,7 @@ use sb_protocol::{
     sabotage::Bug,
 };
 
-use crate::{
-    OpenPart, Request, Response, overload::bounds::may_be_restored_at_once, witness::MAX_UNCHECKED_LEADS,
-};
+use crate::{Request, Response};
 
 /// No chain gets this high, and every JSON reader holds it exactly.
 const MAX_HEIGHT: u64 = MAX_AMOUNT;
@@ -30,27 +28,6 @@ impl Response {
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
             (_, Self::Base { base, .. }) => base.height <= MAX_HEIGHT,
             (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
-            (Request::SectionBefore { height, .. }, Self::NoSectionFrom(from)) => from < height,
-            (Request::SectionBefore { height, numbers, .. }, Self::Section(section)) => {
-                let is_in_bounds = |it: &OpenPart| {
-                    (it.place as usize) < Request::MAX_LINK_WEIGHT && it.ledgers.len() <= MAX_PARTS
-                };
-                section.link.height < *height
-                    && section.link.height <= MAX_HEIGHT
-                    && section.link.number < numbers.end
-                    && section.open.len() <= Request::MAX_LINK_WEIGHT
-                    && section.open.iter().all(is_in_bounds)
-            }
-            (Request::RestoredFrom { key, .. }, Self::Restored { next, .. }) => next < key,
-            (Request::StagedBefore { from, .. }, Self::StagedBefore { ids, next }) => {
-                ids.len() <= Request::MAX_IDS && next.is_none_or(|next| next > *from)
-            }
-            (Request::Lacks { ids, .. }, Self::Lacking { lacks, .. }) => lacks.len() == ids.len(),
-            (Request::Bodies(ids), Self::Bodies(bodies)) => {
-                (1..=ids.len()).contains(&bodies.len()) && may_be_restored_at_once(bodies.iter().flatten())
-            }
-            (Request::Restore { ids, .. }, Self::Staged(taken)) => taken.len() == ids.len(),
-            (_, Self::Marks { marks, .. }) => marks.len() <= 1 + MAX_UNCHECKED_LEADS,
             (_, Self::OpenLinks(shown)) => shown.links.len() <= MAX_OPEN_LINKS * network.builders.len(),
             _ => true,
         }

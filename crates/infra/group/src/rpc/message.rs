@@ -1,14 +1,14 @@
 //! Everything that is sent on [`Channel::Service`].
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_execution::{Key, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
-    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Decision, Failure,
-    Hash, Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle,
-    SignedHeader, Status, Vote, wire,
+    AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
+    Hasher, LinkAt, Name, Network, NodeId, PartProof, PartStatus, Pulse, Refusal, SignedBundle, SignedHeader,
+    Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -147,37 +147,10 @@ pub enum Request {
     Settle(Certificate),
     /// Builder to a ledger: which of these bundles it has staged lately, and need not be sent again.
     Recall(Vec<BundleId>),
-    /// An overridden builder to a ledger: its last section below `height`, of a link numbered below the end of `numbers`.
-    /// Of pruned blocks it shows none below their start, since it may have forgotten later ones.
-    /// From then on the ledger takes no certificate from its `retired` replicas or its earlier epochs, so what it shows stays true.
-    SectionBefore { height: u64, numbers: Range<u64>, retired: Vec<u16> },
-    /// An overridden builder to a ledger: a vote for `peer` alone, on these `ids` of `link`, none of them void.
-    /// With a height of 0 it asks for a vote that the ledger has lost, which only one that was overridden since gives.
-    /// At [`LinkAt::LANDED`], any builder asks for the ledger's word that the bundles have landed there, by whatever link.
-    Vouch { link: LinkAt, peer: Name, ids: Vec<BundleId> },
-    /// Builder to a ledger: every ledger has settled its links, but for those whose numbers are `needed`, in order.
-    Release { needed: Vec<Range<u64>> },
-    /// Builder to a ledger that was overridden into this `epoch`: which of these committed `ids` of `link` it lacks.
-    Lacks { link: LinkAt, ids: Vec<BundleId>, epoch: u64 },
-    /// A builder that has restarted to a ledger: the marks of this group that it holds. They cover all that it has sealed or settled.
-    Marks,
-    /// Builder to a ledger: these bundles, if their parts have landed there. Another ledger has lost its own.
-    Bodies(Vec<BundleId>),
-    /// Builder to a ledger that was overridden into this `epoch`: run its lost parts of these `bundles`, which have
-    /// these `ids`. The `certificate` commits them. Links come oldest first.
-    Restore { epoch: u64, certificate: Certificate, ids: Vec<BundleId>, bundles: Vec<SignedBundle> },
-    /// Builder to a ledger that was overridden into this `epoch`: it has no more lost parts for it.
-    Delivered { epoch: u64 },
-    /// An overridden builder to a ledger: a certificate by which it has had parts restored, of a link with one of these
-    /// `numbers`. They come newest first, from this `key` on, or from the last for `u64::MAX`. The rest is as in `SectionBefore`.
-    RestoredFrom { key: u64, numbers: Range<u64>, retired: Vec<u16> },
-    /// Gateway to a ledger: the certificate by which its part of this bundle was restored.
+    /// Gateway to a ledger: the certificate by which an override of format 8 restored its part of this bundle.
     RestoredBy(BundleId),
     /// Builder to a ledger of a team's own kind: how its part of each bundle fails on those views of the part's keys.
     Rerun(Vec<(Bundle, Vec<View>)>),
-    /// A builder that was overridden into this `epoch` to a ledger: the unexpired bundles that it had staged before, and
-    /// that have not landed there. They come in pages, the first `from` (0, 0).
-    StagedBefore { epoch: u64, from: (u32, u32) },
     /// Builder to a ledger: the links that it has open. The builder may prune the others.
     OpenLinks,
 }
@@ -195,8 +168,6 @@ impl Request {
                 | Self::Pass { .. }
                 | Self::Settle(_)
                 | Self::OpenLinks
-                | Self::Restore { .. }
-                | Self::Delivered { .. }
                 | Self::Rerun(_)
         )
     }
@@ -228,7 +199,7 @@ pub enum Response {
     Certificate(Box<Certificate>),
     /// To `CommitProof`, with the bundle's ledgers in order.
     CommitProof(Box<(Vec<Name>, CommitProof)>),
-    /// To `Stage`, `Recall` or `Restore`: whether each bundle is now kept.
+    /// To `Stage` or `Recall`: whether each bundle is now kept.
     Staged(Vec<bool>),
     /// To `Read`.
     Base { base: Base, views: Vec<View> },
@@ -236,40 +207,18 @@ pub enum Response {
     Vote(Vote),
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.
     Missed,
-    /// To `Pass`, `Settle` or `Delivered`. To `Lacks` or `Restore`: the ledger does not wait for that.
+    /// To `Pass` or `Settle`.
     Done,
     /// There is no answer.
     Trouble(Trouble),
-    /// To `SectionBefore`.
-    Section(Box<SealedSection>),
-    /// To `SectionBefore`: there is none from this height on. Earlier blocks have not been searched.
-    NoSectionFrom(u64),
-    /// To `SectionBefore`: the earlier blocks are pruned. They have no link with a higher number than this.
-    /// The bundles that have landed or were restored there, and whose certificates are gone, expire by `expiry_s`,
-    /// or if the ledger's clocks are behind, at least by `at_most_s`.
-    Forgotten { number: u64, expiry_s: u32, at_most_s: u32 },
-    /// To `CommitProof`: it was committed in a link that an override has lost. Its ledgers have the certificates.
+    /// To `CommitProof`: it was committed in a link that an override of format 8 has lost. Its ledgers have the certificates.
     CommittedInLostLink,
-    /// To `Certificate`: an override has left that link unconfirmed. If the ledger sealed it, it did so at this height.
+    /// To `Certificate`: an override of format 8 has left that link unconfirmed. If the ledger sealed it, it did so at this height.
     AskLedgerAt(u64),
-    /// To `Lacks`: for each id, whether it `lacks` the part, and whether each of them `is_older` than the override.
-    Lacking { lacks: Vec<bool>, is_older: bool },
-    /// To `Stage`, in place of `Staged`, if some of the bundles were also staged `before` the caller's last override.
-    StagedAgain { kept: Vec<bool>, before: Vec<bool> },
-    /// To `Marks`. A ledger that `is_recovering` from an override of its own may have lost some.
-    Marks { marks: Vec<SignedMark>, is_recovering: bool },
-    /// To `Bodies`, for as many of the first ids as may be restored at once.
-    Bodies(Vec<Option<SignedBundle>>),
-    /// To `Read` or `Pass`: the ledger was overridden into this `epoch`, and waits for the caller's lost parts.
-    Overridden { epoch: u64 },
-    /// To `RestoredFrom`: the `certificate`, if one was found before the `next` key. That is 0 if none is left.
-    Restored { certificate: Option<Box<Certificate>>, next: u64 },
     /// To `OpenLinks`.
     OpenLinks(OpenLinks),
     /// To `Rerun`, one for each bundle.
     Reran(Vec<Option<Failure>>),
-    /// To `StagedBefore`: some of the `ids`, and where the `next` page begins.
-    StagedBefore { ids: Vec<BundleId>, next: Option<(u32, u32)> },
 }
 
 impl Response {
@@ -311,68 +260,6 @@ impl OpenLinks {
     fn checksum(ledger: Name, height: u64, links: &[LinkAt]) -> Hash {
         Hasher::new("open links").name(ledger).number(height).bytes(&wire::encode(&links)).finish()
     }
-}
-
-/// What a ledger has accepted of one link, and what has come of that.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct SealedSection {
-    /// The link.
-    pub link: LinkAt,
-    /// The last certificate that it settled, without the votes.
-    pub settled: Option<Certificate>,
-    /// What that commits, and the ledger has not applied: it had vetoed the part, or had settled it as void.
-    pub unapplied: BTreeSet<BundleId>,
-    /// The parts that it left open.
-    pub open: Vec<OpenPart>,
-    /// Of the rest. Nobody signs what is open, and one wrong byte there would void it.
-    checksum: u32,
-}
-
-impl SealedSection {
-    /// With its checksum.
-    pub fn new(
-        link: LinkAt,
-        settled: Option<Certificate>,
-        unapplied: BTreeSet<BundleId>,
-        open: Vec<OpenPart>,
-    ) -> Self {
-        let mut section = Self { link, settled, unapplied, open, checksum: 0 };
-        section.renew_checksum();
-        section
-    }
-
-    /// Whether it is as it was made.
-    pub fn is_intact(&self) -> bool {
-        self.checksum == self.true_checksum()
-    }
-
-    /// After a change that is meant.
-    pub fn renew_checksum(&mut self) {
-        self.checksum = self.true_checksum();
-    }
-
-    fn true_checksum(&self) -> u32 {
-        crc32fast::hash(&wire::encode(&(&self.link, &self.settled, &self.unapplied, &self.open)))
-    }
-
-    /// The bundles whose parts have landed by it.
-    pub fn applied(&self) -> impl Iterator<Item = &BundleId> {
-        let committed = self.settled.iter().flat_map(|it| it.ids(Decision::Committed));
-        committed.filter(|id| !self.unapplied.contains(id))
-    }
-}
-
-/// A part that is sealed and not settled.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct OpenPart {
-    /// Its bundle.
-    pub id: BundleId,
-    /// Its place in the candidate.
-    pub place: u32,
-    /// All the ledgers of its bundle.
-    pub ledgers: Vec<Name>,
-    /// The bundles that it comes after here.
-    pub lenders: Vec<BundleId>,
 }
 
 /// Why a leader cannot tell an id's status.

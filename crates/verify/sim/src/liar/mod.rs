@@ -370,11 +370,8 @@ impl Liar {
             let is_stuck = |slot| slot + RELENT_EVERY_MS / world.network.slot_ms < status.pulse.slot;
             let stuck =
                 status.pulse.open.iter().filter(|link| link.group == from.group && is_stuck(link.slot));
-            // One of its lies may have been that its own replicas are retired, whose certificates the ledger then refuses.
-            let recant = Request::SectionBefore { height: u64::MAX, numbers: 0..0, retired: Vec::new() };
-            let recant = stuck.clone().next().map(|_| recant);
             let voids = stuck.flat_map(|link| self.scripts.void_all(&world.network, *link, to.group));
-            for request in recant.into_iter().chain(voids).collect::<Vec<_>>() {
+            for request in voids.collect::<Vec<_>>() {
                 let call =
                     Message::Call { serial: self.dice.roll(), request: Arc::new(request), mark: self.mark };
                 world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(&call).into() });
@@ -428,15 +425,17 @@ mod tests {
     use crate::{Focus, Plan, Story};
 
     #[test]
-    fn a_liar_that_relents_takes_back_that_its_own_replicas_are_retired() {
+    fn a_liar_that_relents_voids_the_links_that_its_honest_nodes_cannot_settle() {
         let mut network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
         let focus = Focus { liar: Some(LiarRole::Builder), lies: Some(Vec::new()), ..Focus::default() };
         let liar = LiarPlan::draw(0, &focus, &mut network);
         let (group, ledgers) = (network.builders[0].name, [0, 1].map(|it| network.ledgers[it].name));
         let mut story = Story::of(Plan { liar, ..Plan::calm(0, network, Story::genesis(2, 1)) });
-        let (from, to, user) = (story.leader(group), story.leader(ledgers[0]), Story::user(1));
-        let lie = Request::SectionBefore { height: u64::MAX, numbers: 0..0, retired: vec![0, 1, 2] };
-        story.forge(from, to, &Message::Call { serial: u64::MAX, request: Arc::new(lie), mark: None });
+        let (to, user) = (story.leader(ledgers[0]), Story::user(1));
+        story.lose(move |_, from, _, message| {
+            let Some(Message::Call { request, .. }) = message else { return false };
+            from.group == group && matches!(&**request, Request::Settle(it) if !it.votes.is_empty())
+        });
         let steps = ledgers.map(|it| Step::transfer(it, user.address(), Address([7; 20]), 1));
         let bundle = story.sign(&user, 60, steps.into());
         story.send(&bundle).unwrap();

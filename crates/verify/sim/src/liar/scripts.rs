@@ -150,8 +150,6 @@ impl Scripts {
     pub(super) fn sign(&self, network: &Network, to: NodeId, message: &mut Message) {
         if let Some(certificate) = certificate_in(message) {
             certificate.signature = group_key(self.group).sign(&certificate.digest(network.name));
-        } else if let Message::Answer { response: Response::Section(section), .. } = message {
-            section.renew_checksum();
         } else if let Message::Answer { serial, response: Response::Vote(vote), .. } = message
             && let Some(&(link, _)) = self.offers.get(&(to, *serial))
         {

@@ -214,7 +214,7 @@ fn an_unsigned_epoch_in_any_call_leaves_no_link_open() {
         Request::Stage { bundles: Vec::new(), forget: Vec::new() },
         Request::Recall(vec![id]),
         Request::Pass { slot: 0 },
-        Request::Release { needed: vec![0..1, 1..u64::MAX] },
+        Request::OpenLinks,
     ] {
         claim_an_epoch_with(&mut story, thief, &GroupKey::from_secret([7; 32]), request);
     }
