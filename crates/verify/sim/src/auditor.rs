@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use sb_audit::{Allowances, Answer, Call, Options, Record, Seen, Sent, Setting};
-use sb_client::api::{GetBlock, GetStatus};
-use sb_protocol::{Block, BundleId, Name, SignedBundle};
+use sb_client::api::{Cancel, GetBlock, GetStatus};
+use sb_protocol::{Block, BundleId, Cancellation, Name, SignedBundle};
 
 use crate::{Breach, Story, world::EPOCH_MS};
 
@@ -23,6 +23,14 @@ impl Auditor {
         self.record.sent(&Sent { id, sent_ms, flaw: None, signed });
         self.note(story, sent_ms, Seen::Attempt(id, answer));
         id
+    }
+
+    /// Asks for a bundle to be cancelled, which must be answered.
+    pub fn cancel(&mut self, story: &mut Story, cancellation: Cancellation) {
+        let asked_ms = EPOCH_MS + story.now_ms();
+        let report = story.ask(0, Cancel { cancellation }).expect("it is answered");
+        self.note(story, asked_ms, Seen::Cancellation(report.id));
+        self.note(story, asked_ms, Seen::Status(report.id, report.status));
     }
 
     /// Asks for a bundle's status, and writes down the answer if there is one.

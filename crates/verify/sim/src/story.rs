@@ -292,6 +292,11 @@ impl Story {
         self.world.move_clock(id, by_ms);
     }
 
+    /// Sets a machine's wall clock to the true time.
+    pub fn set_clock_right(&mut self, id: NodeId) {
+        self.move_clock(id, -self.world.node(id).clock_error_ms);
+    }
+
     /// From now on, every process stalls for a few milliseconds before one call on its host in `calls`.
     pub fn stall_one_in(&mut self, calls: u64) {
         self.world.short_stalls_one_in = Some(calls);
@@ -368,7 +373,7 @@ impl Story {
     }
 
     /// Does what `superbuilder admin override` does: has the replica `id` take its group's log from the archives,
-    /// waits until it leads alone, and then revokes the other replicas. Panics if that is refused, or never ends.
+    /// waits until it leads alone, and then revokes the other replicas. Panics if that is refused or needs consent.
     #[track_caller]
     pub fn recover(&mut self, id: NodeId) {
         self.begin_recovery(id);
@@ -381,12 +386,26 @@ impl Story {
         assert!(self.operate(id, Operation::Override), "{id} does not take the override");
     }
 
+    /// Waits until the recovery on `id` is done, is refused, or needs the operator's consent.
+    #[track_caller]
+    pub fn await_recovery(&mut self, id: NodeId) -> RecoveryStatus {
+        let deadline_ms = self.now_ms() + PATIENCE_MS;
+        loop {
+            match self.recovery(id).expect("it has begun") {
+                RecoveryStatus::Working(awaited) => {
+                    assert!(self.now_ms() < deadline_ms, "{id} still waits for {awaited}")
+                }
+                status => return status,
+            }
+            self.tick();
+        }
+    }
+
     /// The rest of [`Story::recover`].
     #[track_caller]
     pub fn finish_recovery(&mut self, id: NodeId) {
-        self.wait_for("the recovery", |story| {
-            story.replica(id).is_some_and(|it| it.leading && it.members.len() == 1)
-        });
+        let status = self.await_recovery(id);
+        assert!(matches!(status, RecoveryStatus::Done { .. }), "the recovery on {id} ends as {status:?}");
         if self.members(id.group) != [id] {
             self.revise(|network| *network.members_mut(id.group).expect("it is a group") = vec![id.number]);
         }

@@ -49,7 +49,7 @@ pub(crate) struct Node {
     pub(crate) is_informed: bool,
     /// If an earlier machine had the same id: its place, and the first revision that names this one instead.
     pub(super) predecessor: Option<(usize, u64)>,
-    pub(super) clock_error_ms: i64,
+    pub(crate) clock_error_ms: i64,
     pub(super) running: Option<Running>,
     /// How often it has started. What was meant for an earlier life is dropped.
     pub(crate) life: u64,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use sb_client::api::{Cancel, GetReceipt, GetStatus};
+use sb_client::api::{Cancel, GetReceipt, GetStatus, WaitForOutcome};
 use sb_group::{Message, Request, SignedMark};
-use sb_protocol::{BundleId, GroupKey, Hasher, Name, NodeId, Status, Step};
+use sb_protocol::{BundleId, GroupKey, Hasher, Name, Network, NodeId, Status, Step};
 use sb_replica::{
     Mark,
     probe::{Position, Progress},
@@ -12,11 +12,14 @@ use sb_replica::{
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
+    BUILDER, CASH, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS,
+    chance::tell_each,
+    clocks::pay_on,
+    is_certificate, is_offer,
     lost_links::{
         assert_applied, assert_only_told, buy, ending, lose_a_cancelled_purchase, pay_twice, purchase, start,
     },
-    machines::{follower, kill, kill_all_but, override_on},
+    machines::{boot, follower, kill, kill_all_but, kill_peers, override_on},
     messages::{is_vote, request},
 };
 
@@ -146,7 +149,7 @@ fn a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again
         drop(story.send(&purchase));
         story.wait_ms(30_000);
         assert_eq!(story.tally(&[id]), [("applied", 1)].into());
-        story.members(TICKETS).into_iter().for_each(|it| story.boot(it));
+        boot(&mut story, &[TICKETS]);
         story.wait_ms(5000);
         assert_applied(&mut story, id);
     }
@@ -295,7 +298,7 @@ fn a_cancelled_bundle_does_not_land_though_the_only_ledger_that_had_staged_it_lo
     let id = story.send(&purchase).unwrap();
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
     assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     override_on(&mut story, behind);
     override_on(&mut story, survivor);
     story.send(&purchase).unwrap();
@@ -359,7 +362,7 @@ fn a_part_whose_void_an_override_has_overturned_comes_back_when_its_ledger_loses
         });
         story.wait_ms(3000);
         assert_eq!(story.tally(&[id]), [("applied", 1)].into());
-        story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+        kill_peers(&mut story, survivor);
         story.lose(move |_, from, to, _| [from, to].contains(&behind));
         story.wait_ms(3000);
         story.begin_recovery(survivor);
@@ -369,5 +372,39 @@ fn a_part_whose_void_an_override_has_overturned_comes_back_when_its_ledger_loses
         override_on(&mut story, behind);
         assert_applied(&mut story, id);
         assert!(story.ask(0, GetReceipt { id }).is_ok());
+    }
+}
+
+/// Sends a payment on `ledgers` as soon as `group` is recovered, at each tenth of a slot. It must be applied within `bound_ms`.
+fn assert_in_time_just_after_an_override(group: Name, ledgers: &[Name], bound_ms: u64) {
+    tell_each(
+        (0..1000).step_by(100).flat_map(|age_ms| [1, 20].map(|delay_ms| (age_ms, delay_ms))),
+        |(age_ms, delay_ms)| {
+            let (mut story, _) = start(Network { delay_ms, ..Story::network(&THREE_LEDGERS) });
+            let survivor = follower(&mut story, group);
+            kill_all_but(&mut story, survivor);
+            story.wait_until_slot_age(age_ms);
+            story.recover(survivor);
+            let (payment, sent_ms) = (pay_on(&mut story, ledgers, 60), story.now_ms());
+            let id = story.send(&payment).unwrap();
+            let status = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
+            let wait_ms = story.now_ms() - sent_ms;
+            assert!(
+                matches!(status, Status::Applied { .. }) && wait_ms <= bound_ms,
+                "{status:?} after {wait_ms} ms"
+            );
+        },
+    );
+}
+
+#[test]
+fn a_single_at_any_moment_just_after_an_override_of_its_ledger_is_final_within_2_s() {
+    assert_in_time_just_after_an_override(CASH, &[CASH], 2000);
+}
+
+#[test]
+fn a_bundle_at_any_moment_just_after_an_override_of_one_of_its_groups_lands_within_3_s() {
+    for group in [BUILDER, CASH] {
+        assert_in_time_just_after_an_override(group, &[CASH, FEES], 3000);
     }
 }

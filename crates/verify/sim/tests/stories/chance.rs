@@ -1,5 +1,10 @@
 //! What the random stories share.
 
+use std::{
+    fmt::Debug,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
 use sb_protocol::Address;
 use sb_sim::Story;
 
@@ -31,6 +36,13 @@ pub(crate) fn tell_all(seeds: std::ops::Range<u64>, tell: fn(u64)) {
         let (first, end) = range.split_once("..").expect("a range");
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| tell(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [0; 0], "these seeds have failed");
+    tell_each(seeds, tell);
+}
+
+/// Tells a story in each of these cases, and names all those that have failed.
+#[track_caller]
+pub(crate) fn tell_each<T: Copy + Debug>(cases: impl IntoIterator<Item = T>, tell: impl Fn(T)) {
+    let fails = |&case: &T| catch_unwind(AssertUnwindSafe(|| tell(case))).is_err();
+    let failed = Vec::from_iter(cases.into_iter().filter(fails));
+    assert!(failed.is_empty(), "these have failed: {failed:?}");
 }

@@ -9,14 +9,14 @@ use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS,
+    BUILDER, CASH, FEES, GATEWAYS, SHOP, THREE_LEDGERS, TICKETS,
     clocks::{HOUR_MS, members, pay_on, reboot, three_ledgers},
     is_certificate,
     lost_links::{ending, purchase, send_a_chain, start},
-    machines::{kill_all_but, override_on},
+    machines::{follower, kill_all_but, kill_peers, override_on},
 };
 
-const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, NodeId::GATEWAYS];
+const ALL: [Name; 5] = [CASH, FEES, TICKETS, BUILDER, GATEWAYS];
 
 fn set_clocks(story: &mut Story, groups: &[Name], by_ms: i64) {
     members(story, groups).into_iter().for_each(|id| story.move_clock(id, by_ms));
@@ -193,7 +193,7 @@ fn assert_pruned_after_an_override(doubt_ms: u64, behind: impl Fn(&Story, NodeId
     let id = story.send(&purchase).unwrap();
     story.wait_ms(30_000);
     let behind = behind(&story, survivor);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     behind.iter().for_each(|&id| story.move_clock(id, -700_000));
     story.wait_ms(25_000);
     override_on(&mut story, survivor);
@@ -255,7 +255,7 @@ fn a_ledger_that_is_overridden_on_a_slow_clock_splits_no_bundle_that_does_not_to
 
 #[test]
 fn a_ledger_that_is_overridden_while_the_gateways_are_as_slow_splits_no_bundle_that_does_not_touch_it() {
-    let (mut story, id) = override_on_a_slow_clock(&[NodeId::GATEWAYS]);
+    let (mut story, id) = override_on_a_slow_clock(&[GATEWAYS]);
     assert_eq!(ending(&mut story, id, [FEES, TICKETS]), ([true; 2], true), "a part stays open");
     assert_eq!(story.balance(CASH, Story::user(100).address()), Ok(1), "its own lost part is missing");
 }
@@ -279,12 +279,12 @@ fn a_ledger_that_was_overridden_on_slow_clocks_vouches_for_a_part_that_it_has_ha
     lost.into_iter().for_each(|id| story.kill(id));
     keep_open_on_fees(&mut story, vec![survivor]);
     reboot(&mut story, &[behind], 0, -HOUR_MS);
-    set_clocks(&mut story, &[NodeId::GATEWAYS], -HOUR_MS);
+    set_clocks(&mut story, &[GATEWAYS], -HOUR_MS);
     story.wait_ms(3000);
     story.begin_recovery(behind);
     story.wait_ms(5000);
     story.move_clock(behind, HOUR_MS);
-    set_clocks(&mut story, &[NodeId::GATEWAYS], HOUR_MS);
+    set_clocks(&mut story, &[GATEWAYS], HOUR_MS);
     story.wait_ms(30_000);
     assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a restored part");
     override_on(&mut story, survivor);
@@ -298,7 +298,7 @@ fn a_leader_that_is_ahead_with_the_gateways_foresees_no_step_to_its_own_time() {
     let mut others = story.members(CASH);
     let fast = others.remove(0);
     reboot(&mut story, &[fast], 0, HOUR_MS);
-    set_clocks(&mut story, &[NodeId::GATEWAYS], HOUR_MS);
+    set_clocks(&mut story, &[GATEWAYS], HOUR_MS);
     story.wait_ms(25_000);
     story.make_leader(fast);
     others.into_iter().for_each(|id| story.move_clock(id, 2000));
@@ -321,7 +321,7 @@ fn override_after_pruning(
     let signed = sign(&mut story);
     let id = story.send(&signed).unwrap();
     story.wait_ms(30_000);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     set_clocks(&mut story, groups, by_ms);
     story.wait_ms(25_000);
     override_on(&mut story, survivor);
@@ -333,9 +333,7 @@ fn override_after_pruning(
 fn a_bundle_that_has_landed_does_not_fail_when_it_is_sent_again_after_an_override_on_slow_clocks() {
     let signers: [fn(&mut Story) -> SignedBundle; 2] =
         [|it| purchase(it, 1, 5), |it| pay_on(it, &[CASH, FEES], 5)];
-    for (sign, groups) in
-        signers.into_iter().flat_map(|it| [(it, &ALL[..]), (it, &[BUILDER, NodeId::GATEWAYS])])
-    {
+    for (sign, groups) in signers.into_iter().flat_map(|it| [(it, &ALL[..]), (it, &[BUILDER, GATEWAYS])]) {
         let (mut story, signed, id) = override_after_pruning(sign, groups, -100_000);
         let _saved_or_refused = story.send(&signed);
         for _ in 0..60 {
@@ -365,7 +363,7 @@ fn new_bundles_land_and_fail_as_ever_after_an_override_on_a_wrong_clock() {
 
 /// The builder group is overridden while it is ahead with the gateways. The purchase that `sign` makes has been pruned.
 fn fail_a_rival_after_an_override_while_ahead(sign: fn(&mut Story) -> SignedBundle) {
-    let ahead = [BUILDER, NodeId::GATEWAYS];
+    let ahead = [BUILDER, GATEWAYS];
     let (mut story, _, landed) = override_after_pruning(sign, &ahead, HOUR_MS);
     set_clocks(&mut story, &ahead, -HOUR_MS);
     story.wait_ms(30_000);
@@ -417,13 +415,13 @@ fn a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_a
         let id = story.send(&signed).unwrap();
         story.wait_ms(12_000);
         let mut behind = [CASH, FEES, TICKETS].map(|it| story.members(it)).concat();
-        behind.extend(story.members(NodeId::GATEWAYS).into_iter().filter(|_| are_gateways_behind));
+        behind.extend(story.members(GATEWAYS).into_iter().filter(|_| are_gateways_behind));
         behind.iter().for_each(|&id| story.kill(id));
         behind.iter().for_each(|&id| story.move_clock(id, -60_000));
         behind.iter().for_each(|&id| story.boot(id));
         story.move_clock(survivor, if is_survivor_behind { -60_000 } else { 0 });
         story.wait_ms(40_000);
-        story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+        kill_peers(&mut story, survivor);
         story.boot(survivor);
         story.wait_ms(3000);
         story.begin_recovery(survivor);
@@ -442,8 +440,7 @@ fn a_bundle_that_has_landed_does_not_fail_after_an_override_though_its_ledgers_a
 /// The gateways alone are behind, so only the ledgers can say what they have pruned. The group then loses its log again.
 #[test]
 fn a_bundle_that_has_landed_stays_pruned_through_two_overrides_while_the_gateways_are_behind() {
-    let (mut story, signed, id) =
-        override_after_pruning(|it| purchase(it, 1, 5), &[NodeId::GATEWAYS], -HOUR_MS);
+    let (mut story, signed, id) = override_after_pruning(|it| purchase(it, 1, 5), &[GATEWAYS], -HOUR_MS);
     assert_eq!(story.status(id), Status::Pruned);
     let survivor = story.leader(BUILDER);
     let backup = story.back_up(survivor);
@@ -468,9 +465,8 @@ fn a_bundle_that_has_landed_stays_pruned_through_two_overrides_while_the_gateway
 #[test]
 fn a_step_that_a_dead_replica_has_foreseen_costs_no_refusal() {
     let mut story = three_ledgers();
-    let leader = story.leader(CASH);
-    let dead = story.members(CASH).into_iter().find(|&id| id != leader).unwrap();
-    set_clocks(&mut story, &[CASH, NodeId::GATEWAYS], HOUR_MS);
+    let dead = follower(&mut story, CASH);
+    set_clocks(&mut story, &[CASH, GATEWAYS], HOUR_MS);
     story.wait_ms(18_000);
     story.kill(dead);
     set_clocks(&mut story, &[CASH], -HOUR_MS);

@@ -1,14 +1,16 @@
 //! A builder group has lost every disk, and is overridden on an empty one.
 
 use sb_client::{ApiError, api::GetPart};
-use sb_group::Message;
 use sb_protocol::{BundleId, Network, NodeId, PartStatus, Refusal, SignedBundle, Status};
 use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_certificate,
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, THREE_LEDGERS, TICKETS, buy_seats, genesis,
+    is_certificate,
     lost_links::assert_only_told,
+    machines::{boot, kill},
+    messages::is_witness_message,
 };
 
 const SURVIVOR: NodeId = NodeId { group: BUILDER, number: 0 };
@@ -22,7 +24,7 @@ fn buy(story: &mut Story, seat: u32) -> BundleId {
 }
 
 fn lose_every_disk(story: &mut Story) {
-    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    kill(story, &[BUILDER]);
     story.wait_ms(100);
     story.wipe(SURVIVOR);
 }
@@ -59,9 +61,7 @@ fn a_second_override_on_nothing_loses_nothing_though_no_witness_is_heard() {
     override_twice(
         |story| {
             let until_ms = story.now_ms() + 6000;
-            story.lose(move |now_ms, _, _, message| {
-                now_ms < until_ms && matches!(message, Some(Message::WitnessMessage(_)))
-            })
+            story.lose(move |now_ms, _, _, message| now_ms < until_ms && is_witness_message(message))
         },
         |_| {},
     );
@@ -89,7 +89,7 @@ fn a_second_override_on_nothing_loses_nothing_though_the_ledgers_come_back_later
 fn an_empty_replica_founds_no_group_without_an_override() {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
     lose_every_disk(&mut story);
-    story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+    story.lose(|_, _, _, message| is_witness_message(message));
     story.boot(SURVIVOR);
     story.revise(|network| network.builders[0].members = vec![SURVIVOR.number]);
     story.wait_ms(3000);
@@ -111,7 +111,7 @@ fn a_group_that_has_begun_on_nothing_finishes_an_old_link_and_can_restart_and_gr
     let mut story = Story::start(0, network, genesis(2, 100));
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     let id = buy(&mut story, 1);
-    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[TICKETS]);
     story.heal();
     story.wait_ms(150_000);
     lose_every_disk(&mut story);
@@ -126,7 +126,7 @@ fn a_group_that_has_begun_on_nothing_finishes_an_old_link_and_can_restart_and_gr
     assert!(story.operate(SURVIVOR, Operation::AddMember(second.number)));
     story.wait_ms(5000);
     story.make_leader(second);
-    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[TICKETS]);
     story.wait_ms(100);
     story.members(TICKETS).into_iter().for_each(|id| story.publish(id));
     story.wait_ms(5000);
@@ -163,7 +163,7 @@ fn override_both_after_two_purchases(
     story.wait_ms(3000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
 
-    let gateways = story.members(NodeId::GATEWAYS);
+    let gateways = story.members(GATEWAYS);
     [&cash[..], &tickets, &gateways].concat().into_iter().for_each(|id| story.kill(id));
     lose_every_disk(&mut story);
     story.wait_ms(down_ms);

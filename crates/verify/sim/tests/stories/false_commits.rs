@@ -15,7 +15,7 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, GIG, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
     lost_links::{assert_applied, buy, ending, start},
-    machines::override_on,
+    machines::{kill_peers, override_on},
 };
 
 /// No true call has a serial this high.
@@ -134,7 +134,7 @@ fn a_ledger_that_is_overridden_on_a_deposed_leader_takes_the_commit_of_a_part_th
     });
     story.wait_ms(3000);
     assert_eq!(story.tally(&ids), [("applied", 2)].into(), "the story needs the next leader's vote");
-    story.members(TICKETS).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     story.change_policy(survivor, StandardPolicy::default());
     story.heal();
     story.wait_ms(3000);

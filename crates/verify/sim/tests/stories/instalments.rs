@@ -8,6 +8,7 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
     lost_links::{buy, ending, pay_twice, start},
+    machines::boot,
 };
 
 /// `CASH` settles a purchase by an instalment, which `TICKETS` does not get, while a bundle with `FEES` waits for
@@ -49,7 +50,7 @@ fn what_an_instalment_committed_before_a_restart_stays_whole_through_an_override
     story.wait_ms(100);
     story.swap_disk(builders[0], &backup);
     story.boot(builders[0]);
-    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[TICKETS]);
     story.wait_ms(3000);
     story.begin_recovery(builders[0]);
     story.wait_ms(10_000);

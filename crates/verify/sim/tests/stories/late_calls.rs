@@ -3,16 +3,16 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use sb_group::{Message, Response};
+use sb_group::Message;
 use sb_protocol::{BundleId, Name, NodeId, Status, Step};
 use sb_sim::Story;
 
 use self::Event::{Failover, Late, Question, Single};
 use crate::{
-    BUILDER, CASH, FEES, PAYMENTS, SHOP,
+    BUILDER, CASH, FEES, GATEWAYS, PAYMENTS, SHOP,
     chance::{Dice, marker},
     is_certificate, is_offer,
-    messages::is_witness_message,
+    messages::{is_vote, is_witness_message},
     tell_all,
 };
 
@@ -53,9 +53,7 @@ fn connect(story: &mut Story, wires: &Rc<RefCell<Wires>>) {
             kept.extend(message.map(|it| (from, to, it.clone())));
         }
         let gets_through = kept.is_some() && is_offer(message) || *are_asked && is_witness_message(message);
-        is_news && deaf.contains(&to.group) && !gets_through
-            || mute.contains(&from.group)
-                && matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
+        is_news && deaf.contains(&to.group) && !gets_through || mute.contains(&from.group) && is_vote(message)
     });
 }
 
@@ -83,7 +81,7 @@ fn tell(seed: u64) {
         story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
     }
     story.wait_until_slot_age(750);
-    let restarted = [members.clone(), story.members(NodeId::GATEWAYS)].concat();
+    let restarted = [members.clone(), story.members(GATEWAYS)].concat();
     restarted.iter().for_each(|&id| story.kill(id));
     story.wait_ms(100);
     members.iter().zip(&backups).for_each(|(&id, disk)| drop(story.swap_disk(id, disk)));

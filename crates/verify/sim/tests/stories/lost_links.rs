@@ -4,16 +4,20 @@ use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{
     ApiError,
-    api::{Cancel, GetBlock, GetCertificate, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
+    api::{
+        Cancel, GetBlock, GetCertificate, GetPart, GetReceipt, GetSeatOwner, GetStatus, SendBundle,
+        WaitForOutcome,
+    },
 };
 use sb_group::{Message, Request, Response, Trouble};
 use sb_protocol::{BundleId, Decision, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, CASH, CASH_AND_TICKETS, FEES, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis,
-    is_certificate, is_offer,
-    machines::{follower, kill, kill_all_but, override_on},
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, GIG, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    clocks::HOUR_MS,
+    genesis, is_certificate, is_offer,
+    machines::{boot, follower, kill, kill_all_but, kill_peers, override_on},
     messages::{is_vote, request},
 };
 
@@ -258,7 +262,7 @@ fn a_link_that_the_survivor_has_decided_needs_no_ledgers_history() {
     let (survivor, purchase) = (story.leader(BUILDER), purchase(&mut story, 1, 300));
     let id = story.send(&purchase).unwrap();
     story.wait_ms(30_000);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     story.wait_ms(3000);
     story.heal();
     story.begin_recovery(survivor);
@@ -506,8 +510,7 @@ fn a_lost_link_stays_whole_though_the_ledger_that_applied_it_prunes_its_blocks()
 fn a_lost_link_stays_whole_however_many_are_settled_while_a_ledger_is_silent() {
     let network = Network { slot_ms: 100, retention_s: Some(8), ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::start(0, network, genesis(8, 10_000));
-    let leader = story.leader(BUILDER);
-    let survivor = story.members(BUILDER).into_iter().find(|&id| id != leader).unwrap();
+    let survivor = follower(&mut story, BUILDER);
     story.lose(move |_, from, to, message| {
         [from, to].contains(&survivor) || to.group != CASH && is_certificate(message)
     });
@@ -575,8 +578,7 @@ fn what_the_survivors_earlier_links_have_applied_stays_applied() {
 #[test]
 fn a_large_lost_link_is_finished() {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100_000));
-    let leader = story.leader(BUILDER);
-    let survivor = story.members(BUILDER).into_iter().find(|&id| id != leader).unwrap();
+    let survivor = follower(&mut story, BUILDER);
     story.lose(move |_, from, to, message| {
         [from, to].contains(&survivor) || to.group != CASH && is_certificate(message)
     });
@@ -626,13 +628,13 @@ fn lose_a_first_link(retention_s: Option<u32>, age_ms: u64) -> Option<(Story, No
         [from, to].contains(&survivor) || to.group == TICKETS && is_certificate(message)
     });
     story.revise(|network| network.ledgers.extend(Story::network(&[(PAYMENTS, 1)]).ledgers));
-    story.members(FEES).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[FEES]);
     story.wait_for("the revision", |story| story.has_committed(BUILDER));
     let alice = Story::user(1);
     let purchase = story.sign(&alice, 60, buy_seats(alice.address(), FEES, 1, 1));
     let id = story.send(&purchase).unwrap();
     story.wait_until_slot_age(age_ms);
-    story.members(FEES).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[FEES]);
     story.wait_ms(3000);
     let part = story.ask(0, GetPart { ledger: FEES, id });
     matches!(part, Ok(PartStatus::Included { height: 1, .. })).then_some((story, survivor, id))
@@ -732,7 +734,7 @@ fn a_link_stays_whole_though_a_ledger_denies_it_before_and_after_its_own_overrid
     assert_paid_and_serving(&mut story, ids[1]);
 
     let leader = story.leader(CASH);
-    story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
+    kill_peers(&mut story, leader);
     story.wait_ms(3000);
     story.begin_recovery(leader);
     deny_everything_for(&mut story, &[CASH], 5000);
@@ -743,7 +745,7 @@ fn a_link_stays_whole_though_a_ledger_denies_it_before_and_after_its_own_overrid
 fn a_link_stays_whole_though_a_ledger_denies_it_that_was_overridden_earlier() {
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let leader = story.leader(CASH);
-    story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
+    kill_peers(&mut story, leader);
     story.wait_ms(3000);
     story.begin_recovery(leader);
     story.wait_ms(5000);
@@ -832,7 +834,7 @@ fn a_bundle_stays_applied_after_an_override_though_one_ledger_denies_it_and_the_
     let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
     let id = lose_a_pending_purchase(&mut story, vec![survivor], &[CASH, TICKETS]);
     kill_all_but(&mut story, survivor);
-    story.members(CASH).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[CASH]);
     story.begin_recovery(survivor);
     deny_everything_for(&mut story, &[TICKETS], 3000);
     story.wait_ms(70_000);
@@ -937,7 +939,7 @@ fn a_void_bundle_expires_after_an_override_while_an_earlier_link_stays_open() {
     let bundles = [purchase(&mut story, 1, 60), pay_twice(&mut story, 2)];
     let ids = story.send_all(&bundles);
     story.wait_ms(1000);
-    story.members(FEES).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[FEES]);
     override_on(&mut story, survivor);
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
     let purchase = purchase(&mut story, 3, 5);
@@ -980,7 +982,7 @@ fn the_survivors_own_certificate_from_before_the_override_splits_nothing() {
         is_certificate(message) || is_vote(message)
     });
     story.wait_for("the close", |_| late.borrow().is_some());
-    story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[BUILDER]);
     story.boot(survivor);
     story.wait_ms(3000);
     story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
@@ -1117,10 +1119,10 @@ fn a_bundle_that_the_survivor_never_had_lands_though_another_ledger_is_down() {
     story.lose(move |_, from, to, message| [from, to].contains(&survivor) || is_offer(message));
     let id = buy(&mut story, 1);
     story.wait_ms(500);
-    story.members(FEES).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[FEES]);
     override_on(&mut story, survivor);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
-    story.members(FEES).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[FEES]);
     story.wait_ms(5000);
     assert_applied(&mut story, id);
 }
@@ -1133,12 +1135,12 @@ fn a_bundle_stays_applied_though_its_only_settled_ledger_is_down_and_a_third_one
     });
     let id = buy(&mut story, 1);
     story.wait_ms(1500);
-    story.members(CASH).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[CASH]);
     kill_all_but(&mut story, survivor);
     story.begin_recovery(survivor);
     deny_everything_for(&mut story, &[FEES], 5000);
     assert_eq!(story.tally(&[id]), [("applied", 1)].into());
-    story.members(CASH).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[CASH]);
     story.wait_ms(5000);
     assert_applied(&mut story, id);
 }
@@ -1411,7 +1413,7 @@ fn one_ledgers_lie_about_pruning_at_an_override_changes_no_later_status() {
     story.begin_recovery(survivor);
     deny_everything_for(&mut story, &[FEES], 5000);
     let leader = story.leader(CASH);
-    story.members(CASH).into_iter().filter(|&id| id != leader).for_each(|id| story.kill(id));
+    kill_peers(&mut story, leader);
     story.wait_ms(3000);
     story.begin_recovery(leader);
     story.wait_ms(10_000);
@@ -1437,7 +1439,7 @@ fn override_on_slow_clocks(are_gateways_slow: bool, is_the_ledger_slow: bool) ->
     lost.into_iter().for_each(|id| story.kill(id));
     let mut slow = vec![survivor];
     slow.extend(is_the_ledger_slow.then_some(behind));
-    slow.extend(story.members(NodeId::GATEWAYS).into_iter().filter(|_| are_gateways_slow));
+    slow.extend(story.members(GATEWAYS).into_iter().filter(|_| are_gateways_slow));
     slow.iter().for_each(|&id| story.move_clock(id, -3_600_000));
     story.wait_ms(25_000);
     override_on(&mut story, survivor);
@@ -1492,6 +1494,21 @@ fn a_link_that_is_open_when_the_retention_is_first_set_stays_whole_after_an_over
         assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a payment");
         assert_applied(&mut story, id);
     }
+}
+
+/// By the override `CASH` has pruned its block, so only the builder group's log shows that the purchase was committed.
+#[test]
+fn a_link_from_before_the_retention_stays_whole_though_it_is_open_for_over_a_day() {
+    let (mut story, survivor) = start(Story::network(&THREE_LEDGERS));
+    let id = leave_a_ticket_open(&mut story, survivor, false);
+    story.revise(|network| network.retention_s = Some(8));
+    story.wait_ms(25_000);
+    story.nodes().into_iter().for_each(|it| story.move_clock(it, 25 * HOUR_MS));
+    story.wait_ms(120_000);
+    assert_eq!(story.ask(0, GetPart { ledger: CASH, id }), Ok(PartStatus::Pruned), "the story needs that");
+    override_on(&mut story, survivor);
+    let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 1 }).unwrap().value;
+    assert_eq!((story.balance(CASH, SHOP), owner), (Ok(1), Some(Story::user(1).address())));
 }
 
 /// The blocks from before the retention go once the group has said that every ledger has settled their links.

@@ -304,12 +304,12 @@ fn the_ledger_does_not_wait_for_a_builder_group_that_is_down() {
     let (mut sale, survivor) = fall_behind(network, TICKETS, 8);
     let down = [CASH, OTHER_BUILDER].map(|group| sale.story.members(group)).concat();
     down.iter().for_each(|&id| sale.story.kill(id));
-    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[BUILDER]);
     sale.override_on(survivor, 3000);
     sale.story.wait_ms(200_000);
     for group in [BUILDER, CASH, OTHER_BUILDER] {
         assert!((1..=11).all(|seat| is_sold(&mut sale.story, seat)));
-        sale.story.members(group).into_iter().for_each(|id| sale.story.boot(id));
+        boot(&mut sale.story, &[group]);
         sale.story.wait_ms(6000);
     }
     sale.sell(1);
@@ -341,9 +341,9 @@ fn the_lost_parts_of_several_builder_groups_come_back_in_their_old_order() {
         story.wait_ms(2000);
     }
     assert_eq!(story.tally(&ids), [("applied", 5)].into());
-    sale.story.members(OTHER_BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[OTHER_BUILDER]);
     sale.override_on(survivor, 3000);
-    sale.story.members(OTHER_BUILDER).into_iter().for_each(|id| sale.story.boot(id));
+    boot(&mut sale.story, &[OTHER_BUILDER]);
     sale.heal();
     sale.ids = ids;
     assert_eq!(sale.missing_on(CASH), [].into());
@@ -828,7 +828,7 @@ fn a_lost_ticket_keeps_its_seat_though_its_event_is_made_again_beside_a_rival() 
 fn an_overridden_ledger_takes_singles_while_the_builder_is_down() {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
     let survivor = sale.story.leader(CASH);
-    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[BUILDER]);
     sale.override_on(survivor, 3000);
     assert!(sale.pay(CASH, [1, 0], 1).is_ok(), "it takes no singles");
 }
@@ -894,7 +894,7 @@ fn override_on_damaged_history(streams: &[u8]) {
     sale.story.wait_ms(100_000);
     let [survivor] = sale.leave_behind([TICKETS]);
     sale.sell(3);
-    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[TICKETS]);
     boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
     sale.assert_whole();
@@ -955,7 +955,7 @@ fn override_again_with_damage_in(streams: &[u8]) {
     sale.story.wait_ms(3000);
     assert!(sale.story.operate(survivor, Operation::AddMember(3)));
     sale.story.wait_ms(100_000);
-    sale.story.members(TICKETS).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[TICKETS]);
     boot_damaged(&mut sale.story, survivor, streams);
     sale.override_on(survivor, 1000);
     sale.sell(2);
@@ -978,7 +978,7 @@ const LINKS: u8 = 4;
 fn damage_links(sale: &mut Sale, damaged: &[NodeId]) {
     // Only a checkpoint keeps the links from being made anew from the log.
     sale.story.wait_ms(100_000);
-    sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+    kill(&mut sale.story, &[BUILDER]);
     damaged.iter().for_each(|&id| boot_damaged(&mut sale.story, id, &[LINKS]));
 }
 
@@ -1460,7 +1460,7 @@ fn a_builder_group_on_empty_disks_restores_the_parts_once_it_is_overridden() {
         }
         let [survivor] = sale.leave_behind([TICKETS]);
         sale.sell(2);
-        sale.story.members(BUILDER).into_iter().for_each(|id| sale.story.kill(id));
+        kill(&mut sale.story, &[BUILDER]);
         sale.override_on(survivor, 3000);
         sale.story.wipe(builder);
         sale.story.boot(builder);
@@ -1641,7 +1641,7 @@ fn a_void_part_stays_void_though_its_other_ledger_is_overridden_on_slow_clocks()
         behind.into_iter().for_each(|id| kill_peers(&mut sale.story, id));
         let story = &mut sale.story;
         story.heal();
-        let gateways = story.members(NodeId::GATEWAYS);
+        let gateways = story.members(GATEWAYS);
         reboot(story, &[cash], 0, -HOUR_MS);
         gateways.iter().for_each(|&id| story.move_clock(id, -HOUR_MS));
         story.wait_ms(3000);
@@ -1674,8 +1674,7 @@ fn lost_parts_come_back_amid_many_changes_of_the_builders_leader() {
         let [survivor] = sale.leave_behind([TICKETS]);
         sale.sell(2);
         kill_peers(&mut sale.story, survivor);
-        sale.story
-            .lose(move |_, _, _, message| is_cut && matches!(message, Some(Message::WitnessMessage(_))));
+        sale.story.lose(move |_, _, _, message| is_cut && is_witness_message(message));
         for turn in 0..24 {
             if turn == 12 {
                 sale.story.begin_recovery(survivor);
@@ -1858,8 +1857,7 @@ fn tell(seed: u64) {
     let cut_ms = story.now_ms() + 3000 + dice.below(2) * dice.below(1000) + dice.below(40);
     let mut cuts = vec![(survivor, cut_ms)];
     if dice.below(2) == 0 {
-        let leader = story.leader(BUILDER);
-        let follower = story.members(BUILDER).into_iter().find(|&id| id != leader).unwrap();
+        let follower = follower(&mut story, BUILDER);
         cuts.push((follower, cut_ms - 1500 + dice.below(4000)));
     }
     let survivors: Vec<_> = cuts.iter().map(|&(id, _)| id).collect();
@@ -1872,7 +1870,7 @@ fn tell(seed: u64) {
     let duration_ms = 3000 + dice.below(7000);
     send_for(&mut story, dice, duration_ms, &mut sent);
     for &survivor in &survivors {
-        story.members(survivor.group).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+        kill_peers(&mut story, survivor);
     }
     let (loss_percent, mut losses) = (dice.below(3) * 15, dice.clone());
     story.lose(move |_, from, to, _| {

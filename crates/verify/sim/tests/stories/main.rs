@@ -41,6 +41,7 @@ mod silent_ledgers;
 mod snapshots;
 mod stalled_bundles;
 mod stalls;
+mod struck_archives;
 mod two_histories;
 mod two_voters;
 mod witnesses;

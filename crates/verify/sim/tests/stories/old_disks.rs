@@ -10,10 +10,12 @@ use sb_replica::{
 };
 use sb_sim::Story;
 
-use crate::{ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis, machines::kill};
+use crate::{
+    ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, GATEWAYS, SHOP, TICKETS, buy_seats, genesis, machines::kill,
+};
 
 fn everyone(story: &Story) -> Vec<NodeId> {
-    [CASH, TICKETS, BUILDER, NodeId::GATEWAYS].into_iter().flat_map(|group| story.members(group)).collect()
+    [CASH, TICKETS, BUILDER, GATEWAYS].into_iter().flat_map(|group| story.members(group)).collect()
 }
 
 /// Replica 2 of `group` is down while Alice's `steps` land. Then the power fails
@@ -30,7 +32,7 @@ fn go_back(group: Name, steps: Vec<Step>) -> (Story, BundleId, Vec<MemoryDisk>) 
 
     everyone(&story).into_iter().for_each(|id| story.kill(id));
     let true_disks = members.iter().zip(&backups).map(|(&id, backup)| story.swap_disk(id, backup)).collect();
-    story.members(NodeId::GATEWAYS).into_iter().chain(members).for_each(|id| story.boot(id));
+    story.members(GATEWAYS).into_iter().chain(members).for_each(|id| story.boot(id));
     (story, id, true_disks)
 }
 

@@ -2,16 +2,18 @@
 //! for them, and overrides one that stops. `STORY_SEEDS=0..300` tells more of these stories.
 
 use sb_client::api::{GetStatuses, SendBundle};
-use sb_group::{Message, Response};
 use sb_host::MemoryDisk;
-use sb_protocol::{BundleId, Name, Network, NodeId, Status, Step};
+use sb_protocol::{BundleId, Name, Network, Status, Step};
 use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
-    BUILDER, PAYMENTS,
+    BUILDER, GATEWAYS, PAYMENTS,
     chance::{Dice, marker},
-    is_certificate, tell_all,
+    is_certificate,
+    machines::{boot, kill},
+    messages::{is_vote, is_witness_message},
+    tell_all,
 };
 
 struct Run {
@@ -26,12 +28,6 @@ struct Run {
 impl Run {
     fn some_ledgers(&mut self, one_in: u64) -> Vec<Name> {
         self.ledgers.clone().into_iter().filter(|_| self.dice.below(one_in) == 0).collect()
-    }
-
-    fn each(&mut self, groups: &[Name], act: fn(&mut Story, NodeId)) {
-        for &group in groups {
-            self.story.members(group).into_iter().for_each(|id| act(&mut self.story, id));
-        }
     }
 
     /// Half of the payers have only what others give them, so links have chains.
@@ -58,9 +54,8 @@ impl Run {
         self.story.lose(move |_, from, to, message| {
             from.group == BUILDER && unseen.contains(&to.group)
                 || deaf.contains(&to.group) && is_certificate(message)
-                || mute.contains(&from.group)
-                    && matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
-                || is_unwitnessed && matches!(message, Some(Message::WitnessMessage(_)))
+                || mute.contains(&from.group) && is_vote(message)
+                || is_unwitnessed && is_witness_message(message)
         });
         apart
     }
@@ -76,19 +71,19 @@ impl Run {
         let mut down = self.some_ledgers(3);
         let spares_only_the_unaware = self.dice.below(2) == 0;
         down.extend(self.ledgers.iter().filter(|it| spares_only_the_unaware && !apart.contains(it)));
-        self.each(&[&[BUILDER, NodeId::GATEWAYS], &down[..]].concat(), Story::kill);
+        kill(&mut self.story, &[&[BUILDER, GATEWAYS], &down[..]].concat());
         self.story.wait_ms(100);
         for (&id, disk) in members.iter().zip(&backups).filter(|_| is_old) {
             self.story.swap_disk(id, disk);
         }
-        self.each(&[BUILDER, NodeId::GATEWAYS], Story::boot);
+        boot(&mut self.story, &[BUILDER, GATEWAYS]);
         self.cut_off();
         self.story.wait_ms(1000);
         members.iter().for_each(|&id| _ = self.story.operate(id, Operation::Vouch));
         let for_ms = self.dice.pick(&[100, 700, 4000, 30_000]);
         self.trade(for_ms);
         let back = self.some_ledgers(2);
-        self.each(&back, Story::boot);
+        boot(&mut self.story, &back);
         self.trade(3000);
     }
 
@@ -126,7 +121,7 @@ fn tell(seed: u64) {
     run.note_statuses();
 
     run.story.heal();
-    run.each(&ledgers, Story::boot);
+    boot(&mut run.story, &ledgers);
     run.story.wait_ms(8000);
     let members = run.story.members(BUILDER);
     if members.iter().any(|&id| run.story.replica(id).unwrap().stoppage.is_some()) {

@@ -8,7 +8,13 @@ use sb_protocol::{Address, BundleId, Name, Network, NodeId, SignedBundle, Status
 use sb_replica::Standing;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, PAYMENTS, SHOP, chance::Dice, is_certificate, is_offer, tell_all};
+use crate::{
+    BUILDER, CASH, FEES, GATEWAYS, PAYMENTS, SHOP,
+    chance::Dice,
+    is_certificate, is_offer,
+    machines::{boot, kill},
+    tell_all,
+};
 
 const TIPS: Name = Name::new("payments-2");
 
@@ -31,10 +37,6 @@ fn lands_within(story: &mut Story, bound_ms: u64, ledgers: &[Name]) {
     let status = story.ask(0, WaitForOutcome { id, timeout_ms: Some(10_000) }).map(|it| it.status);
     assert!(matches!(status, Ok(Status::Applied { .. })), "{status:?}");
     assert!(story.now_ms() - sent_ms <= bound_ms, "it took {} ms", story.now_ms() - sent_ms);
-}
-
-fn each(story: &mut Story, group: Name, act: fn(&mut Story, NodeId)) {
-    story.members(group).into_iter().for_each(|id| act(story, id));
 }
 
 /// Every second, the ledger is slow or silent in another way. Its bundles spend from the same account as the others.
@@ -106,11 +108,11 @@ fn a_single_is_in_time_however_the_link_of_its_ledgers_leader_flaps() {
 fn no_single_is_refused_or_late_as_a_builder_group_comes_and_goes_under_a_burst() {
     tell_all(0..1, |seed| {
         let (dice, mut story) = (&mut Dice(seed), start(seed, None));
-        each(&mut story, TIPS, Story::kill);
+        kill(&mut story, &[TIPS]);
         for _ in 0..3 {
-            each(&mut story, BUILDER, Story::kill);
+            kill(&mut story, &[BUILDER]);
             story.wait_ms(dice.pick(&[100, 3000]));
-            each(&mut story, BUILDER, Story::boot);
+            boot(&mut story, &[BUILDER]);
             story.wait_ms(dice.below(1500));
             for _ in 0..3 {
                 let mut burst: Vec<_> = (0..2000).map(|_| pay(&mut story, 2, SHOP, &[CASH, FEES])).collect();
@@ -153,7 +155,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
                 .filter(|&id| id != survivor)
                 .for_each(|id| story.kill(id));
         }
-        each(&mut story, FEES, Story::kill);
+        kill(&mut story, &[FEES]);
         story.heal();
         story.wait_ms(3000);
 
@@ -187,7 +189,7 @@ fn what_has_landed_is_never_denied_after_overrides_of_a_builder_group_and_a_ledg
             story.boot(survivor);
             ask_for_a_while(&mut story, dice);
         }
-        each(&mut story, FEES, Story::boot);
+        boot(&mut story, &[FEES]);
         ask_for_a_while(&mut story, dice);
         story.wait_ms(35_000);
         for (number, (id, pair, _)) in sent.iter().enumerate() {
@@ -295,12 +297,12 @@ fn an_added_ledger_begins_after_any_false_oaths_and_never_begins_again() {
         lands_within(&mut story, 5000, &[FEES]);
 
         story.wait_ms(2000);
-        each(&mut story, FEES, Story::kill);
-        each(&mut story, NodeId::GATEWAYS, Story::kill);
+        kill(&mut story, &[FEES]);
+        kill(&mut story, &[GATEWAYS]);
         story.wait_ms(500);
         disks.iter().for_each(|(id, disk)| drop(story.swap_disk(*id, disk)));
-        each(&mut story, NodeId::GATEWAYS, Story::boot);
-        each(&mut story, FEES, Story::boot);
+        boot(&mut story, &[GATEWAYS]);
+        boot(&mut story, &[FEES]);
         // A witness that lied in both rounds would be believed.
         lie(&mut story, dice, 1);
         story.wait_ms(8000);

@@ -3,7 +3,6 @@
 //! `STORY_SEEDS=0..500` tells more of these stories.
 
 use sb_client::api::{GetPart, GetReceipt, GetStatuses, SendBundle};
-use sb_group::{Message, Response};
 use sb_protocol::{
     BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step,
     action::kind::{PAYMENTS, TICKETING},
@@ -11,7 +10,10 @@ use sb_protocol::{
 use sb_replica::Operation;
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, FEES, SHOP, TICKETS, buy_seats, chance::Dice, genesis, is_certificate, tell_all};
+use crate::{
+    BUILDER, CASH, FEES, SHOP, TICKETS, buy_seats, chance::Dice, genesis, is_certificate,
+    machines::kill_peers, messages::is_vote, tell_all,
+};
 
 const TIPS: Name = Name::new("payments-2");
 const LEDGERS: [Name; 4] = [CASH, FEES, TIPS, TICKETS];
@@ -42,11 +44,10 @@ fn send_until_the_end(story: &mut Story, dice: &mut Dice, survivor: NodeId) -> V
     };
     let outages: Vec<_> = (0..7).map(&mut outage).collect();
     story.lose(move |now_ms, from, to, message| {
-        let is_vote = matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }));
         let mut present = outages.iter().filter(|(.., span)| span.contains(&now_ms));
         now_ms >= cut_ms && [from, to].contains(&survivor)
             || present.any(|(ledger, of_votes, span)| match of_votes {
-                true => is_vote && from.group == *ledger && now_ms < span.start + 900,
+                true => is_vote(message) && from.group == *ledger && now_ms < span.start + 900,
                 false => is_certificate(message) && to.group == *ledger,
             })
     });
@@ -86,7 +87,7 @@ fn tell(seed: u64) {
         if dice.below(2) == 0 { story.leader(BUILDER) } else { dice.pick(&story.members(BUILDER)) };
     let (ids, bundles): (Vec<_>, Vec<_>) = send_until_the_end(&mut story, dice, survivor).into_iter().unzip();
     let told = story.ask(0, GetStatuses { ids: ids.clone() }).unwrap();
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     story.heal();
     story.wait_ms(dice.pick(&[3000, 3000, 40_000]));
 
@@ -116,12 +117,11 @@ fn tell(seed: u64) {
     story.heal();
     story.wait_ms(30_000);
     for (&id, told) in ids.iter().zip(told) {
-        let has_landed = matches!(story.status(id), Status::Applied { .. });
-        match told.0.map(|report| report.status) {
-            Ok(Status::Applied { .. }) => assert!(has_landed, "it was told as applied"),
-            Ok(Status::Failed(_)) => assert!(!has_landed, "it was told as failed"),
-            _ => {}
-        }
+        let status = story.status(id);
+        assert!(
+            told.0.iter().all(|told| !told.status.is_final() || told.status == status),
+            "{told:?}, then {status:?}"
+        );
     }
     for ((id, bundle), early) in ids.into_iter().zip(bundles).zip(early) {
         check(&mut story, &network, (id, &bundle), early.0.ok().map(|report| report.status));
@@ -143,7 +143,7 @@ fn check(
         parts.iter().all(|part| matches!(part, PartStatus::Included { .. }) == is_applied),
         "{status:?}: {parts:?}"
     );
-    assert!(!matches!(status, Status::Pending(_)));
+    assert!(is_applied || matches!(status, Status::Failed(_)), "it was acknowledged, and is {status:?}");
     assert!(early.is_none_or(|early| !early.is_final() || early == status), "{early:?}, then {status:?}");
     if is_applied {
         assert_eq!(story.ask(0, GetReceipt { id }).unwrap().verify(network), Ok(id));

@@ -3,13 +3,15 @@
 
 use sb_client::api::{Cancel, GetPart, GetSettledCertificate, GetStatuses, SendBundle};
 use sb_host::{MemoryDisk, Point};
-use sb_protocol::{BundleId, Decision, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
+use sb_protocol::{BundleId, Decision, Name, Network, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
 use crate::{
     BUILDER, PAYMENTS,
     chance::{Dice, marker},
-    is_certificate, is_offer, tell_all,
+    is_certificate, is_offer,
+    machines::{boot, kill},
+    tell_all,
 };
 
 struct Sent {
@@ -37,12 +39,6 @@ impl Run {
         let ledgers = network.ledgers.iter().map(|it| it.name).collect();
         let story = Story::start(seed, network.clone(), Story::genesis(5, 10_000));
         Self { story, dice, network, ledgers, sent: Vec::new() }
-    }
-
-    fn each(&mut self, groups: &[Name], act: fn(&mut Story, NodeId)) {
-        for &group in groups {
-            self.story.members(group).into_iter().for_each(|id| act(&mut self.story, id));
-        }
     }
 
     /// If it `has_gifts`, payers that have nothing get something to spend, so links have chains.
@@ -120,7 +116,7 @@ impl Run {
         for _ in 0..1 + self.dice.below(4) {
             let [late, deaf] = self.decide_a_link_in_part(has_gifts);
             let down = self.dice.pick(&[&[deaf][..], &[deaf], &[late], &[late, deaf], &[]]).to_vec();
-            self.each(&down, Story::kill);
+            kill(&mut self.story, &down);
             for _ in 0..self.dice.pick(&[1, 1, 2, 3]) {
                 self.upset_the_builder();
                 self.story.heal();
@@ -129,7 +125,7 @@ impl Run {
                 self.note_statuses();
             }
             let back: Vec<_> = self.ledgers.clone().into_iter().filter(|_| self.dice.below(2) == 0).collect();
-            self.each(&back, Story::boot);
+            boot(&mut self.story, &back);
             self.story.wait_ms(self.dice.pick(&[0, 700, 3000]));
         }
     }
@@ -137,7 +133,7 @@ impl Run {
     /// The ledgers that are down stay so for a while, and clients send their bundles again or cancel them.
     fn override_on(&mut self, backup: &MemoryDisk) {
         let (survivor, silent) = (self.story.members(BUILDER)[0], self.dice.pick(&self.ledgers));
-        self.each(&[BUILDER, silent], Story::kill);
+        kill(&mut self.story, &[BUILDER, silent]);
         self.story.wait_ms(100);
         self.story.swap_disk(survivor, backup);
         self.story.boot(survivor);
@@ -159,8 +155,8 @@ impl Run {
         }
     }
 
-    fn assert_all_has_ended(mut self, is_overridden: bool) {
-        self.each(&self.ledgers.clone(), Story::boot);
+    fn assert_all_has_ended(mut self) {
+        boot(&mut self.story, &self.ledgers);
         self.story.wait_ms(35_000);
         self.note_statuses();
         let Self { mut story, sent, network, ledgers, .. } = self;
@@ -172,7 +168,7 @@ impl Run {
             assert!(told.iter().all(is_true), "{number} has paid {paid:?}, and was told as {told:?}");
             assert!(status == Status::Pruned || is_true(&status), "{number} has paid {paid:?}: {status:?}");
             assert!(!matches!(status, Status::Pending(_)), "{number} stays pending");
-            assert!(is_overridden || told.len() <= 1, "{number} was told as {told:?}");
+            assert!(told.len() <= 1, "{number} was told as {told:?}");
             for ledger in ledgers.into_iter().filter(|_| has_landed && network.retention_s.is_none()) {
                 let Ok(PartStatus::Included { height }) = story.ask(0, GetPart { ledger, id }) else {
                     panic!("{number} has no part on {ledger}");
@@ -180,7 +176,7 @@ impl Run {
                 let query = |disowned| GetSettledCertificate { group: BUILDER, height, ledger, disowned };
                 let certificate = story.ask(0, query(false)).unwrap();
                 assert!(certificate.parts.contains(&(id, Decision::Committed)), "{number} has no proof");
-                assert!(is_overridden || story.ask(0, query(true)).is_err(), "{number} was disowned");
+                assert!(story.ask(0, query(true)).is_err(), "{number} was disowned");
             }
         }
         let payer = Story::user(1);
@@ -197,7 +193,7 @@ fn after_random_restarts_in_mid_link_each_bundle_ends_whole_and_has_its_proof() 
     tell_all(0..4, |seed| {
         let mut run = Run::start(seed);
         run.have_ordinary_faults();
-        run.assert_all_has_ended(false);
+        run.assert_all_has_ended();
     });
 }
 
@@ -209,6 +205,6 @@ fn an_override_after_random_restarts_splits_no_bundle_and_fails_none_that_has_la
         let backup = run.story.back_up(run.story.members(BUILDER)[0]);
         run.have_ordinary_faults();
         run.override_on(&backup);
-        run.assert_all_has_ended(true);
+        run.assert_all_has_ended();
     });
 }

@@ -17,7 +17,9 @@ use crate::{
     clocks::pay_on,
     genesis, is_certificate, is_offer,
     lost_links::{assert_applied, ending},
-    machines::{Backups, back_up, boot, grow_back, has_stopped, override_on, put_back, switch_off},
+    machines::{
+        Backups, back_up, boot, grow_back, has_stopped, kill, kill_peers, override_on, put_back, switch_off,
+    },
     messages::{is_vote, is_witness_message},
 };
 
@@ -127,7 +129,7 @@ fn an_override_after_a_power_cut_keeps_the_last_commit() {
     let disks = back_up(&story, &[BUILDER]);
     restart_on(&mut story, &disks, &[CASH]);
     let survivor = story.leader(BUILDER);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(&mut story, survivor);
     story.wait_ms(3000);
     story.begin_recovery(survivor);
     boot(&mut story, &[CASH]);
@@ -180,7 +182,7 @@ fn a_failover_leaves_nothing_held_for_a_ledger_that_is_down() {
         story.wait_until_slot_age(100);
         let leader = story.leader(BUILDER);
         story.kill(leader);
-        story.members(CASH).into_iter().for_each(|id| story.kill(id));
+        kill(&mut story, &[CASH]);
         story.wait_ms(1);
         if comes_back {
             story.boot(leader);

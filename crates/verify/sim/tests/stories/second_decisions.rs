@@ -6,12 +6,14 @@ use std::sync::{
 };
 
 use sb_client::api::GetPart;
-use sb_group::{Message, Response};
+use sb_group::Message;
 use sb_protocol::{BundleId, NodeId, PartStatus, Status};
 use sb_sim::Story;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, TICKETS, buy_seats, genesis, is_certificate, is_offer};
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, TICKETS, buy_seats, genesis, is_certificate, is_offer, messages::is_vote,
+};
 
 /// Counts the errors that ledgers log with a bundle's id.
 struct Reports(Arc<AtomicUsize>);
@@ -112,9 +114,7 @@ fn a_bundle_that_an_override_leaves_half_applied_is_logged() {
 /// One vote came too late for the lost leader, and both ledgers have settled the purchase as void.
 #[test]
 fn a_bundle_that_all_its_ledgers_have_voided_is_not_called_applied_after_an_override() {
-    let is_late_vote = |from: NodeId, _, message: Option<&Message>| {
-        from.group == TICKETS && matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
-    };
+    let is_late_vote = |from: NodeId, _, message: Option<&Message>| from.group == TICKETS && is_vote(message);
     let ending = override_after(true, is_late_vote, 0);
     let is_applied = matches!(ending.status, Status::Applied { .. });
     assert!([ending.is_paid, ending.has_ticket] == [is_applied; 2], "{ending:?}");

@@ -12,7 +12,7 @@ use sb_sim::{ResumedClocks, Story};
 
 use crate::{
     ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, SHOP, TICKETS, is_offer,
-    machines::{has_stopped, kill, switch_off},
+    machines::{boot, has_stopped, kill, switch_off},
     messages::is_vote,
     restarted_builder::{has_part, open_a_link, order, start, stop_and_override},
 };
@@ -39,12 +39,12 @@ fn resume_with_a_link_open(
     });
     story.wait_until_slot_age(750);
     assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
-    switch_off(&mut story, &[CASH, BUILDER, NodeId::GATEWAYS]);
+    switch_off(&mut story, &[CASH, BUILDER, GATEWAYS]);
     story.wait_ms(3000);
 
     story.lose(move |_, from, _, message| is_committed && from.group == TICKETS && is_vote(message));
     story.members(BUILDER).into_iter().for_each(|it| story.resume_machine(it, &mut snapshot, clocks));
-    story.members(NodeId::GATEWAYS).into_iter().for_each(|it| story.boot(it));
+    boot(&mut story, &[GATEWAYS]);
     story.wait_ms(5000);
     story.heal();
     let seated = has_part(&mut story, TICKETS, id);
@@ -112,7 +112,7 @@ fn a_ledger_on_snapshots_acknowledges_no_single_to_a_gateway_that_has_seen_more(
 #[test]
 fn a_ledger_on_snapshots_is_stopped_by_a_witness_that_it_hears_only_later() {
     for clocks in [ResumedClocks::WallIsSet, ResumedClocks::RanOn] {
-        for (witness, down) in [(BUILDER, NodeId::GATEWAYS), (NodeId::GATEWAYS, BUILDER)] {
+        for (witness, down) in [(BUILDER, GATEWAYS), (GATEWAYS, BUILDER)] {
             let (mut story, _) = resume_without_a_payment(clocks, &[down, ARCHIVES]);
             story.lose(move |_, from, to, _| {
                 [(CASH, witness), (witness, CASH)].contains(&(from.group, to.group))
@@ -150,8 +150,8 @@ fn a_ledger_whose_clocks_keep_leaping_keeps_its_leader_and_needs_no_builder() {
 
 #[test]
 fn a_ledger_on_snapshots_calls_no_payment_unknown_though_its_witnesses_are_down_or_have_restarted() {
-    let (mut story, id) = resume_without_a_payment(ResumedClocks::WallIsSet, &[BUILDER, NodeId::GATEWAYS]);
-    story.members(NodeId::GATEWAYS).into_iter().for_each(|it| story.boot(it));
+    let (mut story, id) = resume_without_a_payment(ResumedClocks::WallIsSet, &[BUILDER, GATEWAYS]);
+    boot(&mut story, &[GATEWAYS]);
     story.wait_ms(1000);
     assert_ne!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Unknown), "it was applied");
 }
@@ -200,7 +200,7 @@ fn a_pause_or_a_step_of_one_clock_leaves_nothing_held_for_a_ledger_that_is_down(
         let ids = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
         story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
         story.wait_until_slot_age(100);
-        story.members(CASH).into_iter().for_each(|id| story.kill(id));
+        kill(&mut story, &[CASH]);
         let replica = story.members(BUILDER)[place];
         if is_paused {
             story.pause(replica, 3000)
@@ -225,7 +225,7 @@ fn a_step_of_all_clocks_of_a_builder_group_leaves_nothing_held() {
 #[test]
 fn a_builder_group_that_sleeps_or_leaps_again_and_again_needs_no_witness_to_go_on() {
     for (is_paused, gap_ms) in [(false, 30), (false, 400), (true, 30), (true, 400)] {
-        let (mut story, witnesses) = (start(), [CASH, FEES, TICKETS, NodeId::GATEWAYS]);
+        let (mut story, witnesses) = (start(), [CASH, FEES, TICKETS, GATEWAYS]);
         switch_off(&mut story, &witnesses);
         for _ in 0..5 {
             for id in story.members(BUILDER) {
@@ -288,7 +288,7 @@ fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
     let id = order(&mut story, 1, CASH);
     story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
     story.wait_until_slot_age(100);
-    story.members(CASH).into_iter().for_each(|id| story.kill(id));
+    kill(&mut story, &[CASH]);
     story.members(BUILDER).into_iter().for_each(|id| story.stall_for(id, 1, 2500));
     story.wait_ms(30_000);
     assert_eq!(has_part(&mut story, TICKETS, id), Ok(false), "its seat is still held");

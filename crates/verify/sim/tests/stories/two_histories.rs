@@ -4,7 +4,6 @@
 //! `STORY_SEEDS=0..300` tells more of the random stories.
 
 use sb_client::api::{GetPart, GetReceipt, SendBundle};
-use sb_group::{Message, Response};
 use sb_protocol::{BundleId, Name, Network, NodeId, PartStatus, SignedBundle, Status, Step};
 use sb_sim::Story;
 
@@ -13,8 +12,11 @@ use crate::{
     chance::{Dice, marker},
     genesis, is_certificate,
     lost_links::{ending, pay_twice, purchase},
-    machines::{Backups, back_up, boot, override_on, put_back, recover_within, switch_off, vouch_for},
-    messages::is_witness_message,
+    machines::{
+        Backups, back_up, boot, kill, kill_peers, override_on, put_back, recover_within, switch_off,
+        vouch_for,
+    },
+    messages::{is_vote, is_witness_message},
     tell_all,
 };
 
@@ -80,7 +82,7 @@ fn stop(story: &mut Story) -> NodeId {
     let survivor = story.leader(BUILDER);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     story.wait_for("the stop", |story| story.replica(survivor).unwrap().stoppage.is_some());
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(story, survivor);
     story.heal();
     survivor
 }
@@ -136,9 +138,7 @@ fn an_override_on_a_disk_of_the_later_history_splits_no_bundle() {
 fn back_up_an_open_link() -> (Story, Backups, BundleId) {
     let (mut story, _) = start();
     story.wait_until_slot_age(500);
-    story.lose(|_, _, _, message| {
-        matches!(message, Some(Message::Answer { response: Response::Vote(_), .. }))
-    });
+    story.lose(|_, _, _, message| is_vote(message));
     let buyer = Story::user(2);
     let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, 2, 1));
     let id = story.send(&purchase).unwrap();
@@ -197,11 +197,11 @@ fn pay_in_vain(story: &mut Story, number: u64) {
 
 /// The group goes on from `backups`, and never reaches `TICKETS`. It is sent some bundles `meanwhile`, and is overridden.
 fn override_without_tickets(story: &mut Story, backups: &Backups, meanwhile: impl Fn(&mut Story)) {
-    story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+    kill(story, &[TICKETS]);
     go_back(story, backups);
     meanwhile(story);
     let survivor = story.leader(BUILDER);
-    story.members(BUILDER).into_iter().filter(|&id| id != survivor).for_each(|id| story.kill(id));
+    kill_peers(story, survivor);
     story.heal();
     story.wait_ms(3000);
     story.begin_recovery(survivor);
@@ -210,7 +210,7 @@ fn override_without_tickets(story: &mut Story, backups: &Backups, meanwhile: imp
 
 /// Starts `TICKETS` again, and says whether the first user has paid and has the seat.
 fn paid_and_seated(story: &mut Story, id: BundleId) -> [bool; 2] {
-    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    boot(story, &[TICKETS]);
     story.wait_ms(8000);
     let ticket = story.ask(0, GetPart { ledger: TICKETS, id }).expect("no hold stays");
     [story.balance(CASH, Story::user(1).address()) == Ok(99), matches!(ticket, PartStatus::Included { .. })]
@@ -261,7 +261,7 @@ fn a_link_of_the_earlier_history_stays_whole_though_a_ledger_is_down_for_a_whole
     });
     let paid = story.balance(CASH, Story::user(1).address()) == Ok(99);
     assert!(paid, "the story needs a payment");
-    story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+    boot(&mut story, &[TICKETS]);
     story.wait_ms(8000);
     let buyer = Story::user(11);
     let rival = story.sign(&buyer, 10, buy_seats(buyer.address(), CASH, 1, 1));

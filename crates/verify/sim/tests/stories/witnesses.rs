@@ -21,6 +21,7 @@ use crate::{
     chance::Dice,
     genesis, is_certificate,
     machines::{back_up, boot, kill, kill_peers, nodes, put_back},
+    messages::is_witness_message,
     old_disks::cut_off_from_outsiders,
     tell_all,
 };
@@ -182,9 +183,7 @@ fn an_oath_that_was_sworn_at_an_earlier_start_counts_for_nothing() {
 
     lose_a_payment(&mut story, &[]);
     // No question gets through, and the old answers arrive again and again.
-    story.lose(|_, from, _, message| {
-        from.group == CASH && matches!(message, Some(Message::WitnessMessage(_)))
-    });
+    story.lose(|_, from, _, message| from.group == CASH && is_witness_message(message));
     boot(&mut story, &[CASH]);
     for _ in 0..30 {
         oaths.iter().for_each(|(from, to, oath)| story.forge(*from, *to, oath));
@@ -197,7 +196,7 @@ fn an_oath_that_was_sworn_at_an_earlier_start_counts_for_nothing() {
 #[test]
 fn old_disks_do_not_lose_a_payment_that_no_witness_has_seen() {
     let mut story = start();
-    story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+    story.lose(|_, _, _, message| is_witness_message(message));
     lose_a_payment(&mut story, &[]);
     story.heal();
     boot(&mut story, &[CASH]);
@@ -233,7 +232,7 @@ fn old_disks_do_not_lose_what_was_acknowledged_a_moment_ago() {
         for is_lead_unchecked in [false, true] {
             let mut story = start();
             if is_lead_unchecked {
-                story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+                story.lose(|_, _, _, message| is_witness_message(message));
                 let next = NodeId { number: (story.leader(home).number + 1) % 3, group: home };
                 story.make_leader(next);
                 story.wait_ms(500);
@@ -318,7 +317,7 @@ fn old_disks_do_not_lose_a_decision_though_the_leader_that_has_just_settled_it_i
 fn old_disks_do_not_lose_a_decision_of_an_unchecked_lead_though_the_leader_that_has_just_settled_it_is_gone()
 {
     let mut story = start();
-    story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+    story.lose(|_, _, _, message| is_witness_message(message));
     let next = NodeId { number: (story.leader(BUILDER).number + 1) % 3, group: BUILDER };
     story.make_leader(next);
     stops_without_the_ledgers_leaders(settle_on_one_ledger(story));
@@ -344,7 +343,7 @@ fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) 
     story.wait_until_slot_age(100);
     let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, message| {
-        let is_regular = matches!(message, Some(Message::WitnessMessage(_)));
+        let is_regular = is_witness_message(message);
         let is_cut_off = to.is_gateway() || to.group == TICKETS && is_certificate(message);
         from.group == BUILDER && (is_regular || is_cut_off)
     });
@@ -358,7 +357,7 @@ fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) 
 fn old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead() {
     let mut story = start();
     story.lose(|_, from, to, message| {
-        matches!(message, Some(Message::WitnessMessage(_))) || from.group == CASH && to.group == BUILDER
+        is_witness_message(message) || from.group == CASH && to.group == BUILDER
     });
     let next = NodeId { number: (story.leader(CASH).number + 1) % 3, group: CASH };
     story.make_leader(next);
@@ -531,7 +530,7 @@ fn a_witness_that_is_newer_than_the_lost_payment_does_not_vouch_for_old_disks() 
     lose_a_payment(&mut story, &[]);
     add_a_builder_group(&mut story);
     kill(&mut story, &[BUILDER, GATEWAYS]);
-    story.lose(|_, _, _, message| matches!(message, Some(Message::WitnessMessage(_))));
+    story.lose(|_, _, _, message| is_witness_message(message));
     boot(&mut story, &[CASH, GATEWAYS]);
     story.members(CASH).into_iter().for_each(|id| story.publish(id));
     story.heal();

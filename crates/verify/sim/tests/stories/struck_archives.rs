@@ -1,0 +1,340 @@
+//! Groups go back in time, and the archives are struck with them.
+//!
+//! While one archive keeps its disk, nothing may be lost. Beyond that, the group must stop and refuse its override, or the
+//! override must say what it gives up.
+
+use sb_client::{
+    ApiError,
+    api::{GetSeatOwner, GetStatus},
+};
+use sb_group::RecoveryStatus;
+use sb_protocol::{BundleId, Name, NodeId, Step};
+use sb_replica::Operation;
+use sb_sim::{Auditor, ResumedClocks, Story};
+
+use crate::{
+    ARCHIVES, BUILDER, CASH, FEES, GATEWAYS, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    chance::tell_each,
+    genesis, is_certificate,
+    machines::{back_up, boot, has_stopped, kill, kill_all_but, nodes, override_on, switch_off},
+    messages::request,
+};
+
+const ALL_GROUPS: [Name; 4] = [CASH, FEES, TICKETS, BUILDER];
+
+/// What happens to a group's machines.
+#[derive(Debug, Clone, Copy)]
+enum Setback {
+    /// Two are destroyed, and the third was behind.
+    Laggard,
+    OldDisks,
+    EmptyDisks,
+    FoundedAgain,
+    Snapshots(ResumedClocks),
+}
+
+const SETBACKS: [Setback; 6] = [
+    Setback::Laggard,
+    Setback::OldDisks,
+    Setback::EmptyDisks,
+    Setback::FoundedAgain,
+    Setback::Snapshots(ResumedClocks::WallIsSet),
+    Setback::Snapshots(ResumedClocks::Stale),
+];
+
+/// What happens to how many archives at the same moment.
+#[derive(Debug, Clone, Copy)]
+enum Strike {
+    Destroyed(usize),
+    PutBack(usize),
+    Emptied(usize),
+}
+
+/// A network, and its past.
+struct Scene {
+    story: Story,
+    past: Story,
+    auditor: Auditor,
+}
+
+fn found() -> Story {
+    Story::found(0, Story::network(&THREE_LEDGERS), genesis(4, 100))
+}
+
+impl Scene {
+    fn start() -> Self {
+        let [story, past] = [(); 2].map(|()| {
+            let mut story = found();
+            story.wait_ms(3300);
+            story
+        });
+        Self { story, past, auditor: Auditor::default() }
+    }
+
+    fn send(&mut self, user: u64, steps: Vec<Step>) -> BundleId {
+        let signed = self.story.sign(&Story::user(user), 300, steps);
+        self.auditor.send(&mut self.story, signed)
+    }
+
+    fn pay(&mut self, user: u64, to: u64) -> BundleId {
+        self.send(user, vec![Step::transfer(CASH, Story::user(user).address(), Story::user(to).address(), 1)])
+    }
+
+    fn buy(&mut self, user: u64) -> BundleId {
+        self.send(user, buy_seats(Story::user(user).address(), CASH, user as u32, 1))
+    }
+
+    /// Tells the client one of each thing that an override used to lose. Returns the singles' ids, and the bundles'.
+    fn trade(&mut self) -> ([BundleId; 2], [BundleId; 5]) {
+        let singles @ [_gift, _overdraft] = [self.pay(1, 9), self.pay(8, 1)];
+        self.story.wait_ms(2000);
+        let [paid_by_the_gift, unpaid, cancelled] = [9, 8, 3].map(|user| self.buy(user));
+        let cancellation = Story::user(3).cancel(Story::network(&THREE_LEDGERS).name, cancelled);
+        self.auditor.cancel(&mut self.story, cancellation);
+        self.story.wait_ms(2000);
+        self.story.lose(|_, _, _, message| is_certificate(message));
+        let unsettled = self.buy(1);
+        self.story.wait_ms(1000);
+        self.story.lose(|_, from, _, message| from.group == BUILDER && request(message).is_some());
+        let unstaged = self.buy(2);
+
+        let bundles = [paid_by_the_gift, unpaid, cancelled, unsettled, unstaged];
+        let ids = [&singles[..], &bundles].concat();
+        let told = [("applied", 3), ("cancelled", 1), ("insufficient_funds", 2), ("pending", 1)];
+        assert_eq!(self.story.tally(&ids), told.into());
+        (singles, bundles)
+    }
+
+    fn go_back(&mut self, groups: &[Name], setback: Setback, strike: Strike) {
+        let Self { story, past, .. } = self;
+        let (Strike::Destroyed(count) | Strike::PutBack(count) | Strike::Emptied(count)) = strike;
+        let struck = &story.archives()[..count];
+        struck.iter().for_each(|&id| story.kill(id));
+        switch_off(story, groups);
+        story.heal();
+        for &id in struck {
+            match strike {
+                Strike::Destroyed(_) => continue,
+                Strike::PutBack(_) => story.restore_machine(id, &past.back_up_machine(id)),
+                Strike::Emptied(_) => story.wipe(id),
+            }
+            story.boot(id);
+        }
+        for (id, founded) in back_up(&found(), groups) {
+            match setback {
+                Setback::Laggard if id.number > 0 => continue,
+                Setback::Laggard | Setback::OldDisks => story.restore_machine(id, &past.back_up_machine(id)),
+                Setback::EmptyDisks => story.wipe(id),
+                Setback::FoundedAgain => drop(story.swap_disk(id, &founded)),
+                Setback::Snapshots(clocks) => story.resume_machine(id, past, clocks),
+            }
+            story.boot(id);
+        }
+    }
+
+    fn restart_the_gateways(&mut self) {
+        kill(&mut self.story, &[GATEWAYS]);
+        boot(&mut self.story, &[GATEWAYS]);
+    }
+
+    /// Asks for 3 s. What was told of `ids` has been forgotten, so any status could be a wrong one.
+    #[track_caller]
+    fn assert_no_status(&mut self, ids: &[BundleId]) {
+        let mut calls = Vec::new();
+        for _ in 0..30 {
+            calls.extend(ids.iter().map(|&id| self.story.begin(0, GetStatus { id })));
+            self.story.wait_ms(100);
+        }
+        for call in calls {
+            assert_eq!(self.story.answer::<GetStatus>(call), Err(ApiError::Unavailable));
+        }
+    }
+
+    /// Overrides `group` on its first replica, and returns where that comes to rest.
+    #[track_caller]
+    fn try_to_override(&mut self, group: Name) -> RecoveryStatus {
+        let survivor = NodeId { group, number: 0 };
+        kill_all_but(&mut self.story, survivor);
+        self.story.begin_recovery(survivor);
+        self.story.await_recovery(survivor)
+    }
+}
+
+fn nothing_is_lost(strike: Strike) {
+    let losers = [&[CASH][..], &[BUILDER], &[CASH, TICKETS], &[BUILDER, CASH], &ALL_GROUPS];
+    tell_each(
+        losers.into_iter().flat_map(|it| SETBACKS.map(|setback| (it, setback))),
+        |(groups, setback)| {
+            let mut scene = Scene::start();
+            let (singles, bundles) = scene.trade();
+            scene.go_back(groups, setback, strike);
+            scene.restart_the_gateways();
+            let homes = [(CASH, &singles[..]), (BUILDER, &bundles)].into_iter();
+            scene.assert_no_status(&Vec::from_iter(
+                homes.filter(|it| groups.contains(&it.0)).flat_map(|it| it.1).copied(),
+            ));
+
+            let Scene { mut story, auditor, .. } = scene;
+            groups.iter().for_each(|&group| override_on(&mut story, NodeId { group, number: 0 }));
+            if matches!(setback, Setback::Snapshots(ResumedClocks::Stale)) {
+                nodes(&story, groups).into_iter().for_each(|id| story.set_clock_right(id));
+                story.wait_ms(30_000);
+            }
+            let told = [("applied", 4), ("cancelled", 1), ("insufficient_funds", 2)];
+            assert_eq!(story.tally(&[&singles[..], &bundles].concat()), told.into());
+            assert_eq!(story.balance(CASH, SHOP), Ok(3));
+            for seat in [1, 2, 9] {
+                let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap().value;
+                assert_eq!(owner, Some(Story::user(seat.into()).address()));
+            }
+            assert_eq!(auditor.check(&mut story), []);
+        },
+    );
+}
+
+#[test]
+fn nothing_is_lost_though_one_archive_is_destroyed_too() {
+    nothing_is_lost(Strike::Destroyed(1));
+}
+
+#[test]
+fn nothing_is_lost_though_one_archive_is_put_back_too() {
+    nothing_is_lost(Strike::PutBack(1));
+}
+
+#[test]
+fn nothing_is_lost_though_one_archive_is_emptied_too() {
+    nothing_is_lost(Strike::Emptied(1));
+}
+
+/// That is more than is promised. It holds since the third was up to date, and they hear it before they serve.
+#[test]
+fn nothing_is_lost_though_two_archives_are_put_back_too() {
+    nothing_is_lost(Strike::PutBack(2));
+}
+
+/// Another group has kept its disks, and has heard of what is now lost everywhere.
+fn the_override_is_refused(strike: Strike) {
+    let losers = [&[CASH][..], &[BUILDER], &[CASH, TICKETS], &[BUILDER, CASH]];
+    tell_each(
+        losers.into_iter().flat_map(|it| SETBACKS.map(|setback| (it, setback))),
+        |(groups, setback)| {
+            let mut scene = Scene::start();
+            let (singles, bundles) = scene.trade();
+            let forgotten = if groups[0] == CASH { &singles[..] } else { &bundles };
+            scene.go_back(groups, setback, strike);
+            scene.restart_the_gateways();
+            scene.assert_no_status(forgotten);
+            let status = scene.try_to_override(groups[0]);
+            assert!(
+                matches!(&status, RecoveryStatus::Refused(reason) if reason.contains("restore")),
+                "{status:?}"
+            );
+            scene.story.operate(NodeId { group: groups[0], number: 0 }, Operation::AcceptLoss);
+            scene.assert_no_status(forgotten);
+        },
+    );
+}
+
+#[test]
+fn a_group_stops_and_refuses_its_override_if_all_archives_are_put_back_too() {
+    the_override_is_refused(Strike::PutBack(3));
+}
+
+#[test]
+fn a_group_stops_and_refuses_its_override_if_all_archives_are_emptied_too() {
+    the_override_is_refused(Strike::Emptied(3));
+}
+
+#[test]
+fn an_override_waits_while_two_archives_are_down_and_then_loses_nothing() {
+    let (mut scene, survivor) = (Scene::start(), NodeId { group: CASH, number: 0 });
+    let (singles, _) = scene.trade();
+    scene.go_back(&[CASH], Setback::Laggard, Strike::Destroyed(2));
+    scene.story.wait_ms(3000);
+    scene.story.begin_recovery(survivor);
+    scene.story.wait_ms(60_000);
+    scene.assert_no_status(&singles);
+    let status = scene.story.recovery(survivor);
+    assert!(
+        matches!(&status, Some(RecoveryStatus::Working(awaited)) if awaited.contains("archive")),
+        "{status:?}"
+    );
+    boot(&mut scene.story, &[ARCHIVES]);
+    scene.story.finish_recovery(survivor);
+    assert_eq!(scene.story.tally(&singles), [("applied", 1), ("insufficient_funds", 1)].into());
+}
+
+/// A payment is applied while its ledger cannot reach the groups `unaware`.
+fn pay_unknown_to(unaware: &'static [Name]) -> (Scene, BundleId) {
+    let mut scene = Scene::start();
+    scene.story.lose(|_, from, to, _| from.group == CASH && unaware.contains(&to.group));
+    let id = scene.pay(1, 9);
+    scene.story.wait_ms(3000);
+    assert_eq!(scene.story.tally(&[id]), [("applied", 1)].into());
+    (scene, id)
+}
+
+#[test]
+fn a_payment_that_only_gateways_have_seen_is_listed_as_lost_though_those_restart() {
+    tell_each([Setback::Laggard, Setback::OldDisks, Setback::EmptyDisks], |setback| {
+        let (mut scene, id) = pay_unknown_to(&[BUILDER, ARCHIVES]);
+        scene.go_back(&[CASH], setback, Strike::PutBack(3));
+        scene.restart_the_gateways();
+        scene.assert_no_status(&[id]);
+        assert_eq!(scene.try_to_override(CASH), RecoveryStatus::NeedsConsent { lost: 1, is_complete: true });
+        assert!(scene.story.operate(NodeId { group: CASH, number: 0 }, Operation::AcceptLoss));
+        scene.story.wait_ms(3000);
+        assert_eq!(scene.story.tally(&[id]), [("lost", 1)].into());
+    });
+}
+
+/// The payment was archived, so no gateway has noted it. But the gateways still hold the ledger's later mark.
+#[test]
+fn an_override_does_not_call_its_list_complete_if_the_archives_have_lost_a_payment_too() {
+    tell_each(SETBACKS, |setback| {
+        let (mut scene, id) = pay_unknown_to(&[BUILDER]);
+        scene.go_back(&[CASH], setback, Strike::PutBack(3));
+        scene.assert_no_status(&[id]);
+        let status = scene.try_to_override(CASH);
+        assert!(
+            matches!(
+                status,
+                RecoveryStatus::Refused(_) | RecoveryStatus::NeedsConsent { is_complete: false, .. }
+            ),
+            "{status:?}"
+        );
+    });
+}
+
+// Known issue: a single is lost unnoticed if its ledger and all archives are put back, and every node that had heard of it restarts.
+#[test]
+#[should_panic(expected = "status: Unknown")]
+fn a_payment_is_not_called_unknown_though_every_copy_of_it_is_gone() {
+    let (mut scene, id) = pay_unknown_to(&[BUILDER]);
+    scene.go_back(&[CASH], Setback::OldDisks, Strike::PutBack(3));
+    scene.restart_the_gateways();
+    scene.assert_no_status(&[id]);
+}
+
+/// Until the second gateway is heard, every node sees what it would after a power cut, or at the network's first start.
+#[test]
+fn a_network_that_has_gone_back_with_all_its_archives_stops_at_the_first_later_mark() {
+    tell_each(
+        [(Setback::OldDisks, Strike::PutBack(3)), (Setback::FoundedAgain, Strike::Emptied(3))],
+        |(setback, strike)| {
+            let mut scene = Scene::start();
+            scene.trade();
+            scene.go_back(&ALL_GROUPS, setback, strike);
+            let story = &mut scene.story;
+            story.lose(|_, from, to, _| [from, to].contains(&NodeId::gateway(1)));
+            story.kill(NodeId::gateway(0));
+            story.boot(NodeId::gateway(0));
+            story.wait_ms(30_000);
+            assert_eq!(story.balance(CASH, SHOP), Ok(0), "the story needs it to go on");
+            story.heal();
+            story.wait_ms(2000);
+            assert_eq!(ALL_GROUPS.map(|group| has_stopped(story, group)), [true; 4]);
+        },
+    );
+}
