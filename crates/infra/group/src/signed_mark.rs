@@ -46,7 +46,8 @@ impl SignedMark {
         self.mark.progress.epoch
     }
 
-    pub(crate) fn is_signed_by(&self, network: &Network, group: Name) -> bool {
+    /// Whether `group` has signed it.
+    pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
         let digest = digest(network, group, self.mark, self.unprotected_in);
         network.key(group).is_some_and(|key| key.signed(&digest, &self.signature))
     }

@@ -1,6 +1,6 @@
 //! The gateway's state, and the sorting of all that reaches it.
 
-use std::{cmp::Reverse, collections::BTreeMap, collections::BinaryHeap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, collections::BinaryHeap, io, sync::Arc};
 
 use sb_client::{
     ApiError,
@@ -21,7 +21,7 @@ use crate::{
     outcomes::Waits,
     overload::{backlog::TAKING_OFFICE_MS, senders::Senders},
     plans,
-    queries::{Computed, Query},
+    notes::{Notes, PageRead, Released}, queries::Query,
     reads::Read,
     sends::{SendTag, Sending},
     wait_counts::WaitCounts,
@@ -46,6 +46,13 @@ pub(crate) enum Purpose {
     Query(Read),
 }
 
+/// The result of a job.
+pub(crate) enum Finished {
+    Computed(CallId, Box<Result<Reply, ApiError>>),
+    Written(io::Result<()>),
+    PageRead(io::Result<PageRead>),
+}
+
 /// A gateway.
 pub struct Gateway {
     pub(crate) config: GatewayConfig,
@@ -60,6 +67,7 @@ pub struct Gateway {
     pub(crate) senders: Senders,
     pub(crate) counts: Counts,
     pub(crate) wait_counts: WaitCounts,
+    pub(crate) notes: Notes,
     witness: Witness,
     latest_marks: LatestMarks,
     teller: TimeTeller,
@@ -69,11 +77,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// A gateway that knows no leader yet.
-    pub fn new(config: GatewayConfig, _disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
+    /// A gateway that knows no leader yet. This reads the notes on its `disk`.
+    pub fn new(config: GatewayConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
         let (network, now_ms) = (config.network.clone(), host.uptime_ms());
         let seed = Seed::with_seed(host.random());
+        let mut witness = Witness::default();
         let mut gateway = Self {
+ notes: Notes::open(disk, &config, &mut witness)?,
             caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
             config,
             deadlines: BinaryHeap::new(),
@@ -85,7 +95,7 @@ impl Gateway {
             senders: Senders::new(&seed, now_ms),
             counts: Counts::default(),
             wait_counts: WaitCounts::default(),
-            witness: Witness::default(),
+            witness,
             latest_marks: LatestMarks::default(),
             teller: TimeTeller::default(),
             outputs: Vec::new(),
@@ -238,6 +248,18 @@ impl Gateway {
         }
     }
 
+    /// Goes on as if the message that brought `event` had been lost.
+    fn give_up(&mut self, host: &mut dyn Host, event: CallEvent<Purpose>) {
+        match event {
+            CallEvent::Answer { group, tag, .. } => {
+                self.counts.given_up += 1;
+                self.conclude(host, group, tag, None, true);
+            }
+            CallEvent::Outcomes { group, .. } => self.hear(host, CallEvent::WatchesLost(group)),
+            event => self.hear(host, event),
+        }
+    }
+
     /// Whether it is a builder group with an older network file. If that is from a backup, a bundle may have landed on
     /// ledgers that the group does not know to ask.
     fn may_lack_a_ledger(&self, group: Name) -> bool {
@@ -301,6 +323,7 @@ impl Process for Gateway {
             && let Ok(message) = Message::decode(&message, from)
             && let Some((route, message)) =
                 Route::receive(host, &self.config.network, NodeId::GATEWAYS, from, message)
+            && self.notes.admit(&self.config.network, route.peer.group, &message)
         {
             let group = route.peer.group;
             match (message, self.groups.get_mut(&group)) {
@@ -313,6 +336,7 @@ impl Process for Gateway {
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
                 }
+                (Message::Recovery(message), _) => self.notes.hear_recovery(&self.config.network, route.peer, &message),
                 (mut message, state) => {
                     let network = &self.config.network;
                     self.witness.overhear(network, group, &message);
@@ -334,18 +358,28 @@ impl Process for Gateway {
         }
     }
 
-    fn complete(&mut self, _: &mut dyn Host, done: Done) -> Result<(), Fatal> {
-        let Computed(call, answer) = *done.downcast().expect("a gateway has one kind of job");
-        self.answer(call, answer);
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        match *done.downcast().expect("a gateway's own job") {
+            Finished::Computed(call, answer) => self.answer(call, *answer),
+            Finished::Written(result) => result.map(|()| self.notes.written())?,
+            Finished::PageRead(read) => self.notes.send_page(host, &self.config.network, &self.witness, read?),
+        }
         Ok(())
     }
 
     /// Deadlines ask for no wakeup of their own: the caller's pings bring one at least every 100 ms.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         self.advanced_ms = host.uptime_ms();
-        while let Some(event) = self.caller.next_event() {
-            self.hear(host, event);
+        for released in self.notes.release(self.advanced_ms) {
+            match released {
+                Released::Noted(event) => self.hear(host, event),
+                Released::GivenUp(event) => self.give_up(host, event),
+            }
         }
+        while let Some(event) = self.caller.next_event() {
+            self.notes.pass(event, self.advanced_ms).into_iter().for_each(|event| self.hear(host, event));
+        }
+        self.notes.advance(host, &self.witness);
         for (&name, group) in &mut self.groups {
             let grace_ms = self.config.network.builder(name).map_or(0, |_| TAKING_OFFICE_MS);
             group.saving.advance(self.caller.leader(host, name), grace_ms, self.advanced_ms);

@@ -1,7 +1,8 @@
 //! The gateway role: passes clients' calls to the groups' leaders, and outcomes back. No I/O.
 //!
-//! A [`Gateway`] persists nothing and decides nothing. Each answer is a leader's, or says that none
-//! could be had, so a gateway may die at any moment and a client may use any other.
+//! A [`Gateway`] decides nothing. Each answer is a leader's, or says that none
+//! could be had, so a gateway may die at any moment and a client may use any other. It persists only what a
+//! ledger tells it while that cannot reach its archives, and the fences that recoveries set.
 //!
 //! Its host passes in each [`Gateway::call`], calls [`Process::advance`](sb_host::Process::advance),
 //! and delivers [`Gateway::take_outputs`]. Every call gets exactly one [`Output::Answer`].
@@ -24,6 +25,7 @@
 mod feeds;
 mod gateway;
 mod group;
+mod notes;
 mod outcomes;
 mod overload;
 mod plans;

@@ -7,7 +7,7 @@ use sb_protocol::Name;
 
 use crate::{
     CallId, Gateway, Origin,
-    gateway::Purpose,
+    gateway::{Finished, Purpose},
     group::Group,
     plans::{Heard, Plan, Sequel},
     reads::{Question, Read, Topic},
@@ -27,8 +27,6 @@ pub(crate) struct Place {
     index: usize,
 }
 
-/// What a gateway's job hands back.
-pub(crate) struct Computed(pub(crate) CallId, pub(crate) Result<Reply, ApiError>);
 
 impl Gateway {
     /// Takes the next step towards answering `call`.
@@ -48,7 +46,7 @@ impl Gateway {
                 self.pursue(host, call, origin, plan);
             }
             Ok(Plan::Compute(job)) => {
-                host.spawn(Lane::Read, Box::new(move || Box::new(Computed(call, job()))))
+                host.spawn(Lane::Read, Box::new(move || Box::new(Finished::Computed(call, Box::new(job())))))
             }
             Ok(Plan::Ask(questions, sequel)) => {
                 let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();

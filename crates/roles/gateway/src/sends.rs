@@ -278,6 +278,7 @@ impl Gateway {
                         self.senders.note_verdict(send_tag.origin, send_tag.weight, is_new);
                     }
                     let item = match verdict {
+                        Ok((_, Status::Unknown)) => Err(ApiError::InDoubt),
                         Ok((id, status)) => Ok(self.follow(home, &send_tag, Report { id, status })),
                         Err(refusal) if unsure && !refusal.is_timeless() => Err(ApiError::OutcomeUnknown),
                         Err(refusal) => {

@@ -59,6 +59,10 @@ pub struct GatewayStatus {
     pub feeds: usize,
     /// Connections whose bundles are mostly wrongly signed or unfunded.
     pub suspect_connections: usize,
+    /// The size of its notes of what ledgers have told it, and their archives still lack.
+    pub notes_bytes: u64,
+    /// Whether it has given up such an answer, because a write to its disk has still not ended.
+    pub is_disk_stuck: bool,
 }
 
 impl Gateway {
@@ -80,6 +84,7 @@ impl Gateway {
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),
             suspect_connections: self.senders.suspect_connections(),
+ notes_bytes: self.notes.bytes(), is_disk_stuck: self.notes.is_disk_stuck(),
         }
     }
 

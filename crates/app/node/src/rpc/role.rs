@@ -52,7 +52,8 @@ impl Hosted for Bridge {
         let behind = status.behind.map(|(group, revision)| {
             format!("it has missed revision {revision}, which {group} has committed: run `superbuilder admin finish`")
         });
-        let troubles: Vec<_> = leaderless.into_iter().chain(behind).collect();
+        let stuck = status.is_disk_stuck.then(|| "its disk hangs, so it passes on nothing that is not archived".into());
+        let troubles: Vec<_> = leaderless.into_iter().chain(behind).chain(stuck).collect();
         let health = match names.len() {
             count if count == status.groups => Health::Down("it hears no leader at all".into()),
             _ if troubles.is_empty() => Health::Good,
@@ -98,6 +99,7 @@ fn gauges(status: &GatewayStatus) -> BTreeMap<String, f64> {
         ("watched", status.watched as u64),
         ("feeds", status.feeds as u64),
         ("suspect_connections", status.suspect_connections as u64),
+        ("notes_bytes", status.notes_bytes),
         ("calls_total", counts.calls),
         ("calls_given_up_total", counts.given_up),
         ("bundles_saved_total", counts.saved),

@@ -1,0 +1,116 @@
+//! A gateway's data directory. Each file is a row of checksummed records.
+//!
+//! | name | contents |
+//! | --- | --- |
+//! | `gateway` | one [`Summary`], after the format's version. It is replaced whole. |
+//! | `notes-NUMBER` | a segment: [`Record`]s of all ledgers, in the order in which they came |
+//!
+//! Every function here blocks.
+
+use std::{collections::BTreeMap, io};
+
+use sb_group::{Fence, SignedMark};
+use sb_host::{Bytes, Disk, Fatal};
+use sb_protocol::{Name, wire};
+use sb_replica::{FORMAT_VERSION, record};
+use serde::{Deserialize, Serialize};
+
+const SUMMARY_FILE: &str = "gateway";
+const DRAFT_FILE: &str = "gateway.draft";
+const SEGMENT_PREFIX: &str = "notes-";
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub(super) network: Name,
+    pub(super) gateway: u16,
+    pub(super) fences: BTreeMap<Name, Fence>,
+    /// For each ledger, a mark beyond which no note is missing.
+    pub(super) complete_after: BTreeMap<Name, SignedMark>,
+}
+
+impl Summary {
+    /// `None` if it is missing or damaged.
+    pub(super) fn read(disk: &dyn Disk) -> Result<Option<Self>, Fatal> {
+        let Some((_, length)) = disk.list()?.into_iter().find(|(file, _)| file == SUMMARY_FILE) else {
+            return Ok(None);
+        };
+        match record::scan::<(u16, Bytes)>(&read(disk, SUMMARY_FILE, length)?, 0).flatten().next() {
+            Some((FORMAT_VERSION, summary)) => Ok(wire::decode(&summary).ok()),
+            Some((version, _)) => Err(Fatal::Mismatch(format!(
+                "the data directory is in format {version}, and this program reads format {FORMAT_VERSION}"
+            ))),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        record::append(&mut bytes, 0, &(FORMAT_VERSION, Bytes::from(wire::encode(self))));
+        disk.remove(DRAFT_FILE)?;
+        disk.write(DRAFT_FILE, 0, &bytes)?;
+        disk.sync(DRAFT_FILE)?;
+        disk.rename(DRAFT_FILE, SUMMARY_FILE)?;
+        disk.sync_directory()
+    }
+}
+
+/// A [`Note`](sb_group::Note) of `ledger`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record {
+    pub(super) ledger: Name,
+    pub(super) mark: SignedMark,
+    /// Still encoded, since a start needs only the marks.
+    pub(super) singles: Bytes,
+}
+
+/// The first so many bytes of a segment.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Extent {
+    pub(super) number: u64,
+    pub(super) bytes: u64,
+}
+
+impl Extent {
+    /// All segments, oldest first.
+    pub(super) fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
+        let parse =
+            |(file, bytes): (String, u64)| Some(Self { number: file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes });
+        Ok(disk.list()?.into_iter().filter_map(parse).collect())
+    }
+
+    fn file(self) -> String {
+        format!("{SEGMENT_PREFIX}{:020}", self.number)
+    }
+
+    pub(super) fn encode(self, records: &[Record]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        records.iter().for_each(|it| record::append(&mut bytes, self.number as u32, it));
+        bytes
+    }
+
+    /// Makes `bytes` durable after its end.
+    pub(super) fn append(self, disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+        disk.write(&self.file(), self.bytes, bytes)?;
+        disk.sync(&self.file())?;
+        if self.bytes == 0 { disk.sync_directory() } else { Ok(()) }
+    }
+
+    /// Its records, with `None` for each stretch that is damaged.
+    pub(super) fn read(self, disk: &dyn Disk) -> io::Result<Vec<Option<Record>>> {
+        match read(disk, &self.file(), self.bytes) {
+            Ok(bytes) => Ok(record::scan(&bytes, self.number as u32).collect()),
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(vec![None]),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn remove(self, disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(&self.file())
+    }
+}
+
+fn read(disk: &dyn Disk, file: &str, length: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length as usize];
+    disk.salvage(file, 0, &mut bytes)?;
+    Ok(bytes)
+}

@@ -1,0 +1,195 @@
+//! Keeps the notes and the fences on disk. One write is under way at a time, and takes all that has gathered.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io, mem,
+    sync::Arc,
+};
+
+use sb_group::{Note, SignedMark};
+use sb_host::{Disk, Fatal, Host, Lane};
+use sb_protocol::{Name, NodeId, wire};
+
+use super::format::{Extent, Record, Summary};
+use crate::{GatewayConfig, gateway::Finished};
+
+/// A segment is closed at this size. It is dropped whole, and is one page for a recovery.
+const SEGMENT_BYTES: u64 = 1 << 20;
+/// It is also closed when it has the marks of so many leads, which are kept in memory.
+const SEGMENT_LEADS: usize = 1024;
+/// Beyond so many the oldest is dropped, and a recovery that lacks what it covers calls its list incomplete.
+const MAX_SEGMENTS: usize = 1024;
+
+/// Counts the writes since the start.
+pub(super) type WriteNumber = u64;
+
+struct Segment {
+    /// With what is still being written.
+    extent: Extent,
+    durable_bytes: u64,
+    /// The latest of each ledger's each lead.
+    marks: BTreeMap<(Name, u64), SignedMark>,
+}
+
+impl Segment {
+    fn new(extent: Extent) -> Self {
+        Self { extent, durable_bytes: extent.bytes, marks: BTreeMap::new() }
+    }
+
+    fn add(&mut self, &Record { ledger, mark, .. }: &Record) {
+        self.marks.entry((ledger, mark.lead())).and_modify(|it| *it = it.later(mark)).or_insert(mark);
+    }
+}
+
+pub(super) struct Journal {
+    pub(super) disk: Arc<dyn Disk>,
+    summary: Summary,
+    has_new_summary: bool,
+    segments: VecDeque<Segment>,
+    /// The number of the segment to write to. Those of earlier runs may have torn ends, and are left as they are.
+    open_number: u64,
+    gathered: Vec<Record>,
+    dropped: Vec<Extent>,
+    begun: WriteNumber,
+    durable: WriteNumber,
+}
+
+impl Journal {
+    /// Blocks.
+    pub(super) fn open(disk: Arc<dyn Disk>, config: &GatewayConfig) -> Result<Self, Fatal> {
+        let (network, gateway) = (config.network.name, config.number);
+        let blank = || Summary { network, gateway, fences: BTreeMap::new(), complete_after: BTreeMap::new() };
+        let mut summary = Summary::read(&*disk)?.unwrap_or_else(blank);
+        if (summary.network, summary.gateway) != (network, gateway) {
+            let (owner, me) = (NodeId::gateway(summary.gateway), NodeId::gateway(gateway));
+            return Err(Fatal::Mismatch(format!(
+                "the data directory belongs to {owner} of the network {}, not to {me} of {network}",
+                summary.network
+            )));
+        }
+        // A rehearsal may have had the same name, but not the same keys.
+        let is_unknown = |group| config.network.key(group).is_none();
+        summary.fences.retain(|&group, it| is_unknown(group) || it.is_signed_by(&config.network, group));
+        summary.complete_after.retain(|&ledger, it| it.is_signed_by(&config.network, ledger));
+        let mut segments = VecDeque::new();
+        for extent in Extent::list(&*disk)? {
+            let mut segment = Segment::new(extent);
+            for record in extent.read(&*disk)? {
+                record.map_or_else(|| summary.complete_after.clear(), |it| segment.add(&it));
+            }
+            segments.push_back(segment);
+        }
+        Ok(Self {
+            disk,
+            summary,
+            // The last run may have died before it had made the summary durable.
+            has_new_summary: true,
+            open_number: segments.back().map_or(0, |it| it.extent.number + 1),
+            segments,
+            gathered: Vec::new(),
+            dropped: Vec::new(),
+            begun: 0,
+            durable: 0,
+        })
+    }
+
+    pub(super) fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    pub(super) fn change_summary(&mut self) -> &mut Summary {
+        self.has_new_summary = true;
+        &mut self.summary
+    }
+
+    pub(super) fn append(&mut self, ledger: Name, note: &Note) {
+        self.gathered.push(Record { ledger, mark: note.mark, singles: wire::encode(&note.singles).into() });
+    }
+
+    /// The write after which all that it has been given so far is durable.
+    pub(super) fn covering_write(&self) -> WriteNumber {
+        self.begun + u64::from(self.has_new_summary || !self.gathered.is_empty())
+    }
+
+    pub(super) fn is_durable(&self, write: WriteNumber) -> bool {
+        write <= self.durable
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.segments.iter().map(|it| it.extent.bytes).sum()
+    }
+
+    /// The latest marks in each segment, oldest first.
+    pub(super) fn marks(&self) -> impl Iterator<Item = (Name, SignedMark)> {
+        self.segments.iter().flat_map(|it| &it.marks).map(|(&(ledger, _), &mark)| (ledger, mark))
+    }
+
+    /// What is durable of the segments that have notes of `ledger`, from the number `from` on.
+    pub(super) fn extents_of(&self, ledger: Name, from: u64) -> impl Iterator<Item = Extent> {
+        let has_notes = move |it: &&Segment| it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some();
+        let segments = self.segments.iter().filter(move |it| it.extent.number >= from).filter(has_notes);
+        segments.map(|it| Extent { bytes: it.durable_bytes, ..it.extent })
+    }
+
+    /// Forgets the marks that are archived, and drops each segment that has no other.
+    pub(super) fn drop_archived(&mut self, is_archived: impl Fn(Name, &SignedMark) -> bool) {
+        self.segments.retain_mut(|segment| {
+            segment.marks.retain(|&(ledger, _), mark| !is_archived(ledger, mark));
+            if segment.marks.is_empty() {
+                self.dropped.push(segment.extent);
+                self.open_number = self.open_number.max(segment.extent.number + 1);
+            }
+            !segment.marks.is_empty()
+        });
+    }
+
+    fn drop_oldest(&mut self) {
+        let Some(oldest) = self.segments.pop_front() else { return };
+        for ((ledger, _), mark) in oldest.marks {
+            self.change_summary().complete_after.entry(ledger).and_modify(|it| *it = it.later(mark));
+        }
+        self.dropped.push(oldest.extent);
+    }
+
+    /// Begins a write, if there is anything to write and the last one is over.
+    pub(super) fn advance(&mut self, host: &mut dyn Host) {
+        if self.begun > self.durable || self.covering_write() == self.begun && self.dropped.is_empty() {
+            return;
+        }
+        self.begun += 1;
+        let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
+        if self.segments.len() > MAX_SEGMENTS {
+            self.drop_oldest();
+        }
+        let summary = mem::take(&mut self.has_new_summary).then(|| self.summary.clone());
+        let (disk, dropped) = (self.disk.clone(), mem::take(&mut self.dropped));
+        // The summary goes first, since it may admit that a segment is missing.
+        let write = move || -> io::Result<()> {
+            summary.iter().try_for_each(|it| it.write(&*disk))?;
+            dropped.iter().try_for_each(|it| it.remove(&*disk))?;
+            appended.iter().try_for_each(|(after, bytes)| after.append(&*disk, bytes))
+        };
+        host.spawn(Lane::Log, Box::new(move || Box::new(Finished::Written(write()))));
+    }
+
+    /// Gives the records that have gathered a place. Returns what they are to follow, and their bytes.
+    fn take_gathered(&mut self) -> (Extent, Vec<u8>) {
+        if self.segments.back().is_none_or(|it| it.extent.number != self.open_number) {
+            self.segments.push_back(Segment::new(Extent { number: self.open_number, bytes: 0 }));
+        }
+        let segment = self.segments.back_mut().expect("there is an open one");
+        let (after, bytes) = (segment.extent, segment.extent.encode(&self.gathered));
+        self.gathered.drain(..).for_each(|it| segment.add(&it));
+        segment.extent.bytes += bytes.len() as u64;
+        self.open_number += u64::from(segment.extent.bytes >= SEGMENT_BYTES || segment.marks.len() >= SEGMENT_LEADS);
+        (after, bytes)
+    }
+
+    /// Learns that the write that was under way is durable.
+    pub(super) fn written(&mut self) {
+        self.durable = self.begun;
+        if let Some(last) = self.segments.back_mut() {
+            last.durable_bytes = last.extent.bytes;
+        }
+    }
+}
