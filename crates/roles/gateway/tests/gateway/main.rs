@@ -3,6 +3,7 @@
 mod bursts;
 mod faulty_groups;
 mod floods;
+mod notes;
 mod outcomes;
 mod overload;
 mod partitions;

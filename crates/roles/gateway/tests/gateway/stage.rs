@@ -11,11 +11,11 @@ use sb_client::{
     api::{Reply, SendBundles},
 };
 use sb_execution::Rulebook;
-use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, Origin, Output};
+use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, GatewayStatus, Origin, Output};
 use sb_group::{Message, Pulse, Request, Response, Stamp};
-use sb_host::{Bytes, Channel, Host, Job, Lane, Point, Process};
+use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_protocol::{
-    Address, BuilderInfo, Bundle, BundleId, LedgerInfo, Name, Network, NodeId, PublicKey, Refusal, Salt,
+    Address, BuilderInfo, Bundle, BundleId, LedgerInfo, Name, Network, NodeId, GroupKey, Refusal, Salt,
     Signature, SignedBundle, Status, Step, WaitingFor, action::kind, wire,
 };
 
@@ -26,8 +26,13 @@ pub(crate) const ALICE: Address = Address([1; 20]);
 pub(crate) const PENDING: Status = Status::Pending(WaitingFor::Slot);
 pub(crate) const APPLIED: Status = Status::Applied { at: 7 };
 
+/// That of every group.
+pub(crate) fn key() -> GroupKey {
+ GroupKey::from_secret([1; 32])
+}
+
 pub(crate) fn network(builder_groups: usize) -> Network {
-    let (key, members) = (PublicKey::default(), vec![0, 1, 2]);
+    let (key, members) = (key().public(), vec![0, 1, 2]);
     let ledger = |name, kind| LedgerInfo { name, kind, key, members: members.clone() };
     let builder = |index| {
         let name = Name::new(&format!("builder-{index}"));
@@ -137,6 +142,12 @@ pub(crate) struct Stage {
     /// Who makes the next calls.
     pub(crate) origin: Origin,
     world: World,
+    config: GatewayConfig,
+    pub(crate) disk: Arc<MemoryDisk>,
+    /// While set, no job ends.
+    pub(crate) is_disk_hung: bool,
+    /// What it has said as a witness, or to a recovery.
+    pub(crate) testimony: Vec<Message>,
     wake_ms: u64,
     leaders: BTreeMap<Name, Leader>,
     calls: u64,
@@ -168,12 +179,13 @@ impl Stage {
         let leaders = network.groups().map(|name| (name, leader())).collect();
         let config = GatewayConfig { number: 0, network: Arc::new(network), rulebook: Rulebook::standard() };
         let mut world = World::default();
-        let gateway = Gateway::new(config, Arc::new(sb_host::MemoryDisk::default()), &mut world).unwrap();
+        let disk = Arc::new(MemoryDisk::new());
+        let gateway = Gateway::new(config.clone(), disk.clone(), &mut world).unwrap();
         let (answers, told, untold, polled) = Default::default();
         let mut stage = Self {
             gateway,
             origin: client(1, 1),
-            world,
+            world, config, disk, is_disk_hung: false, testimony: Vec::new(),
             wake_ms: 0,
             leaders,
             calls: 0,
@@ -184,6 +196,27 @@ impl Stage {
         };
         stage.pass(100);
         stage
+    }
+
+    /// Starts the gateway again after a power cut.
+    pub(crate) fn restart(&mut self) {
+        self.world.jobs.clear();
+        self.disk.power_loss(&mut || 0);
+        self.gateway = self.start_as(0).unwrap();
+        self.pass(200);
+    }
+
+    pub(crate) fn start_as(&mut self, number: u16) -> Result<Gateway, Fatal> {
+        Gateway::new(GatewayConfig { number, ..self.config.clone() }, self.disk.clone(), &mut self.world)
+    }
+
+    pub(crate) fn status(&self) -> GatewayStatus {
+        self.gateway.status(&self.world)
+    }
+
+    /// What the group's leader stamps its messages with.
+    pub(crate) fn stamp(&mut self, group: Name) -> &mut Stamp {
+        &mut self.leader(group).stamp
     }
 
     /// Moves the clock, waking the gateway only when it asked to be woken.
@@ -242,7 +275,7 @@ impl Stage {
     }
 
     pub(crate) fn watched(&self) -> usize {
-        self.gateway.status(&self.world).watched
+        self.status().watched
     }
 
     /// What the group's leader has been asked since the last time.
@@ -343,7 +376,7 @@ impl Stage {
         self.leaders.get_mut(&group).unwrap()
     }
 
-    fn say(&mut self, group: Name, message: &Message) {
+    pub(crate) fn say(&mut self, group: Name, message: &Message) {
         self.deliver(group, message);
         self.settle();
     }
@@ -358,10 +391,11 @@ impl Stage {
         loop {
             self.wake_ms = self.gateway.advance(&mut self.world).unwrap();
             assert!(self.wake_ms > self.world.now_ms, "the gateway would spin");
-            if self.world.sent.is_empty() && self.world.jobs.is_empty() {
+            let jobs = if self.is_disk_hung { Vec::new() } else { std::mem::take(&mut self.world.jobs) };
+            if self.world.sent.is_empty() && jobs.is_empty() {
                 break;
             }
-            for job in std::mem::take(&mut self.world.jobs) {
+            for job in jobs {
                 self.gateway.complete(&mut self.world, job()).unwrap();
             }
             std::mem::take(&mut self.world.sent).into_iter().for_each(|(to, bytes)| self.arrive(to, &bytes));
@@ -381,6 +415,7 @@ impl Stage {
         let leader = self.leader(group);
         match wire::decode(bytes).unwrap() {
             Message::Time(_) => {}
+            message @ (Message::WitnessMessage(_) | Message::Recovery(_)) => self.testimony.push(message),
             Message::Poll { ids, .. } => self.polled.push((NodeId { group, number }, ids)),
             _ if leader.cut_off.contains(&number) => {}
             Message::Ping { .. } if leader.number != number => {

@@ -1,0 +1,156 @@
+//! Before a recovered log is used, its replica asks the witnesses what they have heard of the group.
+//!
+//! An archived mark that the log lacks shows that the archives have gone back too, so the recovery is refused. A
+//! witness that is down shows its marks when it returns, and that stops the group as it would after any other loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sb_host::Host;
+use sb_protocol::{Network, NodeId, wire};
+use sb_replica::Replica;
+
+use super::losses::Losses;
+use crate::{
+    Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer, witness::witnesses,
+};
+
+/// Between repeats of a question, besides the round trip.
+const ASK_EVERY_MS: u64 = 200;
+/// A witness that has not answered after this long, and two round trips, counts as down.
+const PATIENCE_MS: u64 = 2000;
+/// A gateway that has more pages than this is making them up.
+const MAX_PAGES: usize = 2048;
+/// The most [pieces](wire::decode_within) in one page.
+const MAX_PAGE_PIECES: usize = 64 << 20;
+
+/// How far a gateway's notes have been read.
+#[derive(Default)]
+struct Reading {
+    next_page: u64,
+    pages: usize,
+    has_gap: bool,
+}
+
+pub(crate) struct Survey {
+    pub(crate) fence: Fence,
+    nonce: u64,
+    ask_at_ms: u64,
+    /// When it began, or last got a page.
+    progressed_ms: u64,
+    /// The witnesses that have said all that they know.
+    heard: BTreeSet<NodeId>,
+    readings: BTreeMap<NodeId, Reading>,
+    pub(crate) losses: Losses,
+    /// Whether it waits no longer. Those that are silent are still asked.
+    pub(crate) is_over: bool,
+}
+
+impl Survey {
+    pub(crate) fn begin(host: &mut dyn Host, signer: Signer, generation: u64) -> Self {
+        Self {
+            fence: Fence::new(signer, generation),
+            nonce: host.random(),
+            ask_at_ms: 0,
+            progressed_ms: host.uptime_ms(),
+            heard: BTreeSet::new(),
+            readings: BTreeMap::new(),
+            losses: Losses::default(),
+            is_over: false,
+        }
+    }
+
+    /// Asks those that have yet to answer, and draws the conclusions so far. The replica's pings wake it often enough.
+    pub(crate) fn advance<C: RoleState>(&mut self, host: &mut dyn Host, network: &Network, replica: &Replica<GroupMachine<C>>) {
+        let (group, now_ms) = (replica.id().group, host.uptime_ms());
+        let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
+        if now_ms >= self.ask_at_ms {
+            // The time for which this process stood still is not the witnesses' silence.
+            if now_ms > self.ask_at_ms + ASK_EVERY_MS {
+                self.progressed_ms = now_ms.min(self.progressed_ms + (now_ms - self.ask_at_ms));
+            }
+            self.ask_at_ms = now_ms + ASK_EVERY_MS + 2 * network.delay_ms;
+            silent.iter().for_each(|&witness| self.ask(host, witness));
+        }
+        self.is_over = silent.is_empty() || now_ms >= self.progressed_ms + PATIENCE_MS + 4 * network.delay_ms;
+        // A gateway that has been removed since the log's end has taken its notes with it.
+        let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
+        let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
+        let is_whole = |it| self.heard.contains(&it) && !self.readings[&it].has_gap;
+        self.losses.is_complete = network.ledger(group).is_none() || gateways.copied().map(NodeId::gateway).all(is_whole);
+    }
+
+    fn ask(&self, host: &mut dyn Host, witness: NodeId) {
+        let Self { nonce, fence, .. } = *self;
+        if witness.is_gateway() {
+            let page = self.readings.get(&witness).map_or(0, |it| it.next_page);
+            RecoveryMessage::AskNotes { nonce, fence, page }.send(host, witness);
+        } else {
+            RecoveryMessage::AskMarks { nonce }.send(host, witness);
+        }
+    }
+
+    /// Takes an answer. The error is the reason to refuse the recovery.
+    pub(crate) fn hear<C: RoleState>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        from: NodeId,
+        message: RecoveryMessage,
+    ) -> Result<(), String> {
+        let group = replica.id().group;
+        let marks = match message {
+            RecoveryMessage::Marks { nonce, marks, is_leading } if nonce == self.nonce && !from.is_gateway() => {
+                self.heard.extend(witnesses(network, group).filter(|&it| it == from || is_leading && it.group == from.group));
+                marks
+            }
+            RecoveryMessage::Notes { nonce, page } if nonce == self.nonce && from.is_gateway() => {
+                if page.fence.generation > self.fence.generation && page.fence.is_signed_by(network, group) {
+                    return Err(format!(
+                        "{from} has heard of generation {} of {group}, which is later than this one. Unless another \
+                         override is running, the archives have gone back too, and only `superbuilder restore` is safe",
+                        page.fence.generation
+                    ));
+                }
+                if self.read_page(network, replica, from, &page) {
+                    self.progressed_ms = host.uptime_ms();
+                    self.ask(host, from);
+                }
+                page.marks
+            }
+            _ => return Ok(()),
+        };
+        let can_be_given_up = |it: &SignedMark| it.unprotected_in().is_some_and(|it| it < self.fence.generation);
+        let lacked = marks.iter().filter(|it| !can_be_given_up(it) && !it.is_in_the_past_of(replica));
+        lacked.take(RecoveryMessage::MAX_MARKS).find(|it| it.is_signed_by(network, group)).map_or(Ok(()), |mark| {
+            Err(format!(
+                "{from} has heard of entry {} of {group} (lead {}), which the archives lack. They have gone back too, \
+                 so only `superbuilder restore` is safe",
+                mark.position().index,
+                mark.lead()
+            ))
+        })
+    }
+
+    /// Takes a `page`, if it is the next one of `gateway`. Says whether there is now another to ask for.
+    fn read_page<C: RoleState>(&mut self, network: &Network, replica: &Replica<GroupMachine<C>>, gateway: NodeId, page: &NotesPage) -> bool {
+        let reading = self.readings.entry(gateway).or_default();
+        if page.number != reading.next_page || self.heard.contains(&gateway) {
+            return false;
+        }
+        let notes = wire::decode_within::<Vec<Note>>(&page.notes, MAX_PAGE_PIECES);
+        let is_listed = notes.is_ok_and(|notes| self.losses.add(network, replica, notes));
+        let knows_others = page.revision > network.revision && page.gateways.iter().any(|it| !network.gateways.contains(it));
+        reading.pages += 1;
+        let next = page.next.filter(|_| reading.pages < MAX_PAGES);
+        reading.has_gap |= !is_listed
+            || knows_others
+            || next != page.next
+            || !page.complete_after.is_some_and(|it| it.is_in_the_past_of(replica));
+        match next {
+            Some(next) => reading.next_page = next,
+            None => _ = self.heard.insert(gateway),
+        }
+        next.is_some()
+    }
+}

@@ -1,0 +1,214 @@
+//! What a gateway does with answers that the archives do not have yet.
+
+use sb_client::ApiError;
+use sb_group::{
+    Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer, WitnessMessage,
+};
+use sb_host::Disk;
+use sb_protocol::{GroupKey, wire};
+use sb_replica::{
+    Mark,
+    probe::{Position, Progress},
+};
+
+use crate::stage::*;
+
+fn mark(lead: u64, index: u64, unprotected_in: Option<u64>) -> SignedMark {
+    let mark = Mark { progress: Progress { epoch: 0, position: Position { term: 0, index } }, lead };
+    Signer { key: &key(), network: &network(1), group: MONEY }.sign(mark, unprotected_in)
+}
+
+fn archived(index: u64) -> SignedMark {
+    mark(1, index, None)
+}
+
+fn unprotected(index: u64) -> SignedMark {
+    mark(1, index, Some(0))
+}
+
+/// The ledger's archives have stopped at entry 10, and it has come to entry 20.
+fn without_archives() -> Stage {
+    let mut stage = Stage::new();
+    stage.say(MONEY, &Message::WitnessMessage(WitnessMessage::Keep { signed: archived(10), replaces: None }));
+    stage.stamp(MONEY).mark = Some(unprotected(20));
+    stage
+}
+
+fn save(stage: &mut Stage, salt: u64) {
+    stage.pass_batch_gap();
+    let sending = stage.send([payment(salt)], None);
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    assert_eq!(stage.items(&sending), [Ok(id_of(&payment(salt)))]);
+}
+
+fn ask_for_notes(stage: &mut Stage, key: &GroupKey, page: u64) {
+    let fence = Fence::new(Signer { key, network: &network(1), group: MONEY }, 1);
+    stage.say(MONEY, &Message::Recovery(RecoveryMessage::AskNotes { nonce: 7, fence, page }));
+}
+
+fn answered_page(stage: &mut Stage) -> Option<NotesPage> {
+    stage.testimony.drain(..).find_map(|message| match message {
+        Message::Recovery(RecoveryMessage::Notes { nonce: 7, page }) => Some(*page),
+        _ => None,
+    })
+}
+
+/// All that a recovery would get, and the mark beyond which that is called complete.
+fn collect(stage: &mut Stage) -> (Vec<NotedSingle>, Option<SignedMark>) {
+    let (mut singles, mut number) = (Vec::new(), 0);
+    loop {
+        ask_for_notes(stage, &key(), number);
+        let page = answered_page(stage).expect("an answer");
+        singles.extend(wire::decode::<Vec<Note>>(&page.notes).unwrap().into_iter().flat_map(|it| it.singles));
+        let Some(next) = page.next else { return (singles, page.complete_after) };
+        number = next;
+    }
+}
+
+fn segments(stage: &Stage) -> Vec<(String, u64)> {
+    stage.disk.list().unwrap().into_iter().filter(|(file, _)| file.starts_with("notes-")).collect()
+}
+
+#[test]
+fn an_archived_answer_needs_no_disk() {
+    let mut stage = without_archives();
+    (stage.stamp(MONEY).mark, stage.is_disk_hung) = (Some(archived(20)), true);
+    save(&mut stage, 1);
+    assert_eq!(stage.status().notes_bytes, 0);
+}
+
+#[test]
+fn an_unprotected_answer_waits_for_its_note_and_no_outcome_overtakes_it() {
+    let (mut stage, id) = (without_archives(), id_of(&payment(1)));
+    let feed = stage.open_feed(5);
+    stage.is_disk_hung = true;
+    let sending = stage.send([payment(1)], Some(5));
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    stage.stamp(MONEY).mark = Some(archived(30));
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.pass(300);
+    assert!(stage.answer(&sending).is_none() && stage.told().is_empty());
+
+    stage.is_disk_hung = false;
+    stage.pass(100);
+    assert_eq!((stage.items(&sending), stage.told()), (vec![Ok(id)], vec![(feed, id, APPLIED)]));
+}
+
+#[test]
+fn with_a_hung_disk_the_outcome_is_unknown_and_other_groups_are_served() {
+    let mut stage = without_archives();
+    stage.is_disk_hung = true;
+    let [single, bundle] = [payment(1), purchase(2)].map(|it| stage.send([it], None));
+    for group in [MONEY, BUILDER] {
+        let asked = stage.asked(group);
+        stage.judge(&asked, &Ok(PENDING));
+    }
+    assert_eq!(stage.items(&bundle), [Ok(id_of(&purchase(2)))]);
+    stage.pass(1100);
+    assert_eq!(stage.items(&single), [Err(ApiError::OutcomeUnknown)]);
+    assert!(stage.status().is_disk_stuck);
+
+    stage.is_disk_hung = false;
+    stage.pass(100);
+    assert!(!stage.status().is_disk_stuck);
+}
+
+#[test]
+fn notes_outlast_a_power_cut_and_their_marks_can_stop_a_ledger_but_not_vouch_for_it() {
+    let (mut stage, id) = (without_archives(), id_of(&payment(1)));
+    save(&mut stage, 1);
+    stage.stamp(MONEY).mark = Some(unprotected(25));
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    stage.kill_leader(MONEY);
+    stage.restart();
+
+    let ask = WitnessMessage::Ask { nonce: Some(1), acquaintance: Acquaintance::Stranger };
+    stage.say(MONEY, &Message::WitnessMessage(ask));
+    assert!(matches!(stage.testimony[..], [Message::WitnessMessage(WitnessMessage::Show(it))] if it == unprotected(25)));
+    let saved = NotedSingle { id, status: PENDING, body: Some(payment(1)) };
+    let applied = NotedSingle { id, status: APPLIED, body: None };
+    assert_eq!(collect(&mut stage), (vec![saved, applied], Some(archived(10))));
+}
+
+#[test]
+fn notes_are_dropped_only_once_their_own_history_is_archived() {
+    let mut stage = without_archives();
+    save(&mut stage, 1);
+    for (heard, is_kept) in [(archived(19), true), (mark(2, 99, None), true), (archived(20), false)] {
+        stage.stamp(MONEY).mark = Some(heard);
+        stage.pass(1000);
+        assert_eq!((stage.status().notes_bytes > 0, !segments(&stage).is_empty()), (is_kept, is_kept), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_fence_is_on_disk_before_it_is_answered_and_shuts_the_old_replicas_out_for_good() {
+    let mut stage = without_archives();
+    stage.is_disk_hung = true;
+    let held = stage.send([payment(1)], None);
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    ask_for_notes(&mut stage, &key(), 0);
+    assert!(answered_page(&mut stage).is_none());
+    stage.is_disk_hung = false;
+    stage.pass(100);
+    assert!(answered_page(&mut stage).is_some());
+    assert_eq!(stage.items(&held), [Err(ApiError::OutcomeUnknown)]);
+
+    stage.restart();
+    assert_eq!(stage.status().leaderless, [MONEY]);
+    stage.elect(MONEY);
+    stage.stamp(MONEY).generation = 1;
+    stage.pass(200);
+    assert_eq!(stage.status().leaderless, []);
+}
+
+#[test]
+fn a_fence_that_the_group_has_not_signed_is_ignored() {
+    let mut stage = without_archives();
+    ask_for_notes(&mut stage, &GroupKey::from_secret([2; 32]), 0);
+    assert!(answered_page(&mut stage).is_none());
+    save(&mut stage, 1);
+}
+
+#[test]
+fn no_wrong_byte_on_the_disk_hides_a_note_from_a_list_that_is_called_complete() {
+    let mut stage = without_archives();
+    [1, 2].into_iter().for_each(|salt| save(&mut stage, salt));
+    stage.kill_leader(MONEY);
+    let sound = stage.disk.copy();
+    for (file, length) in sound.list().unwrap() {
+        for offset in (0..length).step_by(7) {
+            stage.disk.roll_back_to(&sound);
+            let is_found_at_start = offset % 2 == 0;
+            if !is_found_at_start {
+                stage.restart();
+            }
+            stage.disk.flip_byte(&file, offset);
+            if is_found_at_start {
+                stage.restart();
+            }
+            let (singles, complete_after) = collect(&mut stage);
+            assert!(singles.len() == 2 || singles.len() == 1 && complete_after.is_none(), "{file} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn an_emptied_gateway_answers_only_for_what_the_ledger_has_done_since() {
+    let mut stage = without_archives();
+    save(&mut stage, 1);
+    stage.disk.wipe();
+    stage.stamp(MONEY).mark = Some(archived(10));
+    stage.restart();
+    stage.say(MONEY, &Message::WitnessMessage(WitnessMessage::Keep { signed: unprotected(30), replaces: None }));
+    assert_eq!(collect(&mut stage), (Vec::new(), Some(unprotected(30))));
+}
+
+#[test]
+fn another_gateways_directory_is_refused() {
+    let refusal = Stage::new().start_as(1).err().expect("a refusal").to_string();
+    assert!(refusal.contains("belongs to gateway/0"), "{refusal}");
+}
