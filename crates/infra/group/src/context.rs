@@ -7,12 +7,12 @@ use sb_protocol::{
     Bundle, BundleId, CheckedBundle, GroupKey, Name, Network, NodeId, Refusal, SignedBundle, Status,
     WaitingFor, wire,
 };
-use sb_replica::{Machine, ProposalId, Replica, probe::Position};
+use sb_replica::{Machine, ProposalId, Replica};
 use sb_store::{Store, StoreError};
 
 use crate::{
     Call, Command, Gauge, GroupMachine, Message, Pulse, Request, Response, RoleState, Route, SignedMark,
-    Statuses, Verdicts, Witness,
+    Statuses, Verdicts,
     checker::Checkers,
     leadership::Checking,
     overload::reads::DiskReads,
@@ -31,21 +31,6 @@ pub trait Leader: Sized {
 
     /// Takes the lead. The core holds all that earlier leaders committed.
     fn new(cx: &mut Context<Self>) -> Self;
-
-    /// What to commit before taking the lead in this `epoch`, if the group may have come back on old disks, whose log
-    /// has this `end`.
-    fn resume(
-        core: &Self::RoleState,
-        network: &Network,
-        (epoch, end): (u64, Position),
-    ) -> Option<<Self::RoleState as RoleState>::Command> {
-        None
-    }
-
-    /// Whether it has yet to see the marks that `witness` holds, since it resumed.
-    fn awaits_marks(core: &Self::RoleState, witness: Name) -> bool {
-        false
-    }
 
     /// Whether there is room for `bundle`, which has not been checked yet. It is asked once for each.
     fn has_room(&mut self, cx: &Context<Self>, bundle: &Bundle) -> bool;
@@ -94,23 +79,8 @@ pub trait Leader: Sized {
     /// What the pending bundle `id` waits for.
     fn waiting_for(&self, cx: &Context<Self>, id: &BundleId) -> WaitingFor;
 
-    /// Whether the pending bundle `id` may be failed now. If not, this sets about what that waits for.
-    fn may_fail(&mut self, cx: &Context<Self>, id: &BundleId) -> bool {
-        true
-    }
-
     /// Whether `id` may have landed though the group has no trace of it, since its log was overridden.
     fn may_have_lost(cx: &Context<Self>, id: &BundleId) -> bool {
-        false
-    }
-
-    /// Whether those who could tell of such an `id` have pruned it.
-    fn is_pruned_elsewhere(cx: &Context<Self>, id: &BundleId) -> bool {
-        false
-    }
-
-    /// Whether the group has been overridden, and waits for other groups to bring what it has lost.
-    fn is_recovering(cx: &Context<Self>) -> bool {
         false
     }
 
@@ -138,8 +108,6 @@ pub(crate) struct Resources {
     pub(crate) checkers: Checkers<Checking>,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
-    /// The marks that are to go into the log with the role's next command.
-    pub(crate) unlogged: Option<Witness>,
 }
 
 /// A leader's world.
@@ -190,16 +158,6 @@ impl<L: Leader> Context<'_, L> {
         self.core().pending(id).is_none() && self.statuses().is_open_to(id)
     }
 
-    /// Whether `id` is pending, or a send may yet make it so, unless the disk has a status for it.
-    pub fn may_yet_land(&self, id: &BundleId) -> bool {
-        // Its own time may be ahead, and go back. So that counts only as far as the gateways or the other groups agree.
-        let outside = self.outside_time();
-        let seconded_ms =
-            self.time_ms().min(outside.gateways_from_ms.max(outside.groups_from_ms).unwrap_or(0));
-        self.core().pending(id).is_some()
-            || self.could_be_saved(id) && !id.is_expired_at(seconded_ms.max(self.earliest_ms()))
-    }
-
     /// Whether this group is the home of `id`. A builder group that is only announced moves ids among the
     /// old groups too, and may yet be put off. Meanwhile an id is at home only where it is so either way.
     pub fn is_home(&self, id: &BundleId) -> bool {
@@ -213,44 +171,9 @@ impl<L: Leader> Context<'_, L> {
         self.replica.id()
     }
 
-    /// Rises each time that an operator accepts that the group may have lost part of its log.
-    pub fn epoch(&self) -> u64 {
-        self.replica.epoch()
-    }
-
-    /// The epoch in which a builder group has made `call`, which is not yet answered.
-    pub fn caller_epoch(&self, call: Call) -> u64 {
-        self.resources.responder.epoch_of(call)
-    }
-
-    /// Whether the status of `id` must not be told yet, because an override has left it in doubt.
+    /// Whether `id` was alive in a time of which the log may be lost. Without a trace of it, it is in doubt.
     pub fn doubts(&self, id: &BundleId) -> bool {
-        self.machine().0.doubts(self.epoch(), id)
-    }
-
-    /// Whether `id` was alive in a time that a restore has given up. Without a trace of it, it is in doubt.
-    pub fn may_be_given_up(&self, id: &BundleId) -> bool {
         self.machine().0.given_up.covers(id)
-    }
-
-    /// The same, even if the disk turns out to have a final status for it.
-    pub fn doubts_if_final(&self, id: &BundleId) -> bool {
-        self.core().doubts(self.epoch(), id, || true, self.overridden())
-    }
-
-    /// Those of the groups that it witnesses whose logged marks show an override.
-    pub fn overridden(&self) -> impl Iterator<Item = Name> {
-        self.machine().0.witness.overridden()
-    }
-
-    /// Whether this group has made `mark`, and this leader's log may lack what it marks, having resumed from `end`.
-    pub fn has_forgotten(&self, mark: &SignedMark, end: Position) -> bool {
-        mark.is_forgotten_by(self.network, self.replica, end)
-    }
-
-    /// The numbers of the replicas that are no longer this group's.
-    pub fn retired_replicas(&self) -> Vec<u16> {
-        self.replica.retired().collect()
     }
 
     /// The replica's store.
@@ -260,10 +183,7 @@ impl<L: Leader> Context<'_, L> {
 
     /// Writes one of the role's commands to the log. If that fails, the lead is about to end.
     pub fn propose(&mut self, command: <L::RoleState as RoleState>::Command) -> Option<ProposalId> {
-        match self.resources.unlogged.take() {
-            Some(marks) => self.propose_any(&Command::OwnWithMarks(command, marks)),
-            None => self.propose_any(&Command::Own(command)),
-        }
+        self.propose_any(&Command::Own(command))
     }
 
     pub(crate) fn propose_any(
@@ -337,11 +257,6 @@ impl<L: Leader> Context<'_, L> {
     /// Has the replica mend what a read found damaged.
     pub fn report(&mut self, error: StoreError) {
         self.replica.report(error);
-    }
-
-    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
-    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
-        self.replica.is_beyond_mending(error)
     }
 
     /// Checks bundles for `call`, and passes the verdicts to [`Leader::checked`].

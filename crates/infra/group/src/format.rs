@@ -14,23 +14,24 @@ type StoredMark = (Mark, GroupSignature);
 pub(crate) struct StoredWitness {
     marks: BTreeMap<Name, StoredMark>,
     told: BTreeMap<Name, Vec<StoredMark>>,
+    /// This and the next are no longer used.
     askers: BTreeMap<Name, BTreeSet<u64>>,
     last_loss: (u64, BTreeSet<Name>),
 }
 
 impl From<Witness> for StoredWitness {
-    fn from(Witness { marks, told, askers, last_loss }: Witness) -> Self {
+    fn from(Witness { marks, told }: Witness) -> Self {
         let store = |it: SignedMark| (it.mark, it.signature);
         let told = convert(told, |marks| marks.into_iter().map(store).collect());
-        Self { marks: convert(marks, store), told, askers, last_loss }
+        Self { marks: convert(marks, store), told, ..Self::default() }
     }
 }
 
 impl From<StoredWitness> for Witness {
-    fn from(StoredWitness { marks, told, askers, last_loss }: StoredWitness) -> Self {
+    fn from(StoredWitness { marks, told, .. }: StoredWitness) -> Self {
         let load = |(mark, signature)| SignedMark { mark, signature, unprotected_in: None };
         let told = convert(told, |marks| marks.into_iter().map(load).collect());
-        Self { marks: convert(marks, load), told, askers, last_loss }
+        Self { marks: convert(marks, load), told }
     }
 }
 

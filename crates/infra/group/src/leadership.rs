@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, Cancellation, Name, Refusal, SignedBundle, Status, eip712};
+use sb_protocol::{BundleId, Cancellation, Refusal, SignedBundle, Status, eip712};
 use sb_replica::{Barrier, ProposalId};
 
 use crate::{
@@ -23,6 +23,9 @@ use crate::{
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 250 };
 /// The most weight that may be waiting for its signatures to be checked.
 const MAX_UNCHECKED_WEIGHT: usize = 1 << 18;
+/// A builder group whose state has waited this long for the archives, and two round trips, refuses bundles. It could
+/// not acknowledge them, and each would add to the log that it must keep.
+const MAX_UNARCHIVED_MS: u64 = 1000;
 /// A new leader tells everyone of itself this many times, this far apart, in case one is lost.
 const ANNOUNCEMENTS: u32 = 3;
 const ANNOUNCE_MS: u64 = 60;
@@ -53,6 +56,13 @@ enum Awaited {
     Cancel(Call, BundleId),
 }
 
+/// The core's pulse at `index`.
+struct NextPulse {
+    pulse: Pulse,
+    index: u64,
+    since_ms: u64,
+}
+
 pub(crate) struct Leadership<L> {
     pub(crate) role: L,
     pub(crate) witness: Witness,
@@ -64,8 +74,8 @@ pub(crate) struct Leadership<L> {
     flushed_ms: u64,
     awaited: VecDeque<(ProposalId, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
-    /// The cancellations that wait until their bundles may fail, each with the uptime at which its patience ends.
-    cancelling: Vec<(u64, Call, BundleId)>,
+    /// Other groups' reads, which go on to wait for the archives even if gateways' do not.
+    unprotected: VecDeque<(Barrier, Call, Request)>,
     announced: (u32, u64),
     settling_until_ms: Option<u64>,
     tidied_second: u64,
@@ -73,23 +83,16 @@ pub(crate) struct Leadership<L> {
     tidied_ms: u64,
     /// The seconds of expiry that the next housekeeping is to close.
     to_close: BTreeSet<u32>,
-    /// The core's pulse in a state that a majority has had, and the next that waits for that, with its index.
+    /// The core's pulse in a state that may be told, and the next, which waits for that.
     confirmed_pulse: Pulse,
-    next_pulse: Option<(u64, Pulse)>,
+    next_pulse: Option<NextPulse>,
 }
 
 impl<L: Leader> Leadership<L> {
     pub(crate) fn new(cx: &mut Context<L>) -> Self {
-        let mut witness = cx.machine().0.witness.clone();
-        witness.enter(cx.network, cx.group, cx.epoch());
-        let role = L::new(cx);
-        // An override is logged at once. A later leader would take the groups that are added meanwhile for lost ones.
-        if witness != cx.machine().0.witness {
-            cx.propose_any(&Command::Witness(witness.clone()));
-        }
         Self {
-            role,
-            witness,
+            role: L::new(cx),
+            witness: Witness::logged(cx.network, cx.replica, cx.network.groups()),
             latest_marks: LatestMarks::default(),
             senders: Senders::new(cx.host.random()),
             gathered: Gathered::default(),
@@ -97,7 +100,7 @@ impl<L: Leader> Leadership<L> {
             flushed_ms: 0,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
-            cancelling: Vec::new(),
+            unprotected: VecDeque::new(),
             announced: (0, 0),
             settling_until_ms: Some(cx.host.uptime_ms() + SETTLE_MS),
             tidied_second: cx.time_ms().saturating_sub(TIDY_OFFSET_MS) / 1000,
@@ -113,9 +116,6 @@ impl<L: Leader> Leadership<L> {
             return cx.answer(call, Response::Trouble(Trouble::Rejected));
         }
         self.role.heard(cx, call.from);
-        if matches!(request, Request::Offer { .. } | Request::Settle(_)) {
-            self.log_mark(cx, call.from.group);
-        }
         match request {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
@@ -123,11 +123,6 @@ impl<L: Leader> Leadership<L> {
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
-    }
-
-    /// Has the marks of `group` logged with the role's next command, so that no act on its word outlasts the evidence.
-    pub(crate) fn log_mark(&self, cx: &mut Context<L>, group: Name) {
-        cx.resources.unlogged.get_or_insert_default().extend(self.witness.of(group));
     }
 
     /// Has a read wait until the group has confirmed its leader.
@@ -141,13 +136,23 @@ impl<L: Leader> Leadership<L> {
 
     /// Serves the reads that waited for `passed`.
     pub(crate) fn confirmed(&mut self, cx: &mut Context<L>, passed: Barrier) {
-        while let Some((_, call, request)) = self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
+        while let Some((barrier, call, request)) =
+            self.unconfirmed.pop_front_if(|(barrier, ..)| *barrier <= passed)
         {
             match request {
                 Request::Status { ids, watch } => self.tell_statuses(cx, call, ids, watch),
                 Request::Cancel(cancellation) => self.cancel(cx, call, &cancellation),
-                request => self.role.request(cx, call, request),
+                request if call.from.is_gateway() => self.role.request(cx, call, request),
+                request => self.unprotected.push_back((barrier, call, request)),
             }
+        }
+        self.serve_protected(cx);
+    }
+
+    fn serve_protected(&mut self, cx: &mut Context<L>) {
+        while let Some((_, call, request)) = self.unprotected.pop_front_if(|it| cx.replica.is_protected(it.0))
+        {
+            self.role.request(cx, call, request);
         }
     }
 
@@ -160,6 +165,11 @@ impl<L: Leader> Leadership<L> {
         watch: bool,
     ) {
         let now_ms = cx.host.uptime_ms();
+        let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
+        if !cx.saves_singles() && self.next_pulse.as_ref().is_some_and(is_overdue) {
+            cx.host.reach(Point::Overloaded);
+            return cx.answer_at_once(call, Response::Saved(vec![Err(OVERLOADED); bundles.len()]));
+        }
         let (fullness_percent, are_singles) =
             (self.role.fullness_percent(cx, self.saving), cx.saves_singles());
         let checker = cx.resources.checkers.of(are_singles);
@@ -209,11 +219,6 @@ impl<L: Leader> Leadership<L> {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
                 return Err(OVERLOADED);
             }
-            let has_ended = || cx.core().pending(&bundle.id).is_none() && !cx.is_new(&bundle.id);
-            if cx.doubts(&bundle.id) && (bundle.id.is_expired_at(cx.time_ms()) || has_ended()) {
-                // It may have landed, and then its sender must hear that, and not that it has failed or is too late.
-                return Err(OVERLOADED);
-            }
             // It may have been saved before a step back of the time, and then its sender must hear that.
             if u64::from(bundle.id.expiry_s()) > latest_expiry_s && cx.could_be_saved(&bundle.id) {
                 return Err(Refusal::LivesTooLong);
@@ -261,27 +266,11 @@ impl<L: Leader> Leadership<L> {
         let Some(pending) = cx.core().pending(id) else { return self.tell_cancelled(cx, call, *id) };
         let signer = signature.signer(&eip712::cancel_digest(cx.network.name, id));
         if signer.is_some_and(|signer| pending.bundle.signers().contains(&signer)) {
-            let until_ms = cx.host.uptime_ms() + cx.network.timing().close_ms;
-            self.cancel_or_wait(cx, (until_ms, call, *id));
+            let proposal_id = cx.propose_any(&Command::Cancel(*id));
+            self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Cancel(call, *id))));
         } else {
             cx.answer(call, Response::Cancelled(CancelOutcome::NotSigner));
         }
-    }
-
-    fn cancel_or_wait(&mut self, cx: &mut Context<L>, (until_ms, call, id): (u64, Call, BundleId)) {
-        if cx.core().pending(&id).is_none() || cx.host.uptime_ms() >= until_ms {
-            self.tell_cancelled(cx, call, id);
-        } else if self.role.may_fail(cx, &id) {
-            let proposal_id = cx.propose_any(&Command::Cancel(id));
-            self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Cancel(call, id))));
-        } else {
-            self.cancelling.push((until_ms, call, id));
-        }
-    }
-
-    fn advance_cancellations(&mut self, cx: &mut Context<L>) -> u64 {
-        mem::take(&mut self.cancelling).into_iter().for_each(|waiting| self.cancel_or_wait(cx, waiting));
-        self.cancelling.first().map_or(u64::MAX, |&(until_ms, ..)| until_ms)
     }
 
     pub(crate) fn applied(
@@ -292,9 +281,6 @@ impl<L: Leader> Leadership<L> {
     ) {
         if let Some(event) = applied.event {
             self.role.applied(cx, event, proposal_id);
-        }
-        if !applied.outcomes.is_empty() {
-            cx.renew_mark();
         }
         cx.resources.responder.notify(cx.replica.applied_index(), &applied.outcomes);
         for (id, status) in &applied.outcomes {
@@ -312,16 +298,15 @@ impl<L: Leader> Leadership<L> {
     }
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
-    /// left out for its expiry, and one that is pruned may never have been saved, unless it has ended so here.
+    /// left out for its expiry, and one that is pruned may never have been saved.
     fn acknowledge(&mut self, cx: &mut Context<L>, Saving { call, watch, taken, verdicts }: Saving) {
         self.saving -= taken;
         let (ids, latest_expiry_s) = (verdicts.iter().flatten().copied().collect(), cx.latest_expiry_s());
-        let has_ended_as_pruned = |id: &BundleId| cx.statuses().in_memory(id) == Some(Status::Pruned);
-        let ended: BTreeSet<_> = verdicts.iter().flatten().copied().filter(has_ended_as_pruned).collect();
+        let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
             let results = verdicts.into_iter().map(|verdict| match (verdict?, statuses.next()) {
-                (id, _) if ended.contains(&id) => Ok((id, Status::Pruned)),
+                (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
                 (id, None | Some(Status::Unknown | Status::Never | Status::Pruned)) => {
                     let lives_too_long = u64::from(id.expiry_s()) > latest_expiry_s;
                     Err(if lives_too_long { Refusal::LivesTooLong } else { Refusal::Expired })
@@ -336,32 +321,25 @@ impl<L: Leader> Leadership<L> {
     }
 
     fn tell_statuses(&mut self, cx: &mut Context<L>, call: Call, mut ids: Vec<BundleId>, watch: bool) {
-        let is_own = |id: &BundleId| cx.is_home(id) && !cx.doubts_if_final(id);
-        let about = |id| (cx.is_home(id), is_own(id), cx.doubts(id), L::is_pruned_elsewhere(cx, id));
-        let asked: Vec<_> = ids.iter().map(about).collect();
-        ids.retain(is_own);
+        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
+        ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
         self.tell(cx, call, ids, watch, move |statuses| {
             let mut statuses = statuses.into_iter();
-            // Only the disk may show that an id has a final status, which ends the doubt.
-            let told = asked.iter().map(|&(is_home, is_own, is_doubted, may_have_landed)| {
-                let status =
-                    is_own.then(|| statuses.next()).flatten().filter(|it| !is_doubted || it.is_final());
-                let status = status.filter(|&it| !may_have_landed || it != Status::Unknown);
-                status.ok_or(if is_home { NoStatus::InDoubt } else { NoStatus::NotItsHome })
-            });
+            let told =
+                asked.iter().map(|&(is_home, is_doubted)| match is_home.then(|| statuses.next()).flatten() {
+                    Some(Status::Unknown) if is_doubted => Err(NoStatus::InDoubt),
+                    status => status.ok_or(NoStatus::NotItsHome),
+                });
             Response::Statuses(told.collect())
         });
     }
 
     fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
-        if cx.doubts(&id) {
-            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
-        }
         self.close_soon(cx, &[id]);
-        let may_have_landed = L::is_pruned_elsewhere(cx, &id);
+        let is_doubted = cx.doubts(&id);
         self.tell(cx, call, vec![id], false, move |statuses| match statuses[0] {
-            Status::Unknown if may_have_landed => Response::Trouble(Trouble::Unavailable),
+            Status::Unknown if is_doubted => Response::Trouble(Trouble::InDoubt),
             status => Response::Cancelled(CancelOutcome::Status(status)),
         });
     }
@@ -393,11 +371,7 @@ impl<L: Leader> Leadership<L> {
                     cx.resources.responder.watch(call.from, *id);
                 }
             } else if cx.is_home(id) {
-                known.push(
-                    cx.statuses()
-                        .in_memory(id)
-                        .map(|it| if it == Status::Unknown { untraced(cx, id) } else { it }),
-                );
+                known.push(cx.statuses().in_memory(id));
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
             }
@@ -415,10 +389,9 @@ impl<L: Leader> Leadership<L> {
             cx.resources.responder.stamp_now(call);
         }
         let reader = cx.statuses().reader(cx.store());
-        let is_ruled_out =
-            |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id) && !L::is_pruned_elsewhere(cx, id);
+        let is_ruled_out = |id| cx.statuses().is_closed(id) && !L::may_have_lost(cx, id) && !cx.doubts(id);
         let if_absent: Vec<_> =
-            ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { untraced(cx, id) }).collect();
+            ids.iter().map(|id| if is_ruled_out(id) { Status::Never } else { Status::Unknown }).collect();
         cx.answer_from_disk(call, move || {
             let read = |((id, known), if_absent)| match reader.get(id, known) {
                 Ok(Status::Unknown) => Ok(if_absent),
@@ -449,15 +422,20 @@ impl<L: Leader> Leadership<L> {
             (self.confirmed_pulse, self.next_pulse) = (L::pulse(cx.core()), None);
             return;
         }
-        if let Some((_, pulse)) = self.next_pulse.take_if(|(index, _)| *index <= confirmed) {
+        if let Some(NextPulse { pulse, .. }) = self.next_pulse.take_if(|it| it.index <= confirmed) {
             self.confirmed_pulse = pulse;
         }
-        self.next_pulse.get_or_insert_with(|| (applied, L::pulse(cx.core())));
+        self.next_pulse.get_or_insert_with(|| NextPulse {
+            pulse: L::pulse(cx.core()),
+            index: applied,
+            since_ms: cx.host.uptime_ms(),
+        });
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context<L>) -> u64 {
         self.confirm_pulse(cx);
-        let checks_ms = cx.advance_checks().min(self.advance_cancellations(cx));
+        self.serve_protected(cx);
+        let checks_ms = cx.advance_checks();
         let wakes =
             [checks_ms, self.announce(cx), self.flush_when_due(cx), self.advance_role(cx), self.tidy(cx)];
         wakes.into_iter().min().expect("not empty")
@@ -499,7 +477,7 @@ impl<L: Leader> Leadership<L> {
         let time_ms = cx.time_ms();
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
         if mem::replace(&mut self.tidied_second, second) != second {
-            if cx.resources.unlogged.take().is_some() || self.witness != cx.machine().0.witness {
+            if self.witness != cx.machine().0.witness {
                 cx.propose_any(&Command::Witness(self.witness.clone()));
             }
             if !self.to_close.is_empty() {
@@ -509,17 +487,11 @@ impl<L: Leader> Leadership<L> {
             cx.propose_any(&Command::Tidy(Tidy {
                 ran_ms: now_ms - mem::replace(&mut self.tidied_ms, now_ms),
                 outside_time: cx.outside_time(),
-                changes: cx.core().changes(),
+                changes: 0,
             }));
         }
         cx.host.uptime_ms() + (second + 1) * 1000 + TIDY_OFFSET_MS - time_ms
     }
-}
-
-/// The status of an id of which the group has no trace. *Pruned* says that it cannot land from now on. So one that is
-/// pruned elsewhere is unknown here until then, and must be told as in doubt.
-fn untraced<L: Leader>(cx: &Context<L>, id: &BundleId) -> Status {
-    if L::is_pruned_elsewhere(cx, id) && !cx.may_yet_land(id) { Status::Pruned } else { Status::Unknown }
 }
 
 /// The uptime at which the next slot begins.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Network, Reason, Status, wire};
-use sb_replica::{EncodeHead, Machine, Mark};
+use sb_replica::{EncodeHead, Machine};
 use sb_store::{Store, StoreError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -49,35 +49,10 @@ pub trait RoleState: Sized + Send + 'static {
     /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 
-    /// Whether it cannot yet tell what became of `id`, which `is_final` here or not, since its group was overridden
-    /// into this `epoch`, or may have gone back. Of the groups that it witnesses, some may have been `overridden` too.
-    fn doubts(
-        &self,
-        _epoch: u64,
-        _id: &BundleId,
-        _is_final: impl Fn() -> bool,
-        _overridden: impl Iterator<Item = Name>,
-    ) -> bool {
-        false
-    }
-
     /// Learns that a revision has added `ledger` to the network.
     fn add_ledger(&mut self, _ledger: Name) {}
 
-    /// Learns that one of its group's leads has ended at this mark.
-    fn end_lead(&mut self, _last: Mark) {}
-
-    /// Whether it has kept the end of a lead that shows `mark` to be of its own past.
-    fn remembers(&self, _mark: &Mark) -> bool {
-        false
-    }
-
-    /// Counts the changes that it would have to take back, should their entries turn out not to have been committed.
-    fn changes(&self) -> u64 {
-        0
-    }
-
-    /// Learns that the first so many [`RoleState::changes`] were committed.
+    /// Takes [`Tidy::changes`], which only a log of format 8 sets.
     fn confirm(&mut self, _changes: u64) {}
 
     /// The number of the last thing that it has added to its history: a block's height, or a link's number.
@@ -113,7 +88,7 @@ pub enum Command<C> {
     Configure(Arc<Configuration>),
     /// Closes those of these seconds of expiry that are retired, so that no id of theirs is ever saved.
     Close(Vec<u32>),
-    /// One of the role's own, with the marks of the groups on whose word it may rest.
+    /// Only in logs of format 8: one of the role's own, after a [`Command::Witness`].
     OwnWithMarks(C, Witness),
     /// Follows a recovery or a restore. Its time is not used.
     Lost {
@@ -144,7 +119,6 @@ pub struct Change<'a> {
     statuses: &'a mut Statuses,
     running: &'a mut RunningTime,
     digest: &'a mut u32,
-    witness: &'a Witness,
     bounds: TimeBounds,
     outcomes: Vec<(BundleId, Status)>,
 }
@@ -153,16 +127,6 @@ impl<'a> Change<'a> {
     /// The network, as the group's log has it.
     pub fn network(&self) -> &'a Network {
         self.network.expect("a group's first leader commits one before anything else")
-    }
-
-    /// Those of the groups that it witnesses whose logged marks show an override.
-    pub fn overridden(&self) -> impl Iterator<Item = Name> {
-        self.witness.overridden()
-    }
-
-    /// Whether `id` has no final status, and has not left memory.
-    pub fn is_unknown(&self, id: &BundleId) -> bool {
-        self.statuses.in_memory(id) == Some(Status::Unknown)
     }
 
     /// Gives a bundle that this group saved its final status.
@@ -199,16 +163,6 @@ impl<'a> Change<'a> {
     /// The group's time, less the steps forward that are still in doubt.
     pub fn believed_ms(&self) -> u64 {
         self.time_ms.saturating_sub(self.running.doubted_ms)
-    }
-
-    /// No id that has a status here, and has expired by now, expires later.
-    pub fn latest_passed_expiry_s(&self) -> u32 {
-        self.statuses.latest_expiry_s().min(u32::try_from(self.time_ms / 1000).unwrap_or(u32::MAX))
-    }
-
-    /// No id of a record that may be pruned by now expires later. This rests on no clock.
-    pub fn latest_prunable_expiry_s(&self) -> u32 {
-        self.running.oldest_note().map_or(0, |it| it.expiry_s)
     }
 
     /// To keep with a bundle that is being saved.
@@ -314,12 +268,6 @@ impl<C: RoleState> GroupMachine<C> {
         self.latest_saved_s.max(self.statuses.latest_expiry_s())
     }
 
-    /// Whether the status of `id` must not be told yet, in this `epoch`.
-    pub(crate) fn doubts(&self, epoch: u64, id: &BundleId) -> bool {
-        let is_final = || self.statuses.in_memory(id).is_some_and(|status| status != Status::Unknown);
-        self.core.doubts(epoch, id, is_final, self.witness.overridden())
-    }
-
     /// Applies a command that a leader gave at `time_ms`.
     pub fn run(
         &mut self,
@@ -334,12 +282,11 @@ impl<C: RoleState> GroupMachine<C> {
         if let Command::Witness(marks) | Command::OwnWithMarks(_, marks) = &mut command {
             self.witness.extend(std::mem::take(marks));
         }
-        let Self { core, statuses, running, digest, witness, .. } = self;
+        let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes) = Default::default();
         let configuration = self.configuration.clone();
         let network = configuration.as_ref().map(|it| &*it.network);
-        let mut change =
-            Change { time_ms, store, network, statuses, running, digest, witness, bounds, outcomes };
+        let mut change = Change { time_ms, store, network, statuses, running, digest, bounds, outcomes };
         let (mut event, mut tidied) = (None, false);
         match command {
             Command::Save(bundles) => {
@@ -449,10 +396,6 @@ impl<C: RoleState> Machine for GroupMachine<C> {
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied {
         let (time_ms, command) = wire::decode(command).expect("a command that a leader wrote");
         self.run(store, time_ms, command)
-    }
-
-    fn end_lead(&mut self, last: Mark) {
-        self.core.end_lead(last);
     }
 
     fn head(&self) -> EncodeHead {

@@ -1,5 +1,7 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
 
+mod recovery;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -7,18 +9,17 @@ use std::{
 
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Point, Process};
 use sb_protocol::{BundleId, GroupKey, Name, Network, NodeId, Status, wire};
-use sb_replica::{
-    Event, Operation, OperationError, ProposalId, Replica, ReplicaConfig, Standing, probe::Position,
-};
+use sb_replica::{Event, Heard, Operation, OperationError, Replica, ReplicaConfig, Standing};
 
 use crate::{
     Acquaintance, Call, Command, Configuration, Context, Gauge, GroupMachine, Leader, LogLimit, MemberHint,
-    Message, NotedSingle, Pulse, Request, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark,
-    TimeReading, TimeTeller, Trouble, WitnessMessage,
+    Message, Pulse, Response, RoleState, Route, SealCheck, ServerStatus, SignedMark, TimeReading, TimeTeller,
+    Trouble, Witness, WitnessMessage,
     checker::{CheckedHere, Checkers, check_here},
     context::{ReadDone, Resources},
     health,
     leadership::Leadership,
+    recovery::survey::Survey,
     rpc::{
         early_calls::EarlyCalls,
         responder::{RecentCalls, Responder},
@@ -45,14 +46,6 @@ struct UnconfirmedPoll {
     outcomes: Vec<(BundleId, Status)>,
 }
 
-/// How far a new leader has come with [`Leader::resume`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Resuming {
-    Due,
-    Proposed(ProposalId),
-    Done,
-}
-
 /// What a [`Server`] needs to start, whatever its role.
 pub struct ServerConfig {
     /// Which replica it is.
@@ -76,9 +69,6 @@ pub struct Server<L: Leader> {
     compared: (u64, Option<u64>),
     /// The last revision that this replica has proposed in its present lead.
     proposed_revision: Option<u64>,
-    resuming: Resuming,
-    /// The last entry that shows that its leader had resumed, of those that this process has applied.
-    resumed_at: Position,
     /// The revision of the node's own file, if that contradicts the log.
     refused_revision: Option<u64>,
     settings: L::Settings,
@@ -90,6 +80,10 @@ pub struct Server<L: Leader> {
     dropped: LogLimit,
     unconfirmed_polls: VecDeque<UnconfirmedPoll>,
     marking: Marking,
+    /// The marks of other groups that it held at the end of its last lead. The log may lack the latest.
+    witnessed: Witness,
+    /// That of its last recovery.
+    survey: Option<Survey>,
     readings: Readings,
     teller: TimeTeller,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
@@ -122,8 +116,6 @@ impl<L: Leader> Server<L> {
             newest: Arc::new(file),
             compared: (0, None),
             proposed_revision: None,
-            resuming: Resuming::Due,
-            resumed_at: Position::default(),
             refused_revision: None,
             settings,
             replica,
@@ -133,6 +125,8 @@ impl<L: Leader> Server<L> {
             dropped: LogLimit::default(),
             unconfirmed_polls: VecDeque::new(),
             marking: Marking::default(),
+            witnessed: Witness::default(),
+            survey: None,
             readings: Readings::default(),
             teller: TimeTeller::default(),
             log_ahead_ms: 0,
@@ -215,35 +209,8 @@ impl<L: Leader> Server<L> {
                 let command = Command::<<L::RoleState as RoleState>::Command>::Configure(self.newest.clone());
                 self.replica.propose(wire::encode(&(0u64, command)));
             }
-        } else if self.lead.is_none() && self.resume(host) {
+        } else if self.lead.is_none() {
             self.take_lead(host);
-        }
-    }
-
-    /// After a restart of half of the group, its disks may be backups, whoever has vouched for them. The role logs
-    /// that before anything else, with the time of the last entry. Says whether that is done.
-    fn resume(&mut self, host: &dyn Host) -> bool {
-        if self.resuming == Resuming::Due {
-            let (machine, _) = self.replica.machine().expect("a leader's state is loaded");
-            let (network, time_ms) = (self.network().expect("it has committed a revision"), machine.time_ms);
-            let may_be_old = time_ms > 0
-                && !self.replica.has_archives()
-                && self.replica.may_have_gone_back_to(self.resumed_at, host.uptime_ms());
-            let log = (self.replica.epoch(), self.replica.inherited_end());
-            let command = L::resume(&machine.core, &network, log).filter(|_| may_be_old);
-            let proposal_id =
-                command.and_then(|it| self.replica.propose(wire::encode(&(time_ms, Command::Own(it)))));
-            self.resuming = proposal_id.map_or(Resuming::Done, Resuming::Proposed);
-        }
-        self.resuming == Resuming::Done
-    }
-
-    /// Only a builder group doubts its log after that: see [`Server::resume`].
-    fn notice_sleep(&mut self, host: &mut dyn Host) {
-        if self.newest.network.ledger(self.group).is_none() {
-            self.replica.notice_sleep(host);
-        } else {
-            self.replica.renew_lead_after_sleep(host);
         }
     }
 
@@ -329,12 +296,7 @@ impl<L: Leader> Server<L> {
         let mut replica = self.replica.status();
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.log_ahead_ms);
-        ServerStatus { replica, pulse, gauges, troubles, recovery: None }
-    }
-
-    /// The singles that its recovery counts as lost, by id.
-    pub fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
-        std::iter::empty()
+        ServerStatus { replica, pulse, gauges, troubles, recovery: self.recovery_status() }
     }
 
     /// How the group is doing, as far as this replica has applied the log.
@@ -382,13 +344,8 @@ impl<L: Leader> Server<L> {
             || (Responder::new(host, replica.generation()), Vec::new()),
             |it| (it.responder, it.calls),
         );
-        let mut resources = Resources {
-            responder,
-            checkers: Checkers::new(host),
-            reads: Default::default(),
-            clock,
-            unlogged: None,
-        };
+        let mut resources =
+            Resources { responder, checkers: Checkers::new(host), reads: Default::default(), clock };
         let cx = &mut Context {
             host,
             network,
@@ -414,8 +371,10 @@ impl<L: Leader> Server<L> {
             let Some(event) = self.replica.poll(host)? else { break };
             any = true;
             match event {
-                Event::Leading => (self.proposed_revision, self.resuming) = (None, Resuming::Due),
-                Event::Deposed => self.lead = None,
+                Event::Leading => self.proposed_revision = None,
+                Event::Deposed => {
+                    self.lead.take().into_iter().for_each(|(lead, _)| self.witnessed = lead.witness)
+                }
                 Event::Confirmed(barrier) => {
                     self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
                 }
@@ -423,14 +382,6 @@ impl<L: Leader> Server<L> {
                     let logged_ms = self.replica.machine().map_or(0, |(machine, _)| machine.time_ms);
                     self.log_ahead_ms = logged_ms.saturating_sub(self.replica.time_ms(host));
                     let tidied = applied.tidied;
-                    if let Some(mark) =
-                        self.replica.applied_mark().filter(|_| tidied || applied.event.is_some())
-                    {
-                        self.resumed_at = mark.progress.position;
-                    }
-                    if proposal_id.map(Resuming::Proposed) == Some(self.resuming) {
-                        self.resuming = Resuming::Done;
-                    }
                     self.as_leader(host, |lead, cx| lead.applied(cx, applied, proposal_id));
                     if tidied {
                         self.replica.checkpoint_if_due(host);
@@ -496,6 +447,7 @@ impl<L: Leader> Server<L> {
             Message::WitnessMessage(witness_message) => {
                 return self.hear_witness(host, &route, &witness_message);
             }
+            Message::Recovery(message) => return self.hear_recovery(host, from, message),
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,
             _ => {}
@@ -513,10 +465,8 @@ impl<L: Leader> Server<L> {
             return witness::relay(host, &self.newest.network, leader, route, witness_message);
         }
         match (witness_message, &mut self.lead, self.replica.machine()) {
-            (WitnessMessage::Keep { .. }, ..) if from.group == self.group => {}
-            // The witness would let go of it, and the role has yet to judge it.
-            (&WitnessMessage::Show(shown), _, Some((machine, _)))
-                if shown.is_too_old_for(&self.replica) && L::awaits_marks(&machine.core, from.group) => {}
+            (WitnessMessage::Keep { signed, .. }, ..)
+                if from.group == self.group || signed.unprotected_in.is_some() => {}
             (&WitnessMessage::Show(shown), ..) => {
                 let is_true =
                     self.marking.check(host, &self.newest.network, &mut self.replica, (route, shown));
@@ -535,13 +485,12 @@ impl<L: Leader> Server<L> {
                 let oath = (from, nonce, held, has_been_led);
                 self.marking.hear_oath(host, &self.newest.network, &mut self.replica, oath)
             }
-            (&WitnessMessage::Ask { nonce, acquaintance }, _, Some((machine, _))) => {
-                let logged = machine.witness.held(from.group);
-                let held = self.lead.as_ref().map_or(logged, |(lead, _)| lead.witness.held(from.group));
+            (&WitnessMessage::Ask { nonce, acquaintance }, lead, Some(_)) => {
+                let logged =
+                    || Witness::logged(&self.newest.network, &self.replica, [from.group]).held(from.group);
+                let held = lead.as_ref().map_or_else(logged, |(lead, _)| lead.witness.held(from.group));
                 let now_ms = host.uptime_ms();
-                let may_have_lost = machine.witness.may_have_lost(from.group, self.replica.epoch());
-                let would_know =
-                    held.is_some() || acquaintance.is_old_enough(&self.replica, may_have_lost, now_ms);
+                let would_know = held.is_some() || acquaintance.is_old_enough(&self.replica, now_ms);
                 let is_early =
                     acquaintance == Acquaintance::Founder && self.marking.is_in_first_round(&self.replica);
                 let nonce = nonce.filter(|_| would_know && !is_early && self.replica.is_current(now_ms));
@@ -550,9 +499,11 @@ impl<L: Leader> Server<L> {
                 }
                 witness::answer(host, held, from, nonce, self.replica.has_been_led())
             }
-            (_, Some((lead, _)), _) => {
+            (&WitnessMessage::Keep { signed, .. }, Some((lead, _)), _) => {
                 lead.latest_marks.hear(host, route, witness_message);
-                lead.witness.receive(host, &self.newest.network, route, witness_message)
+                lead.witness.receive(host, &self.newest.network, route, witness_message);
+                // It will log that mark, and a restore must keep no mark of an entry that it gives up.
+                self.note_heard(from.group, signed);
             }
             _ => {}
         }
@@ -578,7 +529,7 @@ impl<L: Leader> Server<L> {
         let Some(((machine, _), network)) = state.zip(self.network()) else { return };
         let own = ids.iter().take(Message::MAX_POLLED_IDS).filter(|id| network.home(id) == Some(self.group));
         let outcomes: Vec<_> = own
-            .filter(|id| machine.core.pending(id).is_none() && !machine.doubts(self.replica.epoch(), id))
+            .filter(|id| machine.core.pending(id).is_none())
             .filter_map(|&id| Some((id, machine.statuses.in_memory(&id).filter(|it| it.is_ending())?)))
             .collect();
         if !outcomes.is_empty() && self.unconfirmed_polls.len() < MAX_UNCONFIRMED_POLLS {
@@ -601,6 +552,13 @@ impl<L: Leader> Server<L> {
         }
     }
 
+    /// Has the log show, before its next command, that this group may act on what `signed` covers.
+    fn note_heard(&mut self, group: Name, SignedMark { mark, signature, .. }: SignedMark) {
+        if group != self.group && self.newest.network.members(group).is_some() {
+            self.replica.note_heard(Heard { group, mark, signature });
+        }
+    }
+
     fn serve_as_leader(&mut self, host: &mut dyn Host, route: Route, mut message: Message) {
         let from = route.peer;
         // If the group has lost what that mark covers, it stops before it has confirmed this call.
@@ -610,18 +568,20 @@ impl<L: Leader> Server<L> {
         {
             self.marking.check(host, &self.newest.network, &mut self.replica, (&route, shown));
         }
+        if let (Some(mark), Some((lead, _))) = (message.mark(), &mut self.lead) {
+            let network = &self.newest.network;
+            if mark.unprotected_in.is_some() || lead.witness.challenge(host, network, &route, mark) {
+                return;
+            }
+            lead.witness.overhear(network, from.group, &message);
+            self.note_heard(from.group, mark);
+        }
         self.as_leader(host, |lead, cx| match message {
-            Message::Call { serial, request, mark } => {
-                lead.witness.note(cx.network, from.group, mark, true);
+            Message::Call { serial, request, .. } => {
                 if route.relays() > 0 {
                     cx.host.reach(Point::RelayedCall);
                 }
-                cx.resources.responder.accept(Call { from, serial }, route, mark.map_or(0, |it| it.epoch()));
-                if matches!(*request, Request::Settle(_))
-                    && lead.witness.outdates(cx.network, from.group, mark)
-                {
-                    return cx.answer(Call { from, serial }, Response::Trouble(Trouble::Unavailable));
-                }
+                cx.resources.responder.accept(Call { from, serial }, route);
                 lead.call(cx, Call { from, serial }, Arc::unwrap_or_clone(request))
             }
             Message::Ping { awaited } => {
@@ -640,20 +600,14 @@ impl<L: Leader> Server<L> {
                     lead.checked(cx, purpose, verdicts);
                 }
             }
-            message => {
-                lead.witness.overhear(cx.network, from.group, &message);
-                if let Message::Answer { response: Response::Vote(_), .. } = message {
-                    lead.log_mark(cx, from.group);
-                }
-                lead.role.receive(cx, route, message)
-            }
+            message => lead.role.receive(cx, route, message),
         });
     }
 }
 
 impl<L: Leader> Process for Server<L> {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
-        self.notice_sleep(host);
+        self.replica.renew_lead_after_sleep(host);
         match channel {
             Channel::Replication => self.replica.receive(host, from, message),
             Channel::Service => match Message::decode(&message, from) {
@@ -671,7 +625,7 @@ impl<L: Leader> Process for Server<L> {
     }
 
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
-        self.notice_sleep(host);
+        self.replica.renew_lead_after_sleep(host);
         let Some(done) = self.replica.complete(host, done)? else { return Ok(()) };
         match done.downcast::<CheckedHere>() {
             Ok(checked) => self.checked_here(host, *checked),
@@ -691,8 +645,9 @@ impl<L: Leader> Process for Server<L> {
     }
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
-        self.notice_sleep(host);
+        self.replica.renew_lead_after_sleep(host);
         self.drain(host)?;
+        self.advance_recovery(host);
         self.ask_for_newer(host);
         loop {
             let wake_ms = self.as_leader(host, |lead, cx| {

@@ -4,8 +4,6 @@ use sb_protocol::{GroupKey, GroupSignature, Hash, Hasher, Name, Network, NodeId}
 use sb_replica::{Machine, Mark, Replica, probe::Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupMachine, RoleState};
-
 /// A mark, with its group's signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedMark {
@@ -50,25 +48,6 @@ impl SignedMark {
     pub fn is_signed_by(&self, network: &Network, group: Name) -> bool {
         let digest = digest(network, group, self.mark, self.unprotected_in);
         network.key(group).is_some_and(|key| key.signed(&digest, &self.signature))
-    }
-
-    /// Whether the group of `replica` made it, and it may not be of the past that `replica` has applied. Of a lead
-    /// that is too old to tell, only what lies within `end` counts as that.
-    pub(crate) fn is_forgotten_by<C: RoleState>(
-        &self,
-        network: &Network,
-        replica: &Replica<GroupMachine<C>>,
-        end: Position,
-    ) -> bool {
-        let Position { term, index } = self.mark.progress.position;
-        let is_unsure = self.is_too_old_for(replica) && (term > end.term || index > end.index);
-        (is_unsure || !replica.accounts_for(&self.mark)) && self.is_signed_by(network, replica.id().group)
-    }
-
-    /// Whether neither `replica` nor its role remembers the lead.
-    pub(crate) fn is_too_old_for<C: RoleState>(&self, replica: &Replica<GroupMachine<C>>) -> bool {
-        replica.is_too_old(&self.mark)
-            && !replica.machine().is_some_and(|(it, _)| it.core.remembers(&self.mark))
     }
 
     /// Whether `replica` has applied what it marks, or a recovery that has given that up.
@@ -159,17 +138,9 @@ impl Tellable {
     }
 }
 
-fn digest(
-    network: &Network,
-    group: Name,
-    Mark { progress, lead }: Mark,
-    unprotected_in: Option<u64>,
-) -> Hash {
-    let mut hasher = Hasher::new(unprotected_in.map_or("mark", |_| "unprotected mark"));
-    hasher.name(network.name).name(group);
-    hasher.number(progress.epoch).number(progress.position.term).number(progress.position.index).number(lead);
-    if let Some(generation) = unprotected_in {
-        hasher.number(generation);
-    }
-    hasher.finish()
+fn digest(network: &Network, group: Name, mark: Mark, unprotected_in: Option<u64>) -> Hash {
+    let digest = mark.digest(network.name, group);
+    unprotected_in.map_or(digest, |generation| {
+        Hasher::new("unprotected mark").bytes(&digest.0).number(generation).finish()
+    })
 }

@@ -83,19 +83,6 @@ impl Statuses {
         }
     }
 
-    /// The epoch of its builder group in which `id` was first staged, if it was dropped and has not expired.
-    pub fn dropped_epoch(&self, id: &BundleId) -> Option<u64> {
-        epoch_if_dropped(self.id_index.recent(&id.0)?)
-    }
-
-    /// The ids in memory from this second of expiry and place on, each with its own, and with that epoch if it was dropped.
-    pub fn dropped_from(
-        &self,
-        from: (u32, u32),
-    ) -> impl Iterator<Item = ((u32, u32), BundleId, Option<u64>)> {
-        self.id_index.recent_from(from).map(|(at, &(id, mark))| (at, BundleId(id), epoch_if_dropped(mark)))
-    }
-
     fn place_of(&mut self, ledger: Name) -> u16 {
         let place = self.ledgers.iter().position(|&known| known == ledger).unwrap_or_else(|| {
             Arc::make_mut(&mut self.ledgers).push(ledger);
@@ -167,10 +154,6 @@ impl Statuses {
     pub(crate) fn prune(&mut self, store: &mut Store, before_position: u64) {
         self.id_index.prune_below(store, before_position);
     }
-}
-
-fn epoch_if_dropped(mark: PackedStatus) -> Option<u64> {
-    (mark[0] == DROPPED).then(|| u64::from_be_bytes(mark) & (u64::MAX >> 8))
 }
 
 fn second_of(time_ms: u64) -> u32 {

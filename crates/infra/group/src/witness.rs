@@ -26,11 +26,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sb_host::Host;
 use sb_protocol::{GroupKey, Name, Network, NodeId};
-use sb_replica::{Machine, Mark, Replica};
+use sb_replica::{Heard, Machine, Mark, Replica};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Message, Route, SignedMark,
+    GroupMachine, Message, RoleState, Route, SignedMark,
     format::StoredWitness,
     signed_mark::{OwnMarks, Tellable},
 };
@@ -39,8 +39,6 @@ use crate::{
 const MARK_EVERY_MS: u64 = 500;
 /// Between the questions of a replica that has started and has had no leader.
 const ASK_EVERY_MS: u64 = 100;
-/// A group that is being added goes back to the first round after so many questions at most, as it would by a restart.
-const QUESTIONS_IN_SECOND_ROUND: usize = 30;
 /// One witness may have missed what another has seen, so the others get this long after it, besides the way.
 const HEARING_MS: u64 = 500;
 /// A witness that has shown a forgery gets no signature checked for this long.
@@ -77,17 +75,9 @@ impl Acquaintance {
     }
 
     /// Whether `witness` would have a mark of the asker if it had been sent one.
-    pub(crate) fn is_old_enough<M: Machine>(
-        self,
-        witness: &Replica<M>,
-        may_have_lost: bool,
-        now_ms: u64,
-    ) -> bool {
+    pub(crate) fn is_old_enough<M: Machine>(self, witness: &Replica<M>, now_ms: u64) -> bool {
         match self {
-            // One that is founded again looks the same.
-            Self::Newborn => !may_have_lost,
-            // A network in which a group has been overridden is not new, and that group may have lost its marks.
-            Self::Founder => witness.epoch() == 0,
+            Self::Newborn | Self::Founder => true,
             Self::Holds(mark) => witness.has_kept(&mark, now_ms),
             Self::Stranger => false,
         }
@@ -142,41 +132,31 @@ pub struct Witness {
     /// The latest of each lead that has yet to check the one in `marks`, or that came from a follower, which may be
     /// behind. These can stop a group, but are no ground for vouching. The oldest is first.
     pub(crate) told: BTreeMap<Name, Vec<SignedMark>>,
-    /// The leads of those marks that have asked for the others, since their group had restarted.
-    pub(crate) askers: BTreeMap<Name, BTreeSet<u64>>,
-    /// The epoch of its own group's last override, and the groups that it witnessed then. It may have lost their marks.
-    pub(crate) last_loss: (u64, BTreeSet<Name>),
 }
 
 impl Witness {
-    /// Its marks of `group` alone.
-    pub(crate) fn of(&self, group: Name) -> Self {
-        let marks = self.marks.get(&group).map(|&it| (group, it)).into_iter().collect();
-        let told = self.told.get(&group).map(|it| (group, it.clone())).into_iter().collect();
-        let askers = self.askers.get(&group).map(|it| (group, it.clone())).into_iter().collect();
-        Self { marks, told, askers, ..Self::default() }
+    /// What the log of `replica` holds. Its leaders log these marks once a second, and the latest before every command.
+    pub(crate) fn logged<C: RoleState>(
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        groups: impl IntoIterator<Item = Name>,
+    ) -> Self {
+        let mut witness = replica.machine().map(|(it, _)| it.witness.clone()).unwrap_or_default();
+        for Heard { group, mark, signature } in groups.into_iter().filter_map(|it| replica.heard_of(it)) {
+            let heard = SignedMark { mark, signature, unprotected_in: None };
+            if witness.all(group).all(|it| it.mark.progress < mark.progress)
+                && heard.is_signed_by(network, group)
+            {
+                witness.keep(group, heard, true, None);
+            }
+        }
+        witness
     }
 
     /// Takes the marks of the groups that `newer` has, in place of its own.
     pub(crate) fn extend(&mut self, newer: Self) {
         self.marks.extend(newer.marks);
         self.told.extend(newer.told);
-        self.askers.extend(newer.askers);
-        if newer.last_loss.0 > self.last_loss.0 {
-            self.last_loss = newer.last_loss;
-        }
-    }
-
-    /// Notes that its own `group` is in this `epoch`.
-    pub(crate) fn enter(&mut self, network: &Network, group: Name, epoch: u64) {
-        if epoch > self.last_loss.0 {
-            self.last_loss = (epoch, witness_groups(network, group).map(|(name, _)| name).collect());
-        }
-    }
-
-    /// Whether an override up to this `epoch` may have cost it every mark of `group`.
-    pub(crate) fn may_have_lost(&self, group: Name, epoch: u64) -> bool {
-        epoch > self.last_loss.0 || self.last_loss.1.contains(&group)
     }
 
     /// Keeps the mark that has come with a `message` of `group`, if any. Call it before acting on the message.
@@ -223,31 +203,29 @@ impl Witness {
         self.marks.get(&group).into_iter().chain(self.told.get(&group).into_iter().flatten()).copied()
     }
 
-    /// The groups whose marks show that they have been overridden.
-    pub(crate) fn overridden(&self) -> impl Iterator<Item = Name> {
-        self.marks.keys().copied().filter(|&group| self.all(group).any(|it| it.epoch() > 0))
-    }
-
-    /// Whether a certificate that has come with `signed` may be a forgotten leader's, which a later one had not heard
-    /// of when it asked for the marks. A group that has gone back uses its terms again, so a later term shows no
-    /// successor of such an asker. Only a lead that has checked the asker's mark is one, and then that mark is gone.
-    pub(crate) fn outdates(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
-        let term = |it: &SignedMark| (it.epoch(), it.mark.progress.position.term);
-        let Some(signed) = signed else { return false };
-        let is_rival = |it: &SignedMark| {
-            let has_asked = self.askers.get(&group).is_some_and(|leads| leads.contains(&it.mark.lead));
-            has_asked && it.epoch() == signed.epoch() && it.mark.lead != signed.mark.lead
-        };
-        self.all(group)
-            .any(|it| (term(&signed) < term(&it) || is_rival(&it)) && it.is_signed_by(network, group))
-    }
-
-    /// Whether it holds a mark that the lead of `signed` has yet to check, and that no override of that lead's has given up.
+    /// Whether it holds a mark that the lead of `signed` has yet to check.
     /// An override that no witness was heard for may take an epoch again. Its inquiry would pass over that epoch's links.
     pub fn has_unchecked(&self, network: &Network, group: Name, signed: Option<SignedMark>) -> bool {
         let Some(signed) = signed else { return false };
         let is_unchecked = |it: &SignedMark| it.epoch() >= signed.epoch() && it.mark.lead != signed.mark.lead;
         self.all(group).any(|it| is_unchecked(&it) && it.is_signed_by(network, group))
+    }
+
+    /// Shows the recovered group that has sent `signed` the marks of its earlier generations, and says whether there
+    /// were any. Until it has checked them, it may lack what this witness has acted on.
+    pub(crate) fn challenge(
+        &self,
+        host: &mut dyn Host,
+        network: &Network,
+        route: &Route,
+        signed: SignedMark,
+    ) -> bool {
+        let earlier = self.all(route.peer.group).filter(|it| it.mark.generation() < signed.mark.generation());
+        let unchecked = Vec::from_iter(
+            earlier.filter(|it| it.is_signed_by(network, route.peer.group)).take(MAX_SHOWN_LEADS),
+        );
+        unchecked.iter().for_each(|&it| WitnessMessage::Show(it).send_by(host, route));
+        !unchecked.is_empty()
     }
 
     /// The latest mark of `group`, if it holds one that it can vouch by.
@@ -354,14 +332,6 @@ impl Marking {
         let gateways = network.gateways.iter().copied().map(NodeId::gateway);
         if replica.wants_marks() && now_ms >= self.ask_at_ms {
             (self.ask_at_ms, self.questions) = (now_ms + ASK_EVERY_MS, self.questions + 1);
-            // A false oath can send an added group to the second round, which an overridden witness never answers.
-            if replica.is_added()
-                && self.is_in_second_round
-                && self.questions.is_multiple_of(QUESTIONS_IN_SECOND_ROUND)
-                && self.hearing.take_if(|it| it.vouched_ms.is_none()).is_some()
-            {
-                self.is_in_second_round = false;
-            }
             // Any replica of a group can answer, so they are asked in turn. But only its leader has the latest mark.
             let turn = self.questions + usize::from(me.number);
             let replicas = witness_groups(network, me.group).flat_map(|(group, members)| {

@@ -42,6 +42,11 @@ impl Mark {
         hasher.name(network).name(group).number(epoch).number(position.term).number(position.index);
         hasher.number(lead).finish()
     }
+
+    /// The generation that made it. Each has terms of its own.
+    pub fn generation(&self) -> u64 {
+        self.progress.position.term / crate::archival::Generation::first_term(1)
+    }
 }
 
 /// A mark that has come from another group, with something that this group may act on.

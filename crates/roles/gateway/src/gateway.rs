@@ -18,10 +18,11 @@ use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed,
     feeds::Feeds,
     group::Group,
+    notes::{Notes, PageRead, Released},
     outcomes::Waits,
     overload::{backlog::TAKING_OFFICE_MS, senders::Senders},
     plans,
-    notes::{Notes, PageRead, Released}, queries::Query,
+    queries::Query,
     reads::Read,
     sends::{SendTag, Sending},
     wait_counts::WaitCounts,
@@ -83,7 +84,7 @@ impl Gateway {
         let seed = Seed::with_seed(host.random());
         let mut witness = Witness::default();
         let mut gateway = Self {
- notes: Notes::open(disk, &config, &mut witness)?,
+            notes: Notes::open(disk, &config, &mut witness)?,
             caller: Caller::new(host, network.clone(), NodeId::gateway(config.number)),
             config,
             deadlines: BinaryHeap::new(),
@@ -336,7 +337,9 @@ impl Process for Gateway {
                     self.latest_marks.hear(host, &route, &witness_message);
                     self.witness.receive(host, &self.config.network, &route, &witness_message)
                 }
-                (Message::Recovery(message), _) => self.notes.hear_recovery(&self.config.network, route.peer, &message),
+                (Message::Recovery(message), _) => {
+                    self.notes.hear_recovery(&self.config.network, route.peer, &message)
+                }
                 (mut message, state) => {
                     let network = &self.config.network;
                     self.witness.overhear(network, group, &message);
@@ -362,7 +365,9 @@ impl Process for Gateway {
         match *done.downcast().expect("a gateway's own job") {
             Finished::Computed(call, answer) => self.answer(call, *answer),
             Finished::Written(result) => result.map(|()| self.notes.written())?,
-            Finished::PageRead(read) => self.notes.send_page(host, &self.config.network, &self.witness, read?),
+            Finished::PageRead(read) => {
+                self.notes.send_page(host, &self.config.network, &self.witness, read?)
+            }
         }
         Ok(())
     }

@@ -27,7 +27,6 @@ pub(crate) struct Place {
     index: usize,
 }
 
-
 impl Gateway {
     /// Takes the next step towards answering `call`.
     pub(crate) fn pursue(

@@ -84,7 +84,8 @@ impl Gateway {
             watched: self.groups.values().map(|group| group.watches.len()).sum(),
             feeds: self.feeds.len(),
             suspect_connections: self.senders.suspect_connections(),
- notes_bytes: self.notes.bytes(), is_disk_stuck: self.notes.is_disk_stuck(),
+            notes_bytes: self.notes.bytes(),
+            is_disk_stuck: self.notes.is_disk_stuck(),
         }
     }
 

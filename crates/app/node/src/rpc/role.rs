@@ -52,7 +52,9 @@ impl Hosted for Bridge {
         let behind = status.behind.map(|(group, revision)| {
             format!("it has missed revision {revision}, which {group} has committed: run `superbuilder admin finish`")
         });
-        let stuck = status.is_disk_stuck.then(|| "its disk hangs, so it passes on nothing that is not archived".into());
+        let stuck = status
+            .is_disk_stuck
+            .then(|| "its disk hangs, so it passes on nothing that is not archived".into());
         let troubles: Vec<_> = leaderless.into_iter().chain(behind).chain(stuck).collect();
         let health = match names.len() {
             count if count == status.groups => Health::Down("it hears no leader at all".into()),

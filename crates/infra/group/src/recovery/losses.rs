@@ -19,10 +19,17 @@ pub(crate) struct Losses {
 
 impl Losses {
     /// Lists those singles of `notes` that are lost. Says whether it could list them all.
-    pub(crate) fn add<C: RoleState>(&mut self, network: &Network, replica: &Replica<GroupMachine<C>>, notes: Vec<Note>) -> bool {
+    pub(crate) fn add<C: RoleState>(
+        &mut self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        notes: Vec<Note>,
+    ) -> bool {
         let Some((machine, _)) = replica.machine() else { return false };
-        let told = notes.into_iter().filter(|it| !it.mark.is_in_the_past_of(replica)).flat_map(|it| it.singles);
-        let own = told.filter(|it| network.home(&it.id) == Some(replica.id().group) && it.id.single_on().is_some());
+        let told =
+            notes.into_iter().filter(|it| !it.mark.is_in_the_past_of(replica)).flat_map(|it| it.singles);
+        let own =
+            told.filter(|it| network.home(&it.id) == Some(replica.id().group) && it.id.single_on().is_some());
         for single in own.filter(|it| is_lost(machine, it)) {
             let is_full = self.singles.len() == MAX_SINGLES;
             match self.singles.entry(single.id) {
@@ -40,7 +47,10 @@ impl Losses {
 
     /// What the recovery is to log.
     pub(crate) fn commands(&self) -> Vec<Vec<u8>> {
-        let command = Command::<()>::Lost { singles: self.singles.keys().copied().collect(), is_complete: self.is_complete };
+        let command = Command::<()>::Lost {
+            singles: self.singles.keys().copied().collect(),
+            is_complete: self.is_complete,
+        };
         Vec::from_iter(self.needs_consent().then(|| wire::encode(&(0u64, command))))
     }
 
@@ -50,7 +60,10 @@ impl Losses {
 }
 
 /// One that is pending in the log, and was told as final, is lost too: a second run might end differently.
-fn is_lost<C: RoleState>(machine: &GroupMachine<C>, NotedSingle { id, status: told, .. }: &NotedSingle) -> bool {
+fn is_lost<C: RoleState>(
+    machine: &GroupMachine<C>,
+    NotedSingle { id, status: told, .. }: &NotedSingle,
+) -> bool {
     if machine.core.pending(id).is_some() {
         return told.is_final();
     }

@@ -11,7 +11,8 @@ use sb_replica::Replica;
 
 use super::losses::Losses;
 use crate::{
-    Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer, witness::witnesses,
+    Fence, GroupMachine, Note, NotesPage, RecoveryMessage, RoleState, SignedMark, Signer,
+    witness::{MAX_UNCHECKED_LEADS, witnesses},
 };
 
 /// Between repeats of a question, besides the round trip.
@@ -60,7 +61,12 @@ impl Survey {
     }
 
     /// Asks those that have yet to answer, and draws the conclusions so far. The replica's pings wake it often enough.
-    pub(crate) fn advance<C: RoleState>(&mut self, host: &mut dyn Host, network: &Network, replica: &Replica<GroupMachine<C>>) {
+    pub(crate) fn advance<C: RoleState>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+    ) {
         let (group, now_ms) = (replica.id().group, host.uptime_ms());
         let silent = Vec::from_iter(witnesses(network, group).filter(|it| !self.heard.contains(it)));
         if now_ms >= self.ask_at_ms {
@@ -76,7 +82,8 @@ impl Survey {
         let logged = replica.machine().and_then(|(machine, _)| machine.configuration.as_ref());
         let gateways = logged.into_iter().flat_map(|it| &it.network.gateways).chain(&network.gateways);
         let is_whole = |it| self.heard.contains(&it) && !self.readings[&it].has_gap;
-        self.losses.is_complete = network.ledger(group).is_none() || gateways.copied().map(NodeId::gateway).all(is_whole);
+        self.losses.is_complete =
+            network.ledger(group).is_none() || gateways.copied().map(NodeId::gateway).all(is_whole);
     }
 
     fn ask(&self, host: &mut dyn Host, witness: NodeId) {
@@ -100,8 +107,13 @@ impl Survey {
     ) -> Result<(), String> {
         let group = replica.id().group;
         let marks = match message {
-            RecoveryMessage::Marks { nonce, marks, is_leading } if nonce == self.nonce && !from.is_gateway() => {
-                self.heard.extend(witnesses(network, group).filter(|&it| it == from || is_leading && it.group == from.group));
+            RecoveryMessage::Marks { nonce, marks, is_leading }
+                if nonce == self.nonce && !from.is_gateway() =>
+            {
+                self.heard.extend(
+                    witnesses(network, group)
+                        .filter(|&it| it == from || is_leading && it.group == from.group),
+                );
                 marks
             }
             RecoveryMessage::Notes { nonce, page } if nonce == self.nonce && from.is_gateway() => {
@@ -120,9 +132,10 @@ impl Survey {
             }
             _ => return Ok(()),
         };
-        let can_be_given_up = |it: &SignedMark| it.unprotected_in().is_some_and(|it| it < self.fence.generation);
+        let can_be_given_up =
+            |it: &SignedMark| it.unprotected_in().is_some_and(|it| it < self.fence.generation);
         let lacked = marks.iter().filter(|it| !can_be_given_up(it) && !it.is_in_the_past_of(replica));
-        lacked.take(RecoveryMessage::MAX_MARKS).find(|it| it.is_signed_by(network, group)).map_or(Ok(()), |mark| {
+        lacked.take(MAX_UNCHECKED_LEADS).find(|it| it.is_signed_by(network, group)).map_or(Ok(()), |mark| {
             Err(format!(
                 "{from} has heard of entry {} of {group} (lead {}), which the archives lack. They have gone back too, \
                  so only `superbuilder restore` is safe",
@@ -133,14 +146,21 @@ impl Survey {
     }
 
     /// Takes a `page`, if it is the next one of `gateway`. Says whether there is now another to ask for.
-    fn read_page<C: RoleState>(&mut self, network: &Network, replica: &Replica<GroupMachine<C>>, gateway: NodeId, page: &NotesPage) -> bool {
+    fn read_page<C: RoleState>(
+        &mut self,
+        network: &Network,
+        replica: &Replica<GroupMachine<C>>,
+        gateway: NodeId,
+        page: &NotesPage,
+    ) -> bool {
         let reading = self.readings.entry(gateway).or_default();
         if page.number != reading.next_page || self.heard.contains(&gateway) {
             return false;
         }
         let notes = wire::decode_within::<Vec<Note>>(&page.notes, MAX_PAGE_PIECES);
         let is_listed = notes.is_ok_and(|notes| self.losses.add(network, replica, notes));
-        let knows_others = page.revision > network.revision && page.gateways.iter().any(|it| !network.gateways.contains(it));
+        let knows_others =
+            page.revision > network.revision && page.gateways.iter().any(|it| !network.gateways.contains(it));
         reading.pages += 1;
         let next = page.next.filter(|_| reading.pages < MAX_PAGES);
         reading.has_gap |= !is_listed

@@ -52,9 +52,6 @@ pub enum CallEvent<T> {
         response: Response,
         /// Whether an earlier attempt was sent, which may have taken effect.
         repeated: bool,
-        /// The [session](Stamp::session) of the leader that has answered, mixed with the number of its lead. A ledger's
-        /// leader keeps the first on snapshots, and renews the second. So all answers with the same one are of one history.
-        session: u64,
         /// The mark that covers the answer.
         mark: Option<SignedMark>,
     },
@@ -299,7 +296,6 @@ impl<T> Caller<T> {
                     request,
                     response,
                     repeated,
-                    session: stamp.session ^ stamp.mark.map_or(0, |it| it.lead()),
                     mark: stamp.mark,
                 });
             }

@@ -177,7 +177,8 @@ impl Request {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
 pub enum Response {
-    /// To `Save`, one for each bundle. The status is pending, or final for one saved before.
+    /// To `Save`, one for each bundle. The status is pending, or final for one saved before. It is unknown for one that
+    /// has expired, and is [in doubt](NoStatus::InDoubt).
     Saved(Vec<Result<(BundleId, Status), Refusal>>),
     /// To `Status`, one for each id.
     Statuses(Vec<Result<Status, NoStatus>>),
@@ -267,7 +268,7 @@ impl OpenLinks {
 pub enum NoStatus {
     /// Another group is its home, which the gateway has yet to hear.
     NotItsHome,
-    /// An override or a restart has left it in doubt.
+    /// The group has no trace of it, and may have lost the log of a time in which it was alive.
     InDoubt,
 }
 

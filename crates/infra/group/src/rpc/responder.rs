@@ -58,8 +58,6 @@ struct Open {
     notices: Option<u64>,
     /// What it has been charged, if it is a read.
     cost: usize,
-    /// That of the mark which came with it.
-    epoch: u64,
 }
 
 enum Held {
@@ -102,8 +100,8 @@ impl Responder {
         }
     }
 
-    pub(crate) fn accept(&mut self, call: Call, route: Route, epoch: u64) {
-        self.open.entry(call).or_default().epoch = epoch;
+    pub(crate) fn accept(&mut self, call: Call, route: Route) {
+        self.open.entry(call).or_default();
         self.routes.insert(call.from, route);
     }
 
@@ -120,10 +118,6 @@ impl Responder {
 
     pub(crate) fn cost_of(&self, call: Call) -> usize {
         self.open.get(&call).map_or(0, |open| open.cost)
-    }
-
-    pub(crate) fn epoch_of(&self, call: Call) -> u64 {
-        self.open.get(&call).map_or(0, |open| open.epoch)
     }
 
     /// The answer to `call` tells of this moment, and is sent later. Its stamp must show the caller

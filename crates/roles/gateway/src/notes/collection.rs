@@ -32,13 +32,16 @@ impl Notes {
     pub(crate) fn hear_recovery(&mut self, network: &Network, from: NodeId, message: &RecoveryMessage) {
         let &RecoveryMessage::AskNotes { nonce, fence, page } = message else { return };
         let kept = self.fence(from.group);
-        if self.questions.contains_key(&from.group) || kept != Some(fence) && !fence.is_signed_by(network, from.group) {
+        if self.questions.contains_key(&from.group)
+            || kept != Some(fence) && !fence.is_signed_by(network, from.group)
+        {
             return;
         }
         if kept.is_none_or(|it| it.generation < fence.generation) {
             self.journal.change_summary().fences.insert(from.group, fence);
         }
-        self.questions.insert(from.group, Question { from, nonce, page, write: Some(self.journal.covering_write()) });
+        self.questions
+            .insert(from.group, Question { from, nonce, page, write: Some(self.journal.covering_write()) });
     }
 
     fn fence(&self, group: Name) -> Option<Fence> {
@@ -49,7 +52,8 @@ impl Notes {
         for (&group, question) in &mut self.questions {
             if question.write.take_if(|write| self.journal.is_durable(*write)).is_some() {
                 let mut extents = self.journal.extents_of(group, question.page);
-                let (extent, next, disk) = (extents.next(), extents.next().map(|it| it.number), self.journal.disk.clone());
+                let (extent, next, disk) =
+                    (extents.next(), extents.next().map(|it| it.number), self.journal.disk.clone());
                 let read = move || Ok(PageRead { next, ..read_page(&*disk, group, extent)? });
                 host.spawn(Lane::Read, Box::new(move || Box::new(Finished::PageRead(read()))));
             }
@@ -57,13 +61,21 @@ impl Notes {
     }
 
     /// Answers the question for which a page has been `read`.
-    pub(crate) fn send_page(&mut self, host: &mut dyn Host, network: &Network, witness: &Witness, read: PageRead) {
+    pub(crate) fn send_page(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        witness: &Witness,
+        read: PageRead,
+    ) {
         let PageRead { group, notes, damaged, next } = read;
         // One that was dropped during the read is archived, or is accounted for already.
-        if damaged.is_some_and(|number| self.journal.extents_of(group, number).any(|it| it.number == number)) {
+        if damaged.is_some_and(|number| self.journal.extents_of(group, number).any(|it| it.number == number))
+        {
             self.journal.change_summary().complete_after.remove(&group);
         }
-        let Question { from, nonce, page, .. } = self.questions.remove(&group).expect("a page is read for a question");
+        let Question { from, nonce, page, .. } =
+            self.questions.remove(&group).expect("a page is read for a question");
         let page = NotesPage {
             number: page,
             next,
@@ -82,7 +94,10 @@ impl Notes {
 fn read_page(disk: &dyn Disk, group: Name, extent: Option<Extent>) -> io::Result<PageRead> {
     let records = extent.map_or(Ok(Vec::new()), |it| it.read(disk))?;
     let own = records.into_iter().filter(|record| record.as_ref().is_none_or(|it| it.ledger == group));
-    let notes = Vec::from_iter(own.map(|it| it.and_then(|it| Some(Note { mark: it.mark, singles: wire::decode(&it.singles).ok()? }))));
+    let notes =
+        Vec::from_iter(own.map(|it| {
+            it.and_then(|it| Some(Note { mark: it.mark, singles: wire::decode(&it.singles).ok()? }))
+        }));
     let damaged = extent.filter(|_| notes.contains(&None)).map(|it| it.number);
     let notes = Vec::from_iter(notes.into_iter().flatten().filter(|it| !it.singles.is_empty()));
     Ok(PageRead { group, notes: wire::encode(&notes).into(), damaged, next: None })

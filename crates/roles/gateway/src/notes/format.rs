@@ -73,8 +73,9 @@ pub(super) struct Extent {
 impl Extent {
     /// All segments, oldest first.
     pub(super) fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
-        let parse =
-            |(file, bytes): (String, u64)| Some(Self { number: file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes });
+        let parse = |(file, bytes): (String, u64)| {
+            Some(Self { number: file.strip_prefix(SEGMENT_PREFIX)?.parse().ok()?, bytes })
+        };
         Ok(disk.list()?.into_iter().filter_map(parse).collect())
     }
 
@@ -99,7 +100,9 @@ impl Extent {
     pub(super) fn read(self, disk: &dyn Disk) -> io::Result<Vec<Option<Record>>> {
         match read(disk, &self.file(), self.bytes) {
             Ok(bytes) => Ok(record::scan(&bytes, self.number as u32).collect()),
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(vec![None]),
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
+                Ok(vec![None])
+            }
             Err(error) => Err(error),
         }
     }

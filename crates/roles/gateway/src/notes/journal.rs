@@ -126,7 +126,8 @@ impl Journal {
 
     /// What is durable of the segments that have notes of `ledger`, from the number `from` on.
     pub(super) fn extents_of(&self, ledger: Name, from: u64) -> impl Iterator<Item = Extent> {
-        let has_notes = move |it: &&Segment| it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some();
+        let has_notes =
+            move |it: &&Segment| it.marks.range((ledger, 0)..=(ledger, u64::MAX)).next().is_some();
         let segments = self.segments.iter().filter(move |it| it.extent.number >= from).filter(has_notes);
         segments.map(|it| Extent { bytes: it.durable_bytes, ..it.extent })
     }
@@ -181,7 +182,8 @@ impl Journal {
         let (after, bytes) = (segment.extent, segment.extent.encode(&self.gathered));
         self.gathered.drain(..).for_each(|it| segment.add(&it));
         segment.extent.bytes += bytes.len() as u64;
-        self.open_number += u64::from(segment.extent.bytes >= SEGMENT_BYTES || segment.marks.len() >= SEGMENT_LEADS);
+        self.open_number +=
+            u64::from(segment.extent.bytes >= SEGMENT_BYTES || segment.marks.len() >= SEGMENT_LEADS);
         (after, bytes)
     }
 

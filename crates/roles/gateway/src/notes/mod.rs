@@ -64,7 +64,11 @@ pub(crate) struct Notes {
 
 impl Notes {
     /// Reads the disk, and gives `witness` the marks on it. They can stop a ledger that has gone back.
-    pub(crate) fn open(disk: Arc<dyn Disk>, config: &GatewayConfig, witness: &mut Witness) -> Result<Self, Fatal> {
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        config: &GatewayConfig,
+        witness: &mut Witness,
+    ) -> Result<Self, Fatal> {
         let journal = Journal::open(disk, config)?;
         journal.marks().for_each(|(ledger, mark)| witness.note(&config.network, ledger, Some(mark), false));
         let (held, last_noted, archived, questions) = Default::default();
@@ -111,7 +115,9 @@ impl Notes {
 
     /// Gives `event` back, unless it must wait for the disk.
     pub(crate) fn pass(&mut self, event: CallEvent<Purpose>, now_ms: u64) -> Option<CallEvent<Purpose>> {
-        let (CallEvent::Answer { group, .. } | CallEvent::Outcomes { group, .. } | CallEvent::WatchesLost(group)) = event
+        let (CallEvent::Answer { group, .. }
+        | CallEvent::Outcomes { group, .. }
+        | CallEvent::WatchesLost(group)) = event
         else {
             return Some(event);
         };
@@ -139,11 +145,13 @@ impl Notes {
     pub(crate) fn release(&mut self, now_ms: u64) -> Vec<Released> {
         let mut released = Vec::new();
         self.held.retain(|&group, held| {
-            let is_due = |it: &mut Held| self.journal.is_durable(it.write) || now_ms >= it.since_ms + MAX_HELD_MS;
+            let is_due =
+                |it: &mut Held| self.journal.is_durable(it.write) || now_ms >= it.since_ms + MAX_HELD_MS;
             while let Some(Held { event, write, .. }) = held.pop_front_if(is_due) {
                 self.overdue = self.overdue.max(write);
                 let generation = unprotected_mark(&event).and_then(|it| it.unprotected_in());
-                let may_be_told = self.journal.is_durable(write) && !is_fenced(&self.journal, group, generation);
+                let may_be_told =
+                    self.journal.is_durable(write) && !is_fenced(&self.journal, group, generation);
                 released.push(if may_be_told { Released::Noted(event) } else { Released::GivenUp(event) });
             }
             !held.is_empty()

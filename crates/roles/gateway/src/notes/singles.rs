@@ -9,10 +9,14 @@ use sb_protocol::{BundleId, PartStatus, Status};
 pub(super) fn told_by<T>(event: &CallEvent<T>) -> Vec<NotedSingle> {
     let mut singles = match event {
         CallEvent::Answer { request, response, .. } => in_answer(request, response),
-        CallEvent::Outcomes { outcomes, .. } => outcomes.iter().map(|&(id, status)| bare(id, status)).collect(),
+        CallEvent::Outcomes { outcomes, .. } => {
+            outcomes.iter().map(|&(id, status)| bare(id, status)).collect()
+        }
         _ => Vec::new(),
     };
-    singles.retain(|it| it.id.single_on().is_some() && (it.status.is_final() || matches!(it.status, Status::Pending(_))));
+    singles.retain(|it| {
+        it.id.single_on().is_some() && (it.status.is_final() || matches!(it.status, Status::Pending(_)))
+    });
     singles
 }
 

@@ -2,7 +2,8 @@
 
 use sb_client::ApiError;
 use sb_group::{
-    Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer, WitnessMessage,
+    Acquaintance, Fence, Message, Note, NotedSingle, NotesPage, RecoveryMessage, SignedMark, Signer,
+    WitnessMessage,
 };
 use sb_host::Disk;
 use sb_protocol::{GroupKey, wire};
@@ -126,7 +127,9 @@ fn notes_outlast_a_power_cut_and_their_marks_can_stop_a_ledger_but_not_vouch_for
 
     let ask = WitnessMessage::Ask { nonce: Some(1), acquaintance: Acquaintance::Stranger };
     stage.say(MONEY, &Message::WitnessMessage(ask));
-    assert!(matches!(stage.testimony[..], [Message::WitnessMessage(WitnessMessage::Show(it))] if it == unprotected(25)));
+    assert!(
+        matches!(stage.testimony[..], [Message::WitnessMessage(WitnessMessage::Show(it))] if it == unprotected(25))
+    );
     let saved = NotedSingle { id, status: PENDING, body: Some(payment(1)) };
     let applied = NotedSingle { id, status: APPLIED, body: None };
     assert_eq!(collect(&mut stage), (vec![saved, applied], Some(archived(10))));
@@ -139,7 +142,11 @@ fn notes_are_dropped_only_once_their_own_history_is_archived() {
     for (heard, is_kept) in [(archived(19), true), (mark(2, 99, None), true), (archived(20), false)] {
         stage.stamp(MONEY).mark = Some(heard);
         stage.pass(1000);
-        assert_eq!((stage.status().notes_bytes > 0, !segments(&stage).is_empty()), (is_kept, is_kept), "{heard:?}");
+        assert_eq!(
+            (stage.status().notes_bytes > 0, !segments(&stage).is_empty()),
+            (is_kept, is_kept),
+            "{heard:?}"
+        );
     }
 }
 
@@ -191,7 +198,10 @@ fn no_wrong_byte_on_the_disk_hides_a_note_from_a_list_that_is_called_complete() 
                 stage.restart();
             }
             let (singles, complete_after) = collect(&mut stage);
-            assert!(singles.len() == 2 || singles.len() == 1 && complete_after.is_none(), "{file} at {offset}");
+            assert!(
+                singles.len() == 2 || singles.len() == 1 && complete_after.is_none(),
+                "{file} at {offset}"
+            );
         }
     }
 }
@@ -203,7 +213,10 @@ fn an_emptied_gateway_answers_only_for_what_the_ledger_has_done_since() {
     stage.disk.wipe();
     stage.stamp(MONEY).mark = Some(archived(10));
     stage.restart();
-    stage.say(MONEY, &Message::WitnessMessage(WitnessMessage::Keep { signed: unprotected(30), replaces: None }));
+    stage.say(
+        MONEY,
+        &Message::WitnessMessage(WitnessMessage::Keep { signed: unprotected(30), replaces: None }),
+    );
     assert_eq!(collect(&mut stage), (Vec::new(), Some(unprotected(30))));
 }
 

@@ -15,7 +15,7 @@ use sb_gateway::{CallId, FeedId, Gateway, GatewayConfig, GatewayStatus, Origin, 
 use sb_group::{Message, Pulse, Request, Response, Stamp};
 use sb_host::{Bytes, Channel, Fatal, Host, Job, Lane, MemoryDisk, Point, Process};
 use sb_protocol::{
-    Address, BuilderInfo, Bundle, BundleId, LedgerInfo, Name, Network, NodeId, GroupKey, Refusal, Salt,
+    Address, BuilderInfo, Bundle, BundleId, GroupKey, LedgerInfo, Name, Network, NodeId, Refusal, Salt,
     Signature, SignedBundle, Status, Step, WaitingFor, action::kind, wire,
 };
 
@@ -28,7 +28,7 @@ pub(crate) const APPLIED: Status = Status::Applied { at: 7 };
 
 /// That of every group.
 pub(crate) fn key() -> GroupKey {
- GroupKey::from_secret([1; 32])
+    GroupKey::from_secret([1; 32])
 }
 
 pub(crate) fn network(builder_groups: usize) -> Network {
@@ -185,7 +185,11 @@ impl Stage {
         let mut stage = Self {
             gateway,
             origin: client(1, 1),
-            world, config, disk, is_disk_hung: false, testimony: Vec::new(),
+            world,
+            config,
+            disk,
+            is_disk_hung: false,
+            testimony: Vec::new(),
             wake_ms: 0,
             leaders,
             calls: 0,

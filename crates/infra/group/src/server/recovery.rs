@@ -1,0 +1,76 @@
+//! A node's part in the recovery of its own group, and in that of another.
+
+use sb_host::Host;
+use sb_protocol::NodeId;
+use sb_replica::{Recovery, RecoveryStep};
+
+use super::Server;
+use crate::{
+    Leader, NotedSingle, RecoveryMessage, RecoveryStatus, Signer, Witness, recovery::survey::Survey,
+};
+
+impl<L: Leader> Server<L> {
+    /// The singles that its recovery counts as lost, by id.
+    pub fn lost_singles(&self) -> impl Iterator<Item = &NotedSingle> {
+        self.survey.iter().flat_map(|it| it.losses.singles.values())
+    }
+
+    pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
+        let &Recovery { generation, ref step, is_loss_accepted } = self.replica.recovery()?;
+        let losses = self.survey.as_ref().filter(|it| it.is_over).map(|it| &it.losses);
+        Some(match (step, losses.map(|it| (it.singles.len(), it.is_complete))) {
+            (RecoveryStep::Refused(reason), _) => RecoveryStatus::Refused(reason.clone()),
+            (RecoveryStep::Ready, Some((lost, is_complete))) if !is_loss_accepted => {
+                RecoveryStatus::NeedsConsent { lost, is_complete }
+            }
+            (RecoveryStep::Done, Some((lost, is_complete))) => {
+                RecoveryStatus::Done { generation, lost, is_complete }
+            }
+            (step, _) => RecoveryStatus::Working(step.to_string()),
+        })
+    }
+
+    pub(super) fn advance_recovery(&mut self, host: &mut dyn Host) {
+        let Some(&Recovery { generation, ref step, is_loss_accepted }) = self.replica.recovery() else {
+            return;
+        };
+        match step {
+            RecoveryStep::Ready => {}
+            RecoveryStep::Archiving | RecoveryStep::Done => return,
+            _ => return self.survey = None,
+        }
+        let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
+        self.survey.take_if(|it| it.fence.generation != generation);
+        let survey = self.survey.get_or_insert_with(|| Survey::begin(host, signer, generation));
+        survey.advance(host, signer.network, &self.replica);
+        if survey.is_over && (is_loss_accepted || !survey.losses.needs_consent()) {
+            self.replica.finish_recovery(survey.losses.commands());
+        }
+    }
+
+    pub(super) fn hear_recovery(&mut self, host: &mut dyn Host, from: NodeId, message: RecoveryMessage) {
+        let is_ready = self.replica.recovery().is_some_and(|it| it.step == RecoveryStep::Ready);
+        if let RecoveryMessage::AskMarks { nonce } = message {
+            self.show_marks(host, from, nonce);
+        } else if let Some(survey) = self.survey.as_mut().filter(|_| is_ready)
+            && let Err(reason) = survey.hear(host, &self.newest.network, &self.replica, from, message)
+        {
+            self.replica.refuse_recovery(reason);
+        }
+    }
+
+    /// It needs no leader for this: a group that has stopped may be the only one that has heard of a lost entry.
+    fn show_marks(&self, host: &mut dyn Host, to: NodeId, nonce: u64) {
+        if self.replica.machine().is_some() && self.replica.has_applied_its_log() {
+            let logged = Witness::logged(&self.newest.network, &self.replica, [to.group]);
+            let in_memory = self.lead.as_ref().map_or(&self.witnessed, |(lead, _)| &lead.witness);
+            let marks = logged.all(to.group).chain(in_memory.all(to.group)).collect();
+            RecoveryMessage::Marks {
+                nonce,
+                marks,
+                is_leading: self.is_leading() && self.replica.hears_majority(),
+            }
+            .send(host, to);
+        }
+    }
+}
