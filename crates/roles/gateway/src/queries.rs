@@ -1,6 +1,6 @@
 //! Carries out [`Plan`]s.
 
-use sb_client::{ApiError, api::Reply};
+use sb_client::ApiError;
 use sb_group::{Response, Trouble};
 use sb_host::{Host, Lane, Point};
 use sb_protocol::Name;

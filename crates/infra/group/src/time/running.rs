@@ -40,7 +40,7 @@ const NOTES_PER_RETENTION: u64 = 256;
 pub struct Tidy {
     /// For how long it has led since the last one.
     pub ran_ms: u64,
-    /// The [`RoleState::changes`](crate::RoleState::changes) that it has seen committed.
+    /// For [`RoleState::confirm`](crate::RoleState::confirm). It is 0 since format 9.
     pub changes: u64,
     /// What it hears of the time.
     pub outside_time: OutsideTime,
@@ -70,7 +70,7 @@ pub struct Deadline(u64);
 pub(crate) struct Horizon {
     pub(crate) record: u64,
     pub(crate) statuses: u64,
-    /// Nothing that had a status by then expires later.
+    /// Nothing that had a status by then expires later. Only format 8 read this.
     pub(crate) expiry_s: u32,
 }
 
@@ -223,11 +223,6 @@ impl RunningTime {
         let old = self.notes.partition_point(|&(at_ms, _)| at_ms + retention_ms <= self.now_ms);
         self.notes.drain(..old.checked_sub(1)?);
         Some(self.notes[0].1)
-    }
-
-    /// No horizon that has been returned lies beyond this one.
-    pub(crate) fn oldest_note(&self) -> Option<Horizon> {
-        self.notes.front().map(|&(_, horizon)| horizon)
     }
 
     pub(crate) fn deadline(&self, id: &BundleId, time_ms: u64) -> Deadline {
