@@ -2,6 +2,8 @@
 //!
 //!     cargo bench -p superbuilder --bench flood
 
+#![allow(clippy::print_stdout, reason = "a benchmark may panic")]
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};

@@ -1,5 +1,7 @@
 //! Scenarios on real processes. They assert outcomes and never speed.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 use std::{
     fs,
     process::{Command, Output},
@@ -383,4 +385,17 @@ fn every_kind_of_attack_is_made_and_costs_the_honest_nothing_but_time() {
     }
     assert_eq!([&report["singles"]["failed"], &report["bundles"]["failed"]], [0, 0]);
     assert!(count(&report["driver"]["receipts"]) > count(&report["driver"]["receipts_failed"]));
+}
+
+#[test]
+fn a_run_outlives_a_log_that_cannot_be_written() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("scenario.toml"), NETWORK).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_superbuilder"))
+        .args(["run", "scenario.toml", "--set", "duration_s=1"])
+        .current_dir(&folder)
+        .stderr(fs::File::create("/dev/full").unwrap())
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(0), "{}", String::from_utf8_lossy(&output.stdout));
 }

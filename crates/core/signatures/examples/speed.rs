@@ -1,5 +1,7 @@
 //! Prints what a recovery and a hash cost, alone and in batches: the best of many tries.
 
+#![allow(clippy::print_stdout, reason = "a benchmark may panic")]
+
 use std::{hint::black_box, time::Instant};
 
 use sb_signatures::{Claim, SignatureCode, keccak};

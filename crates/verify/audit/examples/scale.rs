@@ -3,6 +3,8 @@
 //! Twelve ledgers, three million users, 250,000 transactions a slot, a fifth of them bundles, and 30%
 //! of the payments on one ledger. Nothing is signed: the check trusts a block's copy of what was sent.
 
+#![allow(clippy::print_stdout, reason = "a benchmark may panic")]
+
 use std::{collections::BTreeMap, env, io, path::Path, sync::Arc, time::Instant};
 
 use sb_audit::{Allowances, Answer, Call, Options, Record, SavedChains, Seen, Sent, Setting, check};

@@ -1,5 +1,7 @@
 //! Every promise holds in every state, and every ending that should be possible is reached.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 use std::collections::BTreeSet;
 
 use sb_model::{Scenario, check};

@@ -1,5 +1,7 @@
 //! Rule 9 holds in each small scope, and fails without any one of its parts.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 use sb_model::rejoin::{Covered, Harm, Rule, Scope, Weakness, check};
 
 const ALL_HARMS: &[Harm] = &[Harm::Empty, Harm::Old, Harm::Damaged];

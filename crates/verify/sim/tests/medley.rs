@@ -4,6 +4,8 @@
 //! what was called unsaved long before. Each transaction pays an account of its own on each of its ledgers, so the
 //! balances say what has landed however much is pruned. `MEDLEY_SEEDS=0..500` tells more of them.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 use std::{cell::RefCell, rc::Rc};
 
 use sb_client::{

@@ -1,5 +1,7 @@
 //! Running and changing a network of real processes, as an operator would.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a test may panic")]
+
 mod changes;
 mod drivers;
 mod fleet;

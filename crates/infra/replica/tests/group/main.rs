@@ -3,6 +3,8 @@
 //! In every test, [`node`] checks each event: that all replicas apply the same commands, that a
 //! lead's commands have no gaps, that no term has two leaders, and that no read is stale.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 mod damage;
 mod divergence;
 mod elections;

@@ -9,6 +9,7 @@
 //!
 //! The number is of slots. `transfers:1` shows a restart.
 
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "a benchmark may panic")]
 #![allow(clippy::disallowed_methods, reason = "a benchmark needs a clock")]
 
 mod files;

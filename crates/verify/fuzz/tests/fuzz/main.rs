@@ -7,6 +7,8 @@
 //!
 //! For a long run: `FUZZ_INPUTS=10000000 cargo test --release -p sb-fuzz -- --nocapture`.
 
+#![allow(clippy::print_stdout, reason = "a test may panic")]
+
 mod admin;
 mod config;
 mod disk;
