@@ -1,49 +1,362 @@
-//! SPIKE: only the surface so far.
+//! The process: it passes each input to the group that it concerns, and does what all groups share.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
-use sb_group::Configuration;
-use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Process};
-use sb_protocol::NodeId;
+use sb_group::{Configuration, SealCheck};
+use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
+use sb_protocol::{ArchiveSets, Name, NodeId, wire};
+use sb_replica::{
+    Heard,
+    archive::{FromArchive, ToArchive},
+};
 
-use crate::{ArchiveConfig, ArchiveStatus, Operation};
+use crate::{
+    ArchiveConfig, ArchiveStatus, Operation,
+    context::{Context, Shared},
+    cut::greatest_cut,
+    disk::{self, Journal, Kept, Opened, Owner},
+    export::ExportRequest,
+    exporting::{self, ExportJob},
+    group::Group,
+    job::{self, Finished},
+    message::{Exchange, PeerMessage},
+    other_sets::OtherSets,
+    peers::Peers,
+};
+
+/// Every group's timers are looked at this often.
+const TICK_MS: u64 = 100;
+const PRUNE_EVERY_MS: u64 = 2_000;
+/// If either clock leaps by more than this, the machine may have gone on from a snapshot.
+const LEAST_PAUSE_MS: u64 = 2_000;
+/// A write that takes this long is a trouble. Ledgers wait a tenth of that for their archives.
+const SLOW_FSYNC_MS: u64 = 1_000;
+/// Bounds the work of decoding one message. See [`wire::decode_within`].
+const MAX_PIECES: usize = 16 << 20;
 
 /// The archive role.
-pub struct Archive(Arc<Configuration>);
+pub struct Archive {
+    shared: Shared,
+    seal_check: SealCheck,
+    /// Those of the network file.
+    sets: ArchiveSets,
+    /// The groups that the file gives to this set.
+    groups: BTreeMap<Name, Group>,
+    /// What the disk holds of any others. It stays, since the file may be old.
+    unlisted: BTreeMap<Name, Kept>,
+    has_new_file: bool,
+    /// The groups that have had an input in this turn.
+    stirred: BTreeSet<Name>,
+    other_sets: OtherSets,
+    /// The uptime and the wall clock at the last input.
+    clocks_ms: [u64; 2],
+    tick_at_ms: u64,
+    prune_at_ms: u64,
+    kept_bytes: u64,
+    is_measuring: bool,
+}
 
 impl Archive {
     /// Starts on `disk`, which may be empty. Blocks while it reads the journal.
-    pub fn new(config: ArchiveConfig, _disk: Arc<dyn Disk>, _host: &mut dyn Host) -> Result<Self, Fatal> {
-        Ok(Self(Arc::new(config.file)))
+    pub fn new(config: ArchiveConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Self, Fatal> {
+        let ArchiveConfig { id, file, seal_check, sizes } = config;
+        let (owner, sets) = (Owner::new(id, &file.network), file.archives());
+        if !sets.has_node(id) {
+            return Err(Fatal::Mismatch(format!("the network file does not list {id} as an archive")));
+        }
+        let Opened { groups: unlisted, segments } = disk::open(&*disk, &owner, sizes.span_bytes)?;
+        let journal = Journal::new(disk.clone(), owner, sizes, segments);
+        let (file, peers) = (Arc::new(file), Peers::new(id.number, host.random()));
+        let mut archive = Self {
+            shared: Shared { id, file, sizes, disk, journal, peers, is_vouched: false, must_renew: false },
+            seal_check,
+            sets,
+            groups: BTreeMap::new(),
+            unlisted,
+            has_new_file: true,
+            stirred: BTreeSet::new(),
+            other_sets: OtherSets::default(),
+            clocks_ms: [host.uptime_ms(), host.wall_ms()],
+            tick_at_ms: 0,
+            prune_at_ms: 0,
+            kept_bytes: 0,
+            is_measuring: false,
+        };
+        archive.begin_turn(host);
+        Ok(archive)
     }
 
     /// Takes a network file, unless it knows a later one.
     pub fn configure(&mut self, file: Configuration) {
-        self.0 = Arc::new(file);
+        if file.network.revision >= self.revision() {
+            (self.sets, self.shared.file, self.has_new_file) = (file.archives(), Arc::new(file), true);
+        }
     }
 
     /// The newest network file that it knows: its own, or another archive's.
     pub fn newest(&self) -> &Arc<Configuration> {
-        &self.0
+        &self.shared.file
     }
 
     /// Takes an operator's command.
-    pub fn operate(&mut self, _host: &mut dyn Host, _operation: Operation) {}
+    pub fn operate(&mut self, host: &mut dyn Host, operation: Operation) {
+        self.begin_turn(host);
+        match operation {
+            Operation::Vouch => (self.shared.is_vouched, self.tick_at_ms) = (true, 0),
+        }
+    }
+
+    /// Plans the answer to a backup's request. What it asks for is kept for a while longer.
+    pub fn export(&mut self, request: ExportRequest) -> ExportJob {
+        let groups = self.groups.iter_mut().map(|(&name, group)| (name, &mut group.kept));
+        exporting::plan(groups, self.shared.disk.clone(), request, self.clocks_ms[0])
+    }
 
     /// Its state.
     pub fn status(&self) -> ArchiveStatus {
-        ArchiveStatus::default()
+        let (shared, now_ms) = (&self.shared, self.clocks_ms[0]);
+        let groups = BTreeMap::from_iter(
+            self.groups.iter().map(|(&name, it)| (name, it.status(shared, name, now_ms))),
+        );
+        let heard = |name| Some((name, self.heard_of(name)?.mark.progress.position.index));
+        let mut status = ArchiveStatus {
+            is_serving: self.sets.has_node(shared.id) && groups.values().all(|group| group.is_serving),
+            revision: self.revision(),
+            silent_peers: shared
+                .peers
+                .numbers()
+                .filter(|&number| !shared.peers.is_heard(now_ms, number))
+                .collect(),
+            kept_bytes: self.kept_bytes,
+            journal_bytes: shared.journal.bytes(),
+            fsync_ms: shared.journal.fsync_ms(now_ms),
+            groups,
+            heard: shared.file.network.groups().filter_map(heard).collect(),
+            troubles: Vec::new(),
+        };
+        status.troubles.extend(self.waiting_for(&status));
+        status.troubles.extend(
+            (status.fsync_ms >= SLOW_FSYNC_MS).then(|| format!("a write took {} ms", status.fsync_ms)),
+        );
+        status.troubles.extend(self.groups.iter().flat_map(|(&name, group)| group.troubles(shared, name)));
+        status
+    }
+
+    fn waiting_for(&self, status: &ArchiveStatus) -> Option<String> {
+        let id = self.shared.id;
+        if !self.sets.has_node(id) {
+            return Some("the network file no longer lists it".into());
+        }
+        let (behind, _) = self.groups.iter().find(|(_, group)| !group.has_caught_up())?;
+        let silent =
+            Vec::from_iter(status.silent_peers.iter().map(|&number| NodeId { number, ..id }.to_string()));
+        if silent.is_empty() {
+            return Some(format!("it is catching up with the other archives' logs of {behind}"));
+        }
+        let limit =
+            if status.is_serving { "was paused, and takes part in no override" } else { "serves no group" };
+        Some(format!(
+            "it {limit} until it has heard {}, or an operator vouches for its disk",
+            silent.join(" and ")
+        ))
+    }
+
+    fn revision(&self) -> u64 {
+        self.shared.file.network.revision
+    }
+
+    /// The furthest mark of `group` in any log.
+    fn heard_of(&self, group: Name) -> Option<Heard> {
+        let marks = self.groups.values().filter_map(|hearer| hearer.kept.heard.furthest.get(&group));
+        marks.max_by_key(|heard| heard.mark.progress).copied()
+    }
+
+    /// Comes before each input.
+    fn begin_turn(&mut self, host: &mut dyn Host) {
+        let before_ms = mem::replace(&mut self.clocks_ms, [host.uptime_ms(), host.wall_ms()]);
+        let has_paused =
+            self.clocks_ms.iter().zip(before_ms).any(|(now_ms, then_ms)| *now_ms > then_ms + LEAST_PAUSE_MS);
+        if mem::take(&mut self.shared.must_renew) || has_paused {
+            tracing::warn!(node = %self.shared.id, has_paused, "the archive compares its logs with the others' again");
+            self.shared.peers.renew(host.random());
+            (self.shared.is_vouched, self.tick_at_ms) = (false, 0);
+            for (&name, group) in &mut self.groups {
+                group.renew(&Context::new(host, &mut self.shared, name));
+            }
+        }
+        if mem::take(&mut self.has_new_file) {
+            self.follow_file(host);
+        }
+    }
+
+    fn follow_file(&mut self, host: &mut dyn Host) {
+        let (id, network) = (self.shared.id, self.shared.file.network.clone());
+        let set = self.sets.named(id.group).filter(|set| set.has_node(id));
+        self.shared.peers.set_members(set.map_or(&[], |set| &set.members));
+        let served = set.into_iter().flat_map(|set| &set.groups);
+        let keys = BTreeMap::from_iter(served.filter_map(|&name| Some((name, network.key(name)?))));
+        let gone = self.groups.extract_if(.., |name, group| keys.get(name) != Some(&group.key));
+        self.unlisted.extend(gone.map(|(name, group)| (name, group.kept)));
+        for (name, key) in keys {
+            self.groups.entry(name).or_insert_with(|| {
+                let kept = self.unlisted.remove(&name).unwrap_or_default();
+                Group::new(&mut Context::new(host, &mut self.shared, name), key, kept)
+            });
+        }
+        self.tick_at_ms = 0;
+    }
+
+    /// Passes an input to the group `name`, if it is served here.
+    fn with_group(&mut self, host: &mut dyn Host, name: Name, take: impl FnOnce(&mut Group, &mut Context)) {
+        if let Some(group) = self.groups.get_mut(&name) {
+            take(group, &mut Context::new(host, &mut self.shared, name));
+            self.stirred.insert(name);
+        }
+    }
+
+    fn hear_replica(&mut self, host: &mut dyn Host, from: NodeId, message: ToArchive) {
+        let exchange = match message {
+            ToArchive::Ask(ask) => {
+                let heard = self.heard_of(from.group);
+                return self
+                    .with_group(host, from.group, |group, context| group.ask(context, from, *ask, heard));
+            }
+            ToArchive::WantConfiguration => {
+                let answer = FromArchive::Configuration(wire::encode(&self.shared.file).into());
+                return host.send(from, Channel::Replication, wire::encode(&answer).into());
+            }
+            ToArchive::WantEntries(wanted) => Exchange::WantEntries(wanted),
+            ToArchive::Transfer(transfer) => Exchange::Transfer(transfer),
+        };
+        self.with_group(host, from.group, |group, context| group.receive(context, from, exchange));
+    }
+
+    fn hear_archive(&mut self, host: &mut dyn Host, from: NodeId, message: PeerMessage) {
+        let is_peer = from.group == self.shared.id.group;
+        if let PeerMessage::Hello(crate::message::Hello { revision, .. })
+        | PeerMessage::Progress { revision, .. } = message
+            && revision < self.revision()
+        {
+            send(host, from, &PeerMessage::Configuration((*self.shared.file).clone()));
+        }
+        match message {
+            PeerMessage::Hello(hello) if is_peer => {
+                self.shared.must_renew |= self.shared.peers.shows_another_past(&hello);
+                self.shared.peers.hear(host.uptime_ms(), from.number, hello);
+                self.stirred
+                    .extend(self.groups.iter().filter(|(_, it)| !it.has_caught_up()).map(|(name, _)| name));
+            }
+            PeerMessage::About(name, exchange) if is_peer => {
+                self.with_group(host, name, |group, context| group.receive(context, from, exchange));
+            }
+            PeerMessage::Progress { logs, .. } if !is_peer => {
+                self.other_sets.hear(host.uptime_ms(), from, logs)
+            }
+            PeerMessage::Configuration(file) => {
+                if file.network.revision > self.revision() && (self.seal_check.0)(&file) {
+                    self.configure(file);
+                }
+            }
+            PeerMessage::Hello(_) | PeerMessage::About(..) | PeerMessage::Progress { .. } => {}
+        }
+    }
+
+    /// Tells the other sets how far its logs go, and drops what the consistent cut has left behind.
+    fn prune(&mut self, host: &mut dyn Host) {
+        let (set, revision) = (self.shared.id.group, self.revision());
+        let mut logs = BTreeMap::from_iter(self.groups.iter().map(|(&name, group)| (name, group.log_span())));
+        for to in self.sets.nodes().filter(|to| to.group != set) {
+            send(host, to, &PeerMessage::Progress { revision, logs: logs.clone() });
+        }
+        logs.extend(self.other_sets.logs(&self.sets, set));
+        for (name, cut) in greatest_cut(&logs) {
+            self.with_group(host, name, |group, context| group.prune(context, cut));
+        }
+        let kept = self.groups.values().map(|group| &group.kept).chain(self.unlisted.values());
+        let used = BTreeSet::from_iter(kept.flat_map(|kept| kept.log.segments()));
+        self.shared.journal.remove_unused(host, |segment| used.contains(segment));
+        if !mem::replace(&mut self.is_measuring, true) {
+            let disk = self.shared.disk.clone();
+            job::spawn(host, Lane::Store, move || {
+                Ok(Finished::Measured(disk.list()?.iter().map(|it| it.1).sum()))
+            });
+        }
     }
 }
 
-impl Process for Archive {
-    fn receive(&mut self, _: &mut dyn Host, _: NodeId, _: Channel, _: Bytes) {}
+fn send(host: &mut dyn Host, to: NodeId, message: &PeerMessage) {
+    host.send(to, Channel::Replication, wire::encode(message).into());
+}
 
-    fn complete(&mut self, _: &mut dyn Host, _: Done) -> Result<(), Fatal> {
+impl Process for Archive {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
+        self.begin_turn(host);
+        if channel != Channel::Replication {
+            return;
+        }
+        let result = if self.sets.has_node(from) {
+            wire::decode_within(&message, MAX_PIECES).map(|message| self.hear_archive(host, from, message))
+        } else if self.groups.contains_key(&from.group) {
+            wire::decode_within(&message, MAX_PIECES).map(|message| self.hear_replica(host, from, message))
+        } else {
+            Ok(())
+        };
+        if let Err(error) = result {
+            tracing::debug!(node = %self.shared.id, %from, %error, "a message is dropped");
+        }
+    }
+
+    fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
+        self.begin_turn(host);
+        match job::finished(done)? {
+            Finished::Written(written) => {
+                for placed in self.shared.journal.written(host, written) {
+                    match self.unlisted.get_mut(&placed.group) {
+                        Some(kept) => kept.apply(placed, self.shared.sizes.span_bytes),
+                        None => self
+                            .with_group(host, placed.group, |group, context| group.written(context, placed)),
+                    }
+                }
+            }
+            // A withdrawn group may have been added again while the job ran.
+            Finished::ForGroup { name, revision, news }
+                if self.groups.get(&name).is_some_and(|it| it.listed_at <= revision) =>
+            {
+                self.with_group(host, name, |group, context| group.complete(context, news));
+            }
+            Finished::Measured(bytes) => (self.kept_bytes, self.is_measuring) = (bytes, false),
+            Finished::ForGroup { .. } | Finished::Tidied => {}
+        }
         Ok(())
     }
 
-    fn advance(&mut self, _: &mut dyn Host) -> Result<u64, Fatal> {
-        Ok(u64::MAX)
+    fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
+        self.begin_turn(host);
+        let now_ms = host.uptime_ms();
+        if now_ms >= self.tick_at_ms {
+            self.tick_at_ms = now_ms + TICK_MS;
+            self.stirred.extend(self.groups.keys());
+        }
+        if now_ms >= self.prune_at_ms {
+            self.prune_at_ms = now_ms + PRUNE_EVERY_MS;
+            self.prune(host);
+        }
+        for name in mem::take(&mut self.stirred) {
+            if let Some(group) = self.groups.get_mut(&name) {
+                group.advance(&mut Context::new(host, &mut self.shared, name));
+            }
+        }
+        let kept = self.groups.iter().map(|(name, group)| (name, &group.kept)).chain(&self.unlisted);
+        let restate = |(&name, kept): (&Name, &Kept)| kept.restate().map(move |change| (name, change));
+        self.shared.journal.write(host, || kept.clone().flat_map(restate).collect());
+        let holdings = || kept.clone().map(|(&name, kept)| (name, kept.holding())).collect();
+        for (number, hello) in self.shared.peers.greet(now_ms, self.shared.file.network.revision, holdings) {
+            send(host, NodeId { number, ..self.shared.id }, &PeerMessage::Hello(hello));
+        }
+        Ok(if self.shared.must_renew { now_ms } else { self.tick_at_ms })
     }
 }

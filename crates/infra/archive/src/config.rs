@@ -21,6 +21,8 @@ pub struct ArchiveConfig {
 pub struct Sizes {
     /// A file of the journal is closed when it has grown to this size.
     pub segment_bytes: u64,
+    /// It is lengthened by this many zeros at a time, since an fsync that does not lengthen its file is faster.
+    pub runway_bytes: u64,
     /// One record of the index in memory covers this much of such a file.
     pub span_bytes: u64,
     /// Entries and heads travel in messages of about this size.
@@ -39,9 +41,10 @@ impl Sizes {
     /// For a real machine.
     pub const STANDARD: Self = Self {
         segment_bytes: 16 << 20,
+        runway_bytes: 512 << 10,
         span_bytes: 2 << 20,
-        message_bytes: 1 << 20,
-        unwritten_bytes: 128 << 20,
+        message_bytes: 4 << 20,
+        unwritten_bytes: 64 << 20,
         checkpoint_after_bytes: 96 << 20,
         checkpoint_after_ms: 30_000,
         linger_ms: 60_000,
@@ -50,6 +53,7 @@ impl Sizes {
     /// A little traffic reaches every path with these, for tests and the simulator.
     pub const TINY: Self = Self {
         segment_bytes: 16 << 10,
+        runway_bytes: 2 << 10,
         span_bytes: 4 << 10,
         message_bytes: 16 << 10,
         checkpoint_after_bytes: 64 << 10,

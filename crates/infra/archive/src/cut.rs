@@ -9,9 +9,10 @@
 use std::collections::BTreeMap;
 
 use sb_protocol::Name;
+use serde::{Deserialize, Serialize};
 
 /// One group's entries rest, from some point on, on another group's log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heard {
     /// The index of the entry that logged it. For what a checkpoint has heard, that is the checkpoint's index.
     pub at: u64,
@@ -22,7 +23,7 @@ pub struct Heard {
 }
 
 /// What the cut needs to know of one group's log.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSpan {
     /// The index of its last entry.
     pub last: u64,

@@ -18,12 +18,12 @@ pub struct ArchiveStatus {
     pub kept_bytes: u64,
     /// The journal's share of that.
     pub journal_bytes: u64,
-    /// By how much its files have lately grown in a day. Free space divided by this is the days that are left.
-    pub growth_bytes_per_day: u64,
     /// How long its last write and fsync took, or the one under way if that has taken longer.
     pub fsync_ms: u64,
     /// Each group that it is to serve.
     pub groups: BTreeMap<Name, GroupStatus>,
+    /// For any group, the highest index of it that a log in this archive has heard of.
+    pub heard: BTreeMap<Name, u64>,
     /// What is amiss, in words.
     pub troubles: Vec<String>,
 }

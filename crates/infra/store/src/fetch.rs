@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, io};
 use bytes::Bytes;
 use sb_host::Disk;
 
-use crate::{FrameRange, Manifest, StoreError};
+use crate::{FrameRange, Manifest, StoreError, frame::Segment};
 
 /// 16 TiB in the standard layout. A list of more ranges might not fit in memory.
 const MAX_RANGES: u64 = 1 << 24;
@@ -35,25 +35,29 @@ pub fn missing(
     manifest: &Manifest,
     trusted: Option<&Manifest>,
 ) -> io::Result<Vec<FrameRange>> {
+    damage(disk, beyond(manifest, trusted)?)
+}
+
+/// The ranges of `manifest` that `trusted` does not have. It does not block.
+pub fn beyond(manifest: &Manifest, trusted: Option<&Manifest>) -> io::Result<Vec<FrameRange>> {
     let frames = manifest.stream_ids().map(|stream| manifest.frames(stream));
     let pieces = frames.map(|frames| (frames.end - frames.start) / manifest.layout.piece_frames());
     if pieces.fold(0, u64::saturating_add) > MAX_RANGES {
         return Err(io::Error::new(io::ErrorKind::FileTooLarge, "the checkpoint is too large to fetch"));
     }
     let trusted = trusted.filter(|trusted| trusted.layout == manifest.layout);
-    let mut missing = Vec::new();
+    let mut ranges = Vec::new();
     for stream in manifest.stream_ids() {
         let wanted = manifest.frames(stream);
         let held = trusted.map_or(0..0, |trusted| trusted.frames(stream));
         let before = wanted.start..held.start.min(wanted.end);
         let after = held.end.max(wanted.start)..wanted.end;
-        let ranges = [before, after].into_iter().flat_map(|frames| manifest.layout.pieces(stream, frames));
-        missing.extend(damage(disk, ranges)?);
+        ranges.extend([before, after].into_iter().flat_map(|frames| manifest.layout.pieces(stream, frames)));
     }
-    Ok(missing)
+    Ok(ranges)
 }
 
-/// All the ranges of `manifest`. It alone does not block.
+/// All the ranges of `manifest`. It does not block.
 pub fn ranges(manifest: &Manifest) -> impl Iterator<Item = FrameRange> + use<> {
     let pieces = |stream| manifest.layout.pieces(stream, manifest.frames(stream));
     manifest.stream_ids().map(pieces).collect::<Vec<_>>().into_iter().flatten()
@@ -140,6 +144,18 @@ pub fn install(disk: &dyn Disk, manifest: &Manifest) -> io::Result<()> {
             .try_for_each(|file| sync_if_there(disk, &file))?;
     }
     manifest.write(disk)
+}
+
+/// Removes the segments that none of `manifests` needs, from a disk on which no store is open.
+pub fn retain(disk: &dyn Disk, manifests: &[&Manifest]) -> io::Result<()> {
+    let mut needed = BTreeSet::new();
+    for manifest in manifests {
+        needed.extend(
+            manifest.stream_ids().flat_map(|stream| manifest.layout.files(stream, manifest.frames(stream))),
+        );
+    }
+    let mut unneeded = Segment::list(disk)?.into_iter().filter(|segment| !needed.contains(&segment.file));
+    unneeded.try_for_each(|segment| disk.remove(&segment.file))
 }
 
 /// A missing segment is damage, to be found by whoever reads it, and no reason to stop the node.

@@ -131,6 +131,11 @@ impl FrameRange {
         (self.end - self.first) as usize * self.frame_bytes()
     }
 
+    /// Whether `part` has the same first frame.
+    pub fn begins_with(self, part: Self) -> bool {
+        part == Self { end: part.end, ..self }
+    }
+
     /// The part of it that is among `frames` of a store with this `layout`.
     pub(crate) fn within(self, layout: Layout, frames: Range<u64>) -> Option<Self> {
         let (first, end) = (self.first.max(frames.start), self.end.min(frames.end));

@@ -135,6 +135,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(Entry::bytes).sum()
+    }
+
     /// `after`, and the end after each entry. `None` unless the entries lead from there to `end`.
     pub fn ends(&self) -> Option<Vec<End>> {
         let mut ends = Vec::with_capacity(self.entries.len() + 1);

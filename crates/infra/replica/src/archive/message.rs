@@ -144,6 +144,8 @@ pub struct Report {
     pub archives: Incarnations,
     /// What the archive has of the group.
     pub holding: Holding,
+    /// The index of the last entry that it has taken. Those beyond its holding are on their way to its disk.
+    pub taken: u64,
     /// Whether its fence was granted to the asking incarnation.
     pub is_granted: bool,
     /// The furthest mark of this group in the other logs that the archive keeps.

@@ -4,7 +4,7 @@
 //! header's own checksum lets a reader find the next record after damage. It is salted for each
 //! file, so that a command which imitates a record cannot be mistaken for one.
 
-use std::mem;
+use std::{mem, ops::Range};
 
 use sb_protocol::wire;
 use serde::{Serialize, de::DeserializeOwned};
@@ -25,18 +25,26 @@ pub fn append(buffer: &mut Vec<u8>, salt: u32, value: &impl Serialize) {
 }
 
 /// The records in `bytes`, with one `None` for each stretch that is not a record.
-pub fn scan<T: DeserializeOwned>(mut bytes: &[u8], salt: u32) -> impl Iterator<Item = Option<T>> {
+pub fn scan<T: DeserializeOwned>(bytes: &[u8], salt: u32) -> impl Iterator<Item = Option<T>> {
+    scan_placed(bytes, salt).map(|(_, record)| record)
+}
+
+/// The same, each with its place in `bytes`.
+pub fn scan_placed<T: DeserializeOwned>(
+    bytes: &[u8],
+    salt: u32,
+) -> impl Iterator<Item = (Range<usize>, Option<T>)> {
+    let mut end = 0;
     std::iter::from_fn(move || {
-        if bytes.is_empty() {
-            return None;
+        let start = end;
+        if let Some(body) = body_at_start(&bytes[start..], salt) {
+            end += HEADER_BYTES + body.len();
+            return Some((start..end, wire::decode(body).ok()));
         }
-        if let Some(body) = body_at_start(bytes, salt) {
-            bytes = &bytes[HEADER_BYTES + body.len()..];
-            return Some(wire::decode(body).ok());
-        }
-        let next = (1..bytes.len()).find(|&at| body_at_start(&bytes[at..], salt).is_some());
-        bytes = &bytes[next.unwrap_or(bytes.len())..];
-        Some(None)
+        end = (start + 1..bytes.len())
+            .find(|&at| body_at_start(&bytes[at..], salt).is_some())
+            .unwrap_or(bytes.len());
+        (start < end).then_some((start..end, None))
     })
 }
 

@@ -1,0 +1,130 @@
+//! All that is durable of one group.
+
+use sb_replica::archive::{Holding, Run};
+use sb_store::FrameRange;
+
+use super::{Change, CheckpointFile, Grant, Hole, Span, Stored, heard::HeardLog, journal::Placed, log::Log};
+
+/// It changes only as records become durable, or are read back after a start.
+#[derive(Debug, Default)]
+pub(crate) struct Kept {
+    pub(crate) grant: Grant,
+    pub(crate) series: u64,
+    pub(crate) log: Log,
+    /// Oldest first. The log begins at the first.
+    pub(crate) checkpoints: Vec<Stored>,
+    /// The checkpoint of a series whose first record is on its way to the disk.
+    pub(crate) next_first: Option<Stored>,
+    pub(crate) heard: HeardLog,
+    /// How much of the journal the log has taken since the last checkpoint came.
+    pub(crate) grown_bytes: u64,
+}
+
+impl Kept {
+    pub(crate) fn apply(&mut self, placed: Placed, span_bytes: u64) {
+        let Placed { change, segment, bytes, .. } = placed;
+        match change {
+            Change::Fence(grant) => self.grant = grant,
+            Change::Append { series, run } => {
+                if series != self.series {
+                    let first = self.next_first.take();
+                    *self = Self { grant: self.grant, series, ..Self::default() };
+                    first.into_iter().for_each(|first| self.add_checkpoint(first));
+                }
+                self.heard.cut_back(run.after.index());
+                for entry in &run.entries {
+                    entry
+                        .payload
+                        .heard()
+                        .iter()
+                        .for_each(|heard| self.heard.push(entry.position.index, heard));
+                }
+                self.grown_bytes += bytes.end - bytes.start;
+                self.log.append(Span::of(&run, segment, bytes), run.end, span_bytes);
+            }
+            Change::Patch { series, run } if series == self.series => {
+                for entry in &run.entries {
+                    entry
+                        .payload
+                        .heard()
+                        .iter()
+                        .for_each(|heard| self.heard.push(entry.position.index, heard));
+                }
+                self.log.patch(Span::of(&run, segment, bytes), &run);
+            }
+            Change::Patch { .. } => {}
+        }
+    }
+
+    /// The changes that bring an empty journal to the same fence and end.
+    pub(crate) fn restate(&self) -> impl Iterator<Item = Change> + use<> {
+        let run = self.log.end.map(|end| Run { after: end.end, entries: Vec::new(), end });
+        let series = self.series;
+        [Change::Fence(self.grant)].into_iter().chain(run.map(|run| Change::Append { series, run }))
+    }
+
+    /// Adds the newest checkpoint. It replaces a damaged one at the same index.
+    pub(crate) fn add_checkpoint(&mut self, stored: Stored) {
+        let index = stored.file.index;
+        stored.checkpoint.iter().flat_map(|it| it.heard()).for_each(|heard| self.heard.push(index, heard));
+        self.checkpoints.pop_if(|last| last.file.index == index);
+        self.checkpoints.push(stored);
+        self.grown_bytes = 0;
+    }
+
+    /// Drops so many of the oldest checkpoints, and the log before those that are left.
+    pub(crate) fn drop_checkpoints(&mut self, count: usize) {
+        self.checkpoints.drain(..count);
+        self.log.drop_up_to(self.holding().first);
+    }
+
+    /// Drops the log and its checkpoints. The series stays, so that the next one is told from it.
+    pub(crate) fn drop_log(&mut self) {
+        *self = Self { grant: self.grant, series: self.series, ..Self::default() };
+    }
+
+    /// The newest checkpoint whose manifest is intact.
+    pub(crate) fn newest(&self) -> Option<&Stored> {
+        self.checkpoints.iter().rfind(|stored| stored.checkpoint.is_some())
+    }
+
+    pub(crate) fn holding(&self) -> Holding {
+        let index = |stored: Option<&Stored>| stored.map_or(0, |it| it.file.index);
+        let (first, checkpoint) = (index(self.checkpoints.first()), index(self.newest()));
+        Holding { fence: self.grant.fence, end: self.log.end, first, checkpoint }
+    }
+
+    /// The log may not be cut back beyond this index, since frames on the disk follow from the entries up to it.
+    pub(crate) fn floor(&self) -> u64 {
+        self.checkpoints.last().map_or(0, |stored| stored.file.index)
+    }
+
+    /// Notes that someone reads the log from `index` on. Returns the last checkpoint before that.
+    pub(crate) fn use_at(&mut self, index: u64, now_ms: u64) -> Option<CheckpointFile> {
+        let stored = self.checkpoints.iter_mut().rfind(|stored| stored.file.index <= index)?;
+        stored.used_at_ms = now_ms;
+        Some(stored.file)
+    }
+
+    /// The place of the newest checkpoint that needs some of `range`, and that part.
+    pub(crate) fn needs(&self, range: FrameRange) -> Option<(usize, FrameRange)> {
+        self.parts_of(range).next()
+    }
+
+    /// Notes that someone reads `range`. Returns its store, and as much from its start as a checkpoint vouches for.
+    pub(crate) fn use_frames(&mut self, range: FrameRange, now_ms: u64) -> Option<(u64, FrameRange)> {
+        let (place, part) = self.parts_of(range).find(|(_, part)| range.begins_with(*part))?;
+        self.checkpoints[place].used_at_ms = now_ms;
+        Some((self.checkpoints[place].file.store, part))
+    }
+
+    fn parts_of(&self, range: FrameRange) -> impl Iterator<Item = (usize, FrameRange)> {
+        let checkpoints = self.checkpoints.iter().enumerate().rev();
+        checkpoints
+            .filter_map(move |(place, it)| Some((place, it.checkpoint.as_ref()?.manifest.needs(range)?)))
+    }
+
+    pub(crate) fn holes(&self) -> impl Iterator<Item = Hole> {
+        self.log.holes(self.holding().first)
+    }
+}

@@ -1,0 +1,57 @@
+//! What the operator is told of one group.
+
+use sb_protocol::Name;
+use sb_replica::archive::End;
+
+use super::Group;
+use crate::{GroupStatus, context::Shared};
+
+/// The log since the last checkpoint is a trouble once it is this many times as long as it should be.
+const OVERDUE_CHECKPOINTS: u64 = 16;
+
+impl Group {
+    pub(crate) fn status(&self, shared: &Shared, name: Name, now_ms: u64) -> GroupStatus {
+        let holding = self.kept.holding();
+        let generation = holding.end().map_or(0, |end| end.generation);
+        let ends =
+            shared.peers.holdings(now_ms, name).map(|it| it.1).chain([holding]).filter_map(|it| it.end());
+        let mut indexes =
+            Vec::from_iter(ends.filter(|end| end.generation == generation).map(|end| end.index()));
+        indexes.sort_unstable();
+        GroupStatus {
+            is_serving: self.is_serving(now_ms),
+            generation,
+            fence: holding.fence.generation,
+            end: holding.end().as_ref().map(End::index),
+            archived: indexes.into_iter().nth_back(shared.peers.needed()).unwrap_or(0),
+            first: holding.first,
+            checkpoint: holding.checkpoint,
+            fetching_bytes: self.fetcher.target.as_ref().map_or(0, |target| target.download.bytes_left()),
+        }
+    }
+
+    /// Whether this incarnation has compared the group's log with those of all the other archives.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.catch_up.is_done
+    }
+
+    pub(crate) fn troubles(&self, shared: &Shared, name: Name) -> impl Iterator<Item = String> {
+        let newest = self.kept.holding().checkpoint;
+        let is_damaged = self.kept.holes().any(|hole| hole.up_to.index() > newest)
+            || self.repair.frames.ranges_left() > 0
+            || newest < self.kept.floor();
+        let is_overdue = self.kept.grown_bytes > OVERDUE_CHECKPOINTS * shared.sizes.checkpoint_after_bytes;
+        [
+            self.catch_up
+                .is_forked
+                .then(|| format!("the archives' logs of {name} differ, and no two of them agree")),
+            is_damaged.then(|| format!("its copy of {name} is damaged, and is not yet repaired")),
+            is_overdue.then(|| {
+                format!("no replica of {name} has supplied a checkpoint, so its journal keeps growing")
+            }),
+            self.intake.has_seen_forgery.then(|| format!("a replica of {name} has sent a false signature")),
+        ]
+        .into_iter()
+        .flatten()
+    }
+}

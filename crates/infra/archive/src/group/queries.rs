@@ -1,0 +1,107 @@
+//! Questions about a log, to another archive or to this one's own disk.
+
+use std::{collections::BTreeMap, task::Poll};
+
+use sb_host::Lane;
+use sb_protocol::PublicKey;
+use sb_replica::archive::{End, Run, Wanted};
+
+use crate::{context::Context, disk::Kept, job::News, message::Exchange};
+
+/// A question is repeated after this long, doubled for each earlier try.
+const TIMEOUT_MS: u64 = 200;
+const MAX_TRIES: u32 = 4;
+
+/// Names one question.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+/// A question is forgotten once its time is up, so whoever has asked it may simply drop its ticket.
+#[derive(Default)]
+pub(super) struct Queries {
+    open: BTreeMap<Ticket, Query>,
+    last: Ticket,
+    /// The jobs that read this archive's own log.
+    reads: usize,
+}
+
+struct Query {
+    source: u16,
+    wanted: Wanted,
+    tries: u32,
+    ask_at_ms: u64,
+    answer: Option<Box<Run>>,
+}
+
+/// No more are begun while a disk that hangs has left so many unfinished.
+const MAX_READS: usize = 8;
+
+impl Queries {
+    /// Asks the archive `source` at the next [`Self::advance`].
+    pub(super) fn ask(&mut self, source: u16, wanted: Wanted) -> Ticket {
+        self.last.0 += 1;
+        self.open.insert(self.last, Query { source, wanted, tries: 0, ask_at_ms: 0, answer: None });
+        self.last
+    }
+
+    /// Asks for the hash at `index`.
+    pub(super) fn ask_end(&mut self, source: u16, index: u64) -> Ticket {
+        self.ask(source, Wanted { after: index, up_to: index })
+    }
+
+    /// The entries, which the group has signed. `None` if the source lacks them, lies or is silent.
+    pub(super) fn take(&mut self, ticket: Ticket) -> Poll<Option<Box<Run>>> {
+        self.end(ticket).map(|_| self.open.remove(&ticket)?.answer)
+    }
+
+    /// Where that answer begins.
+    pub(super) fn end(&self, ticket: Ticket) -> Poll<Option<End>> {
+        match self.open.get(&ticket).map(|query| &query.answer) {
+            Some(Some(run)) => Poll::Ready(Some(run.after)),
+            Some(None) => Poll::Pending,
+            None => Poll::Ready(None),
+        }
+    }
+
+    /// Takes another archive's answer.
+    pub(super) fn hear(&mut self, key: &PublicKey, from: u16, wanted: Wanted, run: Option<Box<Run>>) {
+        let is_open =
+            |query: &Query| (query.source, query.wanted) == (from, wanted) && query.answer.is_none();
+        if let Some((&ticket, _)) = self.open.iter().rfind(|(_, query)| is_open(query)) {
+            self.answer(ticket, run.filter(|run| run.after.index() == wanted.after && run.is_signed(key)));
+        }
+    }
+
+    /// Takes the answer from this archive's own disk.
+    pub(super) fn read(&mut self, ticket: Ticket, run: Option<Box<Run>>) {
+        self.reads -= 1;
+        self.answer(ticket, run);
+    }
+
+    fn answer(&mut self, ticket: Ticket, run: Option<Box<Run>>) {
+        if let Some(query) = self.open.remove(&ticket).filter(|_| run.is_some()) {
+            self.open.insert(ticket, Query { answer: run, ..query });
+        }
+    }
+
+    pub(super) fn advance(&mut self, context: &mut Context, kept: &Kept) {
+        let (now_ms, own) = (context.now_ms, context.shared.id.number);
+        self.open.retain(|&ticket, query| {
+            let Query { source, wanted, tries, .. } = *query;
+            if now_ms < query.ask_at_ms {
+                return true;
+            } else if tries == MAX_TRIES || source != own && !context.shared.peers.is_heard(now_ms, source) {
+                return false;
+            }
+            (query.tries, query.ask_at_ms) = (tries + 1, now_ms + context.patience_ms(TIMEOUT_MS << tries));
+            if source != own && query.answer.is_none() {
+                context.send(context.peer(source), Exchange::WantEntries(wanted));
+            } else if source == own && tries == 0 && self.reads < MAX_READS {
+                self.reads += 1;
+                let read = kept.read(context.group, wanted, context.shared.sizes.message_bytes);
+                context.spawn(Lane::Read, move |disk| Ok(News::Read(ticket, read.run(disk)?)));
+            }
+            true
+        });
+    }
+}
