@@ -107,9 +107,11 @@ impl<L: Leader> Server<L> {
         (setup, settings): (<L::RoleState as RoleState>::Setup, L::Settings),
     ) -> Result<Self, Fatal> {
         let group = config.id.group;
-        let config = ReplicaConfig { has_witnesses: true, ..config };
+        let serves_unprotected = file.network.ledger(group).is_some();
+        let config = ReplicaConfig { has_witnesses: true, serves_unprotected, ..config };
         let mut replica = Replica::new(config, disk, Arc::new((setup, seal_check)), host)?;
         replica.promote_only(&[]);
+        file.archives().serving(group).into_iter().for_each(|set| replica.set_archives(set, &key));
         Ok(Self {
             group,
             key,
@@ -182,6 +184,9 @@ impl<L: Leader> Server<L> {
 
     fn adopt(&mut self, newest: Arc<Configuration>) {
         self.replica.set_listed(newest.network.members(self.group).unwrap_or_default());
+        if let Some(set) = newest.archives().serving(self.group) {
+            self.replica.set_archives(set, &self.key);
+        }
         (self.newest, self.member_hint) = (newest, None);
         self.named_by_outsiders.clear();
     }
