@@ -10,7 +10,7 @@ use hashbrown::{HashMap, HashSet};
 use sb_protocol::{Bundle, Failure, Name, Payment, Reason, Step, sabotage::Bug};
 
 use crate::{
-    Access, CellView, Chained, Effect, Effects, Key, Keys, Range, Rules, State, Verdict, View,
+    Access, CellView, Chained, Effect, Effects, Key, Keys, Range, Reading, Rules, State, Verdict, View,
     access::FEW_KEYS,
     rules::{run_steps, run_with},
 };
@@ -141,11 +141,11 @@ impl Scratch {
         iter::zip(&self.footprint.keys, &self.views)
     }
 
-    /// What would [fill](Footprint::fill) a footprint of this part alone, as things stand.
-    pub fn views_of(&self, part: PartKeys) -> Vec<View> {
+    /// What this part needs of the `reading` from which the copy was [filled](Footprint::fill).
+    pub fn share_of(&self, reading: &Reading, part: PartKeys) -> Reading {
         let mut seen = HashSet::new();
         let places = self.footprint.places(part.steps).iter().filter(|&&place| seen.insert(place));
-        places.map(|&place| self.views[place as usize].clone()).collect()
+        reading.select(&Vec::from_iter(places.map(|&place| place as usize)))
     }
 
     /// Counts an admitted part as open, for the parts that are run after it.

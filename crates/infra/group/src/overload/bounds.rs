@@ -13,7 +13,7 @@ const MAX_GATEWAY_KEYS: usize = 6000;
 /// The same for a builder, which reads a ledger's side of a whole link.
 const MAX_BUILDER_KEYS: usize = Request::MAX_LINK_WEIGHT / 2 * KEYS_PER_WEIGHT;
 // A cell is shown with its value, and with what an open part would write.
-const _: () = assert!(MAX_BUILDER_KEYS / 2 * (2 * MAX_CELL_BYTES + 8) < MAX_MESSAGE_BYTES);
+const _: () = assert!(MAX_BUILDER_KEYS / 2 * (2 * MAX_CELL_BYTES + 12) < MAX_MESSAGE_BYTES);
 
 /// The most parts that all builder groups together offer a ledger in one slot.
 const MAX_OFFERED_PARTS: usize = 1 << 20;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_execution::{Key, View};
+use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
@@ -149,8 +149,8 @@ pub enum Request {
     Recall(Vec<BundleId>),
     /// Gateway to a ledger: the certificate by which an override of format 8 restored its part of this bundle.
     RestoredBy(BundleId),
-    /// Builder to a ledger of a team's own kind: how its part of each bundle fails on those views of the part's keys.
-    Rerun(Vec<(Bundle, Vec<View>)>),
+    /// Builder to a ledger of a team's own kind: how its part of each bundle fails on that reading of the part's keys.
+    Rerun(Vec<(Bundle, Reading)>),
     /// Builder to a ledger: the links that it has open. The builder may prune the others.
     OpenLinks,
 }
@@ -184,8 +184,8 @@ pub enum Response {
     Statuses(Vec<Result<Status, NoStatus>>),
     /// To `Cancel`.
     Cancelled(CancelOutcome),
-    /// To `Look`.
-    Seen { as_of: AsOf, views: Vec<View> },
+    /// To `Look`. Only a builder gets the `checksums` of a [`Reading`].
+    Seen { as_of: AsOf, views: Vec<View>, checksums: Bytes },
     /// To `Part`.
     Part(PartStatus),
     /// To `Header`.
@@ -202,8 +202,8 @@ pub enum Response {
     CommitProof(Box<(Vec<Name>, CommitProof)>),
     /// To `Stage` or `Recall`: whether each bundle is now kept.
     Staged(Vec<bool>),
-    /// To `Read`.
-    Base { base: Base, views: Vec<View> },
+    /// To `Read`, with the `checksums` of a [`Reading`].
+    Base { base: Base, views: Vec<View>, checksums: Bytes },
     /// To `Offer` or `Vouch`.
     Vote(Vote),
     /// To `Read` or `Offer`: the ledger is not at that base, and has not sealed that candidate.

@@ -240,7 +240,13 @@ impl BuilderLeader {
             (Asked::Recall(bundles), _) => self.staging.recalled(cx, ledger, bundles, response),
             (Asked::Read(place), _) => self.slot.was_read(cx, (ledger, place), response),
             (Asked::Offer, &Request::Offer { number, base, ref parts, .. }) => {
-                self.slot.voted(cx, &mut self.ledgers, (ledger, number, base, parts), response);
+                self.slot.voted(
+                    cx,
+                    &mut self.ledgers,
+                    &mut self.staging,
+                    (ledger, number, base, parts),
+                    response,
+                );
             }
             (Asked::Judge(doubtful), _) => {
                 let parts = doubtful.judge(cx, ledger, response);

@@ -53,6 +53,8 @@ struct Tracked {
     weight: u16,
     on_the_way: u16,
     staged: u16,
+    /// The ledgers that have put it off since it was last sent, and so were asked whether they have it.
+    recalled: u16,
     renew_at_ms: u64,
     /// Since when some ledger has lacked it.
     lacking_since_ms: u64,
@@ -180,6 +182,7 @@ impl Staging {
                 weight: weight as u16,
                 on_the_way: 0,
                 staged: 0,
+                recalled: 0,
                 renew_at_ms: 0,
                 lacking_since_ms: now_ms,
                 is_declined: false,
@@ -285,6 +288,7 @@ impl Staging {
             tracked.staged &= !(1 << bit);
         }
         (tracked.on_the_way, tracked.is_declined) = (!spared, false);
+        tracked.recalled &= spared;
         if spared == 0 {
             tracked.renew_at_ms = now_ms + RENEW_AFTER_MS;
         }
@@ -306,6 +310,21 @@ impl Staging {
             }
             Some(tracked) if can_land && tracked.is_declined => self.enqueue(bundle, now_ms, Way::Retry),
             Some(_) => {}
+        }
+    }
+
+    /// Asks `ledger` whether it has a bundle that it has put off. It says that it has staged one before its archives
+    /// have that, so a recovery may have lost it. A vote does wait for them, so it is enough to ask once.
+    pub(crate) fn put_off(&mut self, ledger: Name, bundle: &Arc<CheckedBundle>) {
+        if let Some(tracked) =
+            self.tracked.get_mut(&bundle.id).filter(|it| it.recalled & it.bit_of(ledger) == 0)
+        {
+            tracked.recalled |= tracked.bit_of(ledger);
+            self.outboxes
+                .get_mut(&ledger)
+                .expect("a tracked bundle is counted")
+                .to_recall
+                .push(bundle.clone());
         }
     }
 
@@ -443,8 +462,12 @@ impl Outbox {
 }
 
 impl Tracked {
+    fn bit_of(&self, ledger: Name) -> u16 {
+        1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers")
+    }
+
     fn arrived(&mut self, ledger: Name, is_kept: bool) {
-        let bit = 1 << self.ledgers.iter().position(|&own| own == ledger).expect("one of its ledgers");
+        let bit = self.bit_of(ledger);
         self.on_the_way &= !bit;
         if is_kept {
             self.staged |= bit;

@@ -4,7 +4,7 @@
 //! That is for the built-in kinds. If a team's own rules were replayed here, it could stop the group for all ledgers by
 //! changing one. So for those, the leader has the team's own ledger run the part again, and its word is then taken.
 
-use sb_execution::{View, failure_on};
+use sb_execution::{Reading, failure_on};
 use sb_group::{Change, RoleState};
 use sb_protocol::{BundleId, Failure, Name, Network, Reason, action::kind};
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,8 @@ use super::BuilderState;
 pub struct FailedPart {
     pub(crate) id: BundleId,
     pub(crate) ledger: Name,
-    /// What it was run on, in the order of a [`Footprint`] of this part alone.
-    pub(crate) views: Vec<View>,
+    /// What the ledger has shown of its keys.
+    pub(crate) reading: Reading,
     /// What the leader came to. Only with `held` may it fail for depending on an open part.
     pub(crate) failure: Failure,
 }
@@ -28,6 +28,17 @@ pub(crate) fn is_replayed(network: &Network, ledger: Name) -> bool {
 }
 
 impl BuilderState {
+    /// Fails its bundle, unless the leader has garbled what the ledger showed.
+    pub(super) fn fail_if_intact(&mut self, change: &mut Change, part: FailedPart) {
+        let (network, FailedPart { id, ledger, reading, .. }) = (change.network(), &part);
+        let known = self.pending(id).zip(self.setup.rulebook.of(network, *ledger));
+        if !is_replayed(network, *ledger)
+            || known.is_some_and(|(it, rules)| reading.is_of_part(&**rules, &it.bundle, *ledger))
+        {
+            self.fail(change, part);
+        }
+    }
+
     pub(super) fn fail(&mut self, change: &mut Change, part: FailedPart) {
         let id = part.id;
         if let Some(failure) = self.failure_of(change, part) {
@@ -36,13 +47,13 @@ impl BuilderState {
     }
 
     fn failure_of(&self, change: &Change, part: FailedPart) -> Option<Failure> {
-        let FailedPart { id, ledger, views, failure } = part;
+        let FailedPart { id, ledger, reading, failure } = part;
         if !is_replayed(change.network(), ledger) {
             return Some(failure);
         }
         let (bundle, rules) =
             (&self.pending(&id)?.bundle, &**self.setup.rulebook.of(change.network(), ledger)?);
-        failure_on(rules, bundle, ledger, views)
+        failure_on(rules, bundle, ledger, reading.views)
             .filter(|it| it.reason != Reason::Held || failure.reason == Reason::Held)
     }
 }

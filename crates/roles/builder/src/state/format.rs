@@ -5,8 +5,9 @@ use std::{
     sync::Arc,
 };
 
+use sb_execution::View;
 use sb_group::OpenLinks;
-use sb_protocol::{Base, BundleId, LinkAt, Name};
+use sb_protocol::{Base, BundleId, Failure, LinkAt, Name};
 use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,7 @@ pub enum BuilderCommand {
     Vote8 { number: u64, ledger: Name, session: u64, vote: Option<CheckedVote> },
     /// Voids what is undecided in the link with this `number`.
     Close { number: u64 },
-    /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
-    Fail(Vec<FailedPart>),
+    Fail8(Vec<(BundleId, Name, Vec<View>, Failure)>),
     Release8(Vec<(Name, u64)>),
     /// Keeps these `links`, which `ledger` may lack, apart from the record log.
     SetAside { ledger: Name, links: Vec<Arc<Link>> },
@@ -60,4 +60,6 @@ pub enum BuilderCommand {
     Open(Opening),
     /// Records the `vote` of `ledger` on the link with this `number`, or that it gave no good one.
     Vote { number: u64, ledger: Name, vote: Option<CheckedVote> },
+    /// Runs these parts again, and fails the bundles of those that stop, but for any that is in an open link.
+    Fail(Vec<FailedPart>),
 }

@@ -9,6 +9,7 @@ use std::{
     sync::Arc,
 };
 
+use sb_execution::Reading;
 use sb_group::{Change, Command, Format8, Unfinished};
 use sb_protocol::{
     BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Reason, Status, wire,
@@ -17,7 +18,7 @@ use sb_replica::probe::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{Aside, BuilderCommand, BuilderSetup, BuilderState, Head, Kept, Pending};
-use crate::{Link, link::Fate};
+use crate::{FailedPart, Link, link::Fate};
 
 /// A link's number had its group's epoch above so many bits.
 const COUNTER_BITS: u32 = 40;
@@ -352,6 +353,12 @@ impl BuilderState {
                     replay.note_voter(link, ledger, session);
                 }
                 self.record_vote(change, number, ledger, vote);
+            }
+            BuilderCommand::Fail8(parts) => {
+                for (id, ledger, views, failure) in parts {
+                    let reading = Reading { views, checksums: Default::default() };
+                    self.fail(change, FailedPart { id, ledger, reading, failure });
+                }
             }
             BuilderCommand::Release8(ledgers) => self.with_replay(|it, state| it.release(state, ledgers)),
             BuilderCommand::Settled8 { ledgers, first } => {

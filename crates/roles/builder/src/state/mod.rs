@@ -192,7 +192,9 @@ impl RoleState for BuilderState {
                 return self.record_vote(change, number, ledger, vote);
             }
             BuilderCommand::Close { number } => return self.decide(change, number, Link::close),
-            BuilderCommand::Fail(parts) => parts.into_iter().for_each(|part| self.fail(change, part)),
+            BuilderCommand::Fail(parts) => {
+                parts.into_iter().for_each(|part| self.fail_if_intact(change, part))
+            }
             BuilderCommand::Certify { ledger, link } => {
                 let certificate = self.certify(change.store, ledger, link).map(Box::new);
                 change.compare(&certificate);

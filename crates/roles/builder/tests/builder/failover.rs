@@ -77,3 +77,14 @@ fn a_new_builder_leader_sends_again_only_what_a_ledger_lacks() {
     assert!(stage.waits_ms(id) < 100);
     assert_eq!([a, b].map(|ledger| stage.ledger(ledger).checked), [1, 1]);
 }
+
+/// A ledger says that it has staged a bundle before its archives have that.
+#[test]
+fn a_bundle_that_a_recovered_ledger_has_forgotten_is_sent_again_after_one_veto() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let id = stage.save([a, b]).unwrap();
+    stage.wait_until(900);
+    assert!(stage.ledger(b).staged.remove(&id).is_some(), "the test needs a staged bundle");
+    assert!(stage.waits_ms(id) < 1200);
+    assert_eq!([a, b].map(|ledger| stage.ledger(ledger).checked), [1, 2]);
+}

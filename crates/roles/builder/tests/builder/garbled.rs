@@ -6,8 +6,8 @@ use std::{
 };
 
 use sb_builder::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, Link, Opening};
-use sb_execution::{Range, Rulebook, View, kinds::Money};
-use sb_group::{Command, GroupMachine, OpenLinks, SealCheck, Tidy};
+use sb_execution::{Footprint, Range, Reading, Rulebook, View, kinds::Money};
+use sb_group::{Command, GroupMachine, OpenLinks, Response, SealCheck, Tidy};
 use sb_host::MemoryDisk;
 use sb_protocol::{
     Address, Base, Bundle, BundleId, Certificate, CheckedBundle, Decision, Failure, LinkAt, Name, Network,
@@ -17,11 +17,12 @@ use sb_replica::Machine;
 use sb_store::{Found, Store, StoreConfig};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::stage::{BUILDER, LEDGERS, NETWORK, key, network};
+use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key, network};
 
 const A: Name = LEDGERS[0];
 const B: Name = LEDGERS[1];
 const OWN_KIND: Name = Name::new("parking");
+const PAYER: Address = Address([1; 20]);
 const RETENTION_S: u32 = 30;
 
 /// A sound replica, whose link number 1 has one bundle, of `A` and `B`.
@@ -44,7 +45,7 @@ impl Replica {
     }
 
     fn with_open_link_in(network: Network, rulebook: Rulebook) -> Self {
-        let steps = [A, B].map(|it| Step::transfer(it, Address([1; 20]), Address([7; 20]), 1)).into();
+        let steps = [A, B].map(|it| Step::transfer(it, PAYER, Address([7; 20]), 1)).into();
         let bundle = Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() };
         let id = bundle.id(&network).unwrap();
         let setup = BuilderSetup { network: NETWORK, group: BUILDER.group, key: key(), rulebook };
@@ -158,11 +159,22 @@ fn a_group_calls_no_link_lost_that_only_its_leader_takes_for_pruned() {
     }
 }
 
-/// What a replica makes of a leader's word that the part on `A` fails as `rule_broken`, with the payer's `balance`.
-fn status_after_failing(kind: Name, rulebook: Rulebook, balance: u64) -> Status {
+/// What `A` shows of a payment from `payer`, who has this `balance`.
+fn reading_of(payer: Address, balance: u64) -> Reading {
+    let steps = vec![Step::transfer(A, payer, Address([7; 20]), 1)];
+    let mut footprint = Footprint::default();
+    footprint.add(
+        &Money::Currency,
+        &Bundle { network: NETWORK, steps, expires_at: 60, salt: Salt::default() },
+        A,
+    );
+    Reading::new(footprint.keys(), [balance, 0].map(|it| View::Counter(Range { low: it, high: it })).into())
+}
+
+/// What a replica makes of a leader's word that the part on `A` fails as `rule_broken`, on this `reading`.
+fn status_after_failing(kind: Name, rulebook: Rulebook, reading: Reading) -> Status {
     let mut replica = Replica::with_open_link_on(kind, rulebook);
-    let views = [balance, 0].map(|it| View::Counter(Range { low: it, high: it })).to_vec();
-    let part = wire::encode(&(replica.id, A, views, Failure::at(1, A, Reason::RuleBroken)));
+    let part = wire::encode(&(replica.id, A, reading, Failure::at(1, A, Reason::RuleBroken)));
     replica.log(BuilderCommand::Close { number: 1 });
     replica.log(BuilderCommand::Fail(vec![wire::decode(&part).unwrap()]));
     replica.machine.statuses.in_memory(&replica.id).unwrap()
@@ -172,26 +184,44 @@ fn status_after_failing(kind: Name, rulebook: Rulebook, balance: u64) -> Status 
 #[test]
 fn replicas_agree_on_a_failure_whatever_rules_they_have_for_a_teams_own_kind() {
     for rulebook in [Rulebook::standard().with(OWN_KIND, Money::Currency), Rulebook::standard()] {
-        let status = status_after_failing(OWN_KIND, rulebook, 1);
+        let status = status_after_failing(OWN_KIND, rulebook, reading_of(PAYER, 1));
         assert_eq!(status, Status::Failed(Failure::at(1, A, Reason::RuleBroken)));
     }
 }
 
 #[test]
 fn a_replica_does_not_take_a_leaders_word_for_a_built_in_rule() {
-    let status = |balance| status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+    let status =
+        |balance| status_after_failing(kind::PAYMENTS, Rulebook::standard(), reading_of(PAYER, balance));
     assert_eq!(status(1), Status::Unknown);
     assert_eq!(status(0), Status::Failed(Failure::at(1, A, Reason::InsufficientFunds)));
 }
 
-// Known issue: no follower has seen what the ledger showed.
 #[test]
-#[should_panic(expected = "a good bundle has failed")]
 fn no_wrong_byte_in_a_value_that_a_leader_has_read_fails_a_good_bundle() {
-    for balance in garbled(&1u64) {
-        let status = status_after_failing(kind::PAYMENTS, Rulebook::standard(), balance);
+    let sound = reading_of(PAYER, 1);
+    let wrong_balances =
+        garbled(&1u64).map(|it| Reading { views: reading_of(PAYER, it).views, ..sound.clone() });
+    let wrong_keys = garbled(&PAYER).map(|stranger| reading_of(stranger, 0));
+    for reading in wrong_balances.chain(garbled(&sound)).chain(wrong_keys) {
+        let status = status_after_failing(kind::PAYMENTS, Rulebook::standard(), reading);
         assert_eq!(status, Status::Unknown, "a good bundle has failed");
     }
+}
+
+// Known issue: a ledger's followers do not repeat a read, so its leader makes the checksum of what it has misread.
+#[test]
+#[should_panic(expected = "a good bundle has failed")]
+fn no_value_that_a_ledgers_own_leader_has_misread_fails_a_good_bundle() {
+    let mut stage = Stage::start();
+    stage.ledger(A).lie = Box::new(|_, response| {
+        if let Response::Base { views, .. } = response {
+            views[0] = View::Counter(Range { low: 0, high: 0 });
+        }
+    });
+    let id = stage.save([A, B]).unwrap();
+    stage.wait_ms(2000);
+    assert!(stage.is_pending(id) || stage.has_commit_proof(id), "a good bundle has failed");
 }
 
 /// A sound replica takes this command when `A` has link 1 open, and then hears nothing for longer than the retention.

@@ -115,7 +115,11 @@ fn start_an_outage(balance: u64) -> Stage {
     stage.ledger(hub).lie = Box::new(move |request, response| match (request, response) {
         (Request::Look { keys, .. }, response) => {
             let views = vec![view.clone(); keys.len()];
-            *response = Response::Seen { as_of: AsOf { height: 0, sealed: true }, views };
+            *response = Response::Seen {
+                as_of: AsOf { height: 0, sealed: true },
+                views,
+                checksums: Default::default(),
+            };
         }
         (_, Response::Base { views, .. }) => views.fill(view.clone()),
         _ => {}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sb_execution::{Authority, CellView, Key, Range, View};
+use sb_execution::{Authority, CellView, Key, Range, Reading, View};
 use sb_group::{Message, OpenLinks, Pulse, Request, Response, Stamp, Trouble};
 use sb_protocol::{
     AsOf, Base, Bundle, BundleId, Certificate, LinkAt, Name, Network, NodeId, Share, Veto, Vote,
@@ -40,7 +40,7 @@ pub(crate) struct Ledger {
     pub(crate) pulse_lie: Box<dyn Fn(&mut Pulse)>,
     /// How many times each pong lists the calls that it is working on as forgotten.
     pub(crate) forgets: usize,
-    staged: BTreeMap<BundleId, Bundle>,
+    pub(crate) staged: BTreeMap<BundleId, Bundle>,
     /// The last slot whose grace has run out.
     sealed_slot: u64,
     /// The height of that slot's block.
@@ -116,6 +116,12 @@ impl Ledger {
             match self.respond(network, (came_ms, time_ms), &request) {
                 Some(mut response) => {
                     (self.lie)(&request, &mut response);
+                    if let Request::Read { keys, .. } | Request::Look { keys, .. } = &request
+                        && let Response::Base { views, checksums, .. }
+                        | Response::Seen { views, checksums, .. } = &mut response
+                    {
+                        *checksums = Reading::new(keys, views.clone()).checksums;
+                    }
                     answers.push(Message::Answer { serial, stamp: self.stamp(), response });
                 }
                 None => drop(self.calls.insert(serial, (came_ms, request))),
@@ -156,6 +162,7 @@ impl Ledger {
                 Response::Base {
                     base: Base { height, slot, ..Base::default() },
                     views: self.views(keys, false),
+                    checksums: Default::default(),
                 }
             }
             Request::Offer { number, base, ref parts, .. } if self.is_full => {
@@ -172,9 +179,11 @@ impl Ledger {
             Request::Recall(ref ids) => {
                 Response::Staged(ids.iter().map(|id| self.staged.contains_key(id)).collect())
             }
-            Request::Look { ref keys, patient: false } => {
-                Response::Seen { as_of: AsOf { height: 0, sealed: true }, views: self.views(keys, true) }
-            }
+            Request::Look { ref keys, patient: false } => Response::Seen {
+                as_of: AsOf { height: 0, sealed: true },
+                views: self.views(keys, true),
+                checksums: Default::default(),
+            },
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
             Request::Settle(ref certificate) => {
                 self.certificates.push(certificate.clone());

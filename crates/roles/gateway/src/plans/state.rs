@@ -117,7 +117,7 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
         let (mut as_of, mut failures, mut trouble) = (BTreeMap::new(), Vec::new(), None);
         for ((ledger, keys, footprint, rules), heard) in parts.into_iter().zip(heard) {
             let verdict = heard.and_then(|response| {
-                let Response::Seen { as_of: point, views } = response else { return Err(MISFIT) };
+                let Response::Seen { as_of: point, views, .. } = response else { return Err(MISFIT) };
                 as_of.insert(ledger, point);
                 if time_ms(ledger).ok_or(ApiError::Unavailable)? > expiry_ms {
                     return Ok(Verdict::No(Failure::whole(Reason::Expired)));
@@ -157,7 +157,7 @@ fn look<T: 'static>(
 ) -> Plan {
     let count = keys.len();
     Plan::ask(ledger, Request::Look { keys, patient: true }, move |heard| match heard? {
-        Response::Seen { as_of, views } if views.len() == count => {
+        Response::Seen { as_of, views, .. } if views.len() == count => {
             let values = views.iter().map(certain).collect::<Option<_>>().ok_or(ApiError::InDoubt)?;
             reply(wrap(Reading { value: read(values)?, as_of }))
         }

@@ -17,7 +17,7 @@ fn show(stage: &mut Stage, ledger: Name, low: u64, high: u64) {
     let view =
         |is_cell| if is_cell { View::Cell(Box::default()) } else { View::Counter(Range { low, high }) };
     let views = keys.iter().map(|key| view(key.is_cell())).collect();
-    stage.respond(&asked, Response::Seen { as_of: AS_OF, views });
+    stage.respond(&asked, Response::Seen { as_of: AS_OF, views, checksums: Default::default() });
 }
 
 #[test]

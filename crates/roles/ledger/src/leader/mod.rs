@@ -7,7 +7,7 @@ mod staging;
 
 use std::sync::Arc;
 
-use sb_execution::{Rulebook, View, failure_on};
+use sb_execution::{Reading, Rulebook, failure_on};
 use sb_group::{Call, Gauge, Leader, LogLimit, Pulse, Request, Response, Trouble, Verdicts};
 use sb_host::Point;
 use sb_protocol::{Bundle, BundleId, Certificate, CheckedBundle, Hash, NodeId, Refusal, WaitingFor};
@@ -186,11 +186,14 @@ impl Leader for LedgerLeader {
 }
 
 /// A builder group's followers do not run a team's own rules, so its leader asks here before it fails a bundle by them.
-fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Vec<View>)>) {
+fn rerun(cx: &mut Context, call: Call, parts: Vec<(Bundle, Reading)>) {
     let (rulebook, network) = (&cx.settings.rulebook, cx.network);
-    let failure = |(bundle, views): (Bundle, _)| {
+    let failure = |(bundle, reading): (Bundle, Reading)| {
         bundle.check_form(network).and_then(|()| rulebook.check_part(network, &bundle, cx.group)).ok()?;
-        failure_on(&**rulebook.of(network, cx.group)?, &bundle, cx.group, views)
+        let rules = &**rulebook.of(network, cx.group)?;
+        reading
+            .is_of_part(rules, &bundle, cx.group)
+            .then(|| failure_on(rules, &bundle, cx.group, reading.views))?
     };
     let failures = parts.into_iter().map(failure).collect();
     cx.answer(call, Response::Reran(failures));

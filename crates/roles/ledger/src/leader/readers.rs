@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, mem};
 
-use sb_execution::View;
+use sb_execution::{Reading, View};
 use sb_group::{Call, Request, Response, Trouble};
 use sb_host::Point;
 use sb_protocol::{BundleId, PartStatus, Status, sabotage::Bug};
@@ -80,7 +80,9 @@ fn answer(cx: &mut Context, call: Call, request: Request) {
     let chain = cx.core();
     match request {
         Request::Look { keys, .. } => {
-            cx.answer(call, Response::Seen { as_of: chain.as_of(), views: chain.views(&keys) })
+            let summed = if call.from.is_gateway() { &[] } else { &keys[..] };
+            let Reading { views, checksums } = Reading::new(summed, chain.views(&keys));
+            cx.answer(call, Response::Seen { as_of: chain.as_of(), views, checksums })
         }
         _ if in_doubt => cx.answer(call, Response::Trouble(Trouble::InDoubt)),
         Request::Header(None) => {

@@ -5,7 +5,7 @@ use std::{
     mem,
 };
 
-use sb_execution::Key;
+use sb_execution::{Key, Reading};
 use sb_group::{Call, Response};
 use sb_host::Point;
 use sb_protocol::{Base, BundleId, LinkAt, Name, NodeId, Timing, Veto, sabotage::Bug};
@@ -151,7 +151,8 @@ impl Slot {
 
     fn show_base(&mut self, cx: &mut Context, read: EarlyRead) {
         if let Some(base) = self.open_base(cx).filter(|base| base.slot == read.slot) {
-            cx.answer(read.call, Response::Base { base, views: cx.core().views(&read.keys) });
+            let Reading { views, checksums } = Reading::new(&read.keys, cx.core().views(&read.keys));
+            cx.answer(read.call, Response::Base { base, views, checksums });
             cx.reach_once_answered(Point::AfterRead);
         } else if self.is_coming(cx, read.slot) {
             let waiting = self.early_reads.entry(read.call.from.group).or_default();

@@ -47,7 +47,7 @@ impl Failures {
                 let next = || {
                     weight += parts.peek()?.0.weight();
                     let (bundle, part) = parts.next_if(|_| weight <= Request::MAX_BATCH_WEIGHT)?;
-                    Some(((bundle, part.views.clone()), part))
+                    Some(((bundle, part.reading.clone()), part))
                 };
                 let (sent, asked) = iter::from_fn(next).unzip();
                 let call = ledgers.call(cx.host, ledger, Request::Rerun(sent), Asked::Rerun(asked));
@@ -82,7 +82,8 @@ fn log(cx: &mut Context, parts: Vec<FailedPart>) {
     let mut parts = parts.into_iter().peekable();
     while parts.peek().is_some() {
         let mut views = 0;
-        let next = || parts.next_if(|_| views < MAX_VIEWS_PER_ENTRY).inspect(|it| views += it.views.len());
+        let next =
+            || parts.next_if(|_| views < MAX_VIEWS_PER_ENTRY).inspect(|it| views += it.reading.views.len());
         cx.propose(BuilderCommand::Fail(iter::from_fn(next).collect()));
     }
 }

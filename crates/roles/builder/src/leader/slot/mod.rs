@@ -295,11 +295,17 @@ impl Slot {
         let Some(reading) = &mut self.reading else { return };
         let Some(ReadSet { rules, footprint, load, .. }) = reading.awaited.remove(&place) else { return };
         self.late_readers.extend((cx.since_ms(self.slot) > self.timing.read_ms).then_some(ledger));
-        if let Response::Base { base, views } = response
+        if let Response::Base { base, views, checksums } = response
             && base.slot == self.slot
-            && let Some(state) = footprint.fill(views)
+            && let Some(state) = footprint.fill(views.clone())
         {
-            reading.copies[place] = Some(LedgerCopy { ledger, rules, base, state });
+            reading.copies[place] = Some(LedgerCopy {
+                ledger,
+                rules,
+                base,
+                state,
+                shown: sb_execution::Reading { views, checksums },
+            });
         } else {
             // A ledger whose time is ahead misses every read, and its bundles must not fill the line.
             self.caps.missed(ledger, load.total());
@@ -435,6 +441,7 @@ impl Slot {
         &mut self,
         cx: &mut Context,
         ledgers: &mut Ledgers,
+        staging: &mut Staging,
         (ledger, number, base, parts): (Name, u64, Base, &[BundleId]),
         response: Response,
     ) {
@@ -468,6 +475,9 @@ impl Slot {
         for (id, veto) in vote.vetoes().iter().map(|&(index, veto)| (parts[index as usize], veto)) {
             tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link = number, ?veto, "vetoed");
             ids.push(id);
+            if let Some(bundle) = cx.core().bundle(&id).filter(|_| veto == Veto::NotNow) {
+                staging.put_off(ledger, bundle);
+            }
         }
         cx.propose(BuilderCommand::Vote { number, ledger, vote: Some(vote) });
         self.fail_if_held(cx, ledgers, ledger, base);

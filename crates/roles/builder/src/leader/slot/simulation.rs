@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_execution::{Chained, Effects, Footprint, PartKeys, Rules, Scratch, Verdict};
+use sb_execution::{Chained, Effects, Footprint, PartKeys, Reading, Rules, Scratch, Verdict};
 use sb_group::{Request, Response, RoleState};
 use sb_host::Point;
 use sb_protocol::{Base, BundleId, Failure, Name, Reason, sabotage::Bug};
@@ -20,6 +20,8 @@ pub(crate) struct LedgerCopy {
     pub(crate) rules: Arc<dyn Rules>,
     pub(crate) base: Base,
     pub(crate) state: Scratch,
+    /// The same, without the holds of this slot's bundles.
+    pub(crate) shown: Reading,
 }
 
 /// What became of one slot's bundles.
@@ -137,8 +139,8 @@ impl Simulation<'_> {
                 Verdict::Yes(effects) => admitted.push(effects),
                 Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
                 Verdict::No(failure) => {
-                    let (ledger, views) = (copy.ledger, copy.state.views_of(keys));
-                    return Some(stop(Err(FailedPart { id: *id, ledger, views, failure })));
+                    let (ledger, reading) = (copy.ledger, copy.state.share_of(&copy.shown, keys));
+                    return Some(stop(Err(FailedPart { id: *id, ledger, reading, failure })));
                 }
             }
         }
@@ -221,8 +223,9 @@ impl Recheck {
 
     /// Those that are to fail on what `ledger` has shown.
     pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Vec<FailedPart> {
-        let Response::Seen { views, .. } = response else { return Vec::new() };
-        let Some(state) = self.footprint.fill(views) else { return Vec::new() };
+        let Response::Seen { views, checksums, .. } = response else { return Vec::new() };
+        let Some(state) = self.footprint.fill(views.clone()) else { return Vec::new() };
+        let shown = Reading { views, checksums };
         let stopped = |(id, keys)| {
             let failure = match state.run(&*self.rules, &cx.core().pending(&id)?.bundle, ledger, keys) {
                 Verdict::No(failure) => failure,
@@ -231,7 +234,7 @@ impl Recheck {
                 }
                 _ => return None,
             };
-            Some(FailedPart { id, ledger, views: state.views_of(keys), failure })
+            Some(FailedPart { id, ledger, reading: state.share_of(&shown, keys), failure })
         };
         let parts: Vec<_> = self.parts.into_iter().filter_map(stopped).collect();
         if !parts.is_empty() {
