@@ -214,6 +214,11 @@ impl Story {
         self.world.node(id).role()?.status()?.recovery
     }
 
+    /// The singles that this recovery lists as lost.
+    pub fn lost_singles(&self, id: NodeId) -> Vec<sb_group::NotedSingle> {
+        self.world.node(id).role().map_or_else(Vec::new, |role| role.lost_singles())
+    }
+
     /// How often any node has reached `point`.
     pub fn times_reached(&self, point: Point) -> u64 {
         self.world.times_reached(point)

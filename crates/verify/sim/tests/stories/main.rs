@@ -44,6 +44,7 @@ mod stalls;
 mod struck_archives;
 mod two_histories;
 mod two_voters;
+mod unprotected;
 mod witnesses;
 
 use sb_protocol::{

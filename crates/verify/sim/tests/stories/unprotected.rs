@@ -1,0 +1,405 @@
+//! What is told while the archives are out of reach, and what a recovery makes of that.
+
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+
+use sb_client::{
+    ApiError,
+    api::{Cancel, GetPart, GetStatus, SendBundle, WaitForOutcome},
+};
+use sb_group::{NotedSingle, RecoveryStatus};
+use sb_protocol::{
+    BundleId, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal, SignedBundle, Status, Step,
+};
+use sb_replica::Operation;
+use sb_sim::Story;
+
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis,
+    machines::{back_up, boot, follower, grow_back, has_stopped, kill, nodes, put_back, switch_off},
+    messages::{is_certificate, is_offer, is_vote, is_witness_message},
+};
+
+const ARCHIVES: Name = Story::ARCHIVES;
+const GATEWAYS: Name = NodeId::GATEWAYS;
+const CASH_0: NodeId = NodeId { group: CASH, number: 0 };
+const BUILDER_0: NodeId = NodeId { group: BUILDER, number: 0 };
+
+fn start(seed: u64) -> Story {
+    Story::start(seed, Story::network(&CASH_AND_TICKETS), genesis(2, 1_000_000))
+}
+
+fn payment(story: &mut Story, amount: u64) -> SignedBundle {
+    story.sign(&Story::user(1), 60, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, amount)])
+}
+
+fn purchase(story: &mut Story, seat: u32) -> SignedBundle {
+    story.sign(&Story::user(1), 120, buy_seats(Story::user(1).address(), CASH, seat, 1))
+}
+
+fn outcome(story: &mut Story, gateway: u16, id: BundleId) -> Status {
+    story.ask(gateway, WaitForOutcome { id, timeout_ms: None }).unwrap().status
+}
+
+/// Sends `signed`, and waits until it is applied.
+#[track_caller]
+fn land(story: &mut Story, gateway: u16, signed: SignedBundle) -> NotedSingle {
+    let id = story.ask(gateway, SendBundle { bundle: signed.clone().into() }).unwrap();
+    let status = outcome(story, gateway, id);
+    assert!(matches!(status, Status::Applied { .. }), "{status:?}");
+    NotedSingle { id, status, body: Some(signed) }
+}
+
+#[track_caller]
+fn pay(story: &mut Story, gateway: u16, amount: u64) -> NotedSingle {
+    let signed = payment(story, amount);
+    land(story, gateway, signed)
+}
+
+#[track_caller]
+fn buy(story: &mut Story, seat: u32) -> BundleId {
+    let signed = purchase(story, seat);
+    land(story, 0, signed).id
+}
+
+fn cut_off_from_archives(story: &mut Story, group: Name) {
+    story.lose(move |_, from, to, _| (from.group, to.group) == (group, ARCHIVES));
+}
+
+fn lose_every_disk(story: &mut Story, group: Name) {
+    switch_off(story, &[group]);
+    nodes(story, &[group]).into_iter().for_each(|id| story.wipe(id));
+    story.heal();
+    boot(story, &[group]);
+    story.wait_ms(1000);
+}
+
+fn restart(story: &mut Story, groups: &[Name]) {
+    switch_off(story, groups);
+    boot(story, groups);
+    story.wait_ms(3000);
+}
+
+/// Begins a recovery, and waits until it has ended or needs the operator.
+fn try_recovery(story: &mut Story, id: NodeId) -> RecoveryStatus {
+    story.begin_recovery(id);
+    story.wait_for("the recovery", |story| {
+        !matches!(story.recovery(id), None | Some(RecoveryStatus::Working(_)))
+    });
+    story.recovery(id).unwrap()
+}
+
+fn consent(story: &mut Story, id: NodeId) {
+    assert!(story.operate(id, Operation::AcceptLoss));
+    story.finish_recovery(id);
+    story.wait_ms(1000);
+}
+
+#[track_caller]
+fn recover_whole(story: &mut Story, id: NodeId) {
+    let status = try_recovery(story, id);
+    assert!(matches!(status, RecoveryStatus::Done { lost: 0, is_complete: true, .. }), "{status:?}");
+    story.finish_recovery(id);
+    story.wait_ms(1000);
+}
+
+#[test]
+fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
+    let mut story = start(0);
+    let kept = pay(&mut story, 0, 1);
+    cut_off_from_archives(&mut story, CASH);
+    let mut lost = [pay(&mut story, 0, 10), pay(&mut story, 1, 100)];
+    lost.sort_by_key(|it| it.id);
+    lose_every_disk(&mut story, CASH);
+    restart(&mut story, &[GATEWAYS]);
+
+    let asks = RecoveryStatus::NeedsConsent { lost: 2, is_complete: true };
+    assert_eq!(try_recovery(&mut story, CASH_0), asks);
+    story.wait_ms(10_000);
+    assert_eq!((story.recovery(CASH_0), story.lost_singles(CASH_0)), (Some(asks.clone()), lost.to_vec()));
+
+    // The operator may think again, and choose another replica.
+    let survivor = NodeId { number: 1, ..CASH_0 };
+    story.kill(CASH_0);
+    assert_eq!(try_recovery(&mut story, survivor), asks);
+    consent(&mut story, survivor);
+    for NotedSingle { id, body, .. } in lost {
+        assert_eq!(story.send(&body.unwrap()), Ok(id));
+        assert_eq!(outcome(&mut story, 0, id), Status::Failed(Failure::whole(Reason::Lost)));
+    }
+    pay(&mut story, 1, 1000);
+    assert_eq!((story.status(kept.id), story.balance(CASH, SHOP)), (kept.status, Ok(1001)));
+    assert_eq!([0, 1].map(|it| story.gateway(it).notes_bytes), [0, 0]);
+}
+
+#[test]
+fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
+    for is_heard in [true, false] {
+        let mut story = start(1);
+        story.wait_until_slot_age(100);
+        let signed = payment(&mut story, 1);
+        let id = story.send(&signed).unwrap();
+        cut_off_from_archives(&mut story, CASH);
+        if !is_heard {
+            story.kill(NodeId::gateway(0));
+        }
+        story.wait_ms(2000);
+        lose_every_disk(&mut story, CASH);
+        boot(&mut story, &[GATEWAYS]);
+
+        if is_heard {
+            assert_eq!(
+                try_recovery(&mut story, CASH_0),
+                RecoveryStatus::NeedsConsent { lost: 1, is_complete: true }
+            );
+            consent(&mut story, CASH_0);
+        } else {
+            recover_whole(&mut story, CASH_0);
+        }
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&[id]), [(if is_heard { "lost" } else { "applied" }, 1)].into());
+        assert_eq!(story.balance(CASH, SHOP), Ok((!is_heard).into()));
+    }
+}
+
+#[test]
+fn no_consent_is_needed_if_the_archives_have_caught_up_or_the_survivor_has_the_log() {
+    for has_survivor in [false, true] {
+        let mut story = start(2);
+        cut_off_from_archives(&mut story, CASH);
+        let paid = pay(&mut story, 0, 1);
+        let survivor = follower(&mut story, CASH);
+        if has_survivor {
+            story.wait_ms(200);
+            switch_off(&mut story, &[CASH]);
+            story.heal();
+            story.boot(survivor);
+        } else {
+            story.heal();
+            story.wait_ms(1000);
+            lose_every_disk(&mut story, CASH);
+        }
+        restart(&mut story, &[GATEWAYS]);
+        recover_whole(&mut story, survivor);
+        assert_eq!(story.status(paid.id), paid.status);
+    }
+}
+
+#[test]
+fn without_a_gateways_notes_the_list_is_incomplete_and_ids_of_that_time_are_in_doubt() {
+    for is_emptied in [false, true] {
+        let mut story = start(3);
+        cut_off_from_archives(&mut story, CASH);
+        let [resent, left] = [1, 10].map(|amount| pay(&mut story, 1, amount));
+        story.kill(NodeId::gateway(1));
+        if is_emptied {
+            story.wipe(NodeId::gateway(1));
+            story.wait_ms(1);
+            story.boot(NodeId::gateway(1));
+            story.wait_ms(2000);
+        }
+        lose_every_disk(&mut story, CASH);
+        assert_eq!(
+            try_recovery(&mut story, CASH_0),
+            RecoveryStatus::NeedsConsent { lost: 0, is_complete: false }
+        );
+        consent(&mut story, CASH_0);
+        grow_back(&mut story, CASH_0);
+
+        // The marks on that gateway's disk stop neither a leader nor replicas that start.
+        switch_off(&mut story, &[CASH]);
+        boot(&mut story, &[GATEWAYS, CASH]);
+        story.wait_ms(4000);
+        assert_eq!(story.ask(1, GetStatus { id: resent.id }), Err(ApiError::InDoubt));
+        land(&mut story, 1, resent.body.unwrap());
+        assert_eq!(story.gateway(1).notes_bytes, 0);
+
+        story.wait_ms(70_000);
+        restart(&mut story, &[CASH]);
+        let cancellation = Story::user(1).cancel(Name::new("simulated"), left.id);
+        assert_eq!(story.ask(0, GetStatus { id: left.id }), Err(ApiError::InDoubt));
+        assert_eq!(story.ask(0, Cancel { cancellation }), Err(ApiError::InDoubt));
+        assert_eq!(story.send(&left.body.unwrap()), Err(ApiError::InDoubt));
+        assert_eq!(story.balance(CASH, SHOP), Ok(1));
+
+        let steps = payment(&mut story, 1).bundle.steps;
+        let later = story.sign(&Story::user(1), Network::LONGEST_LIFETIME_S, steps);
+        assert_eq!(
+            story.status(later.bundle.id(&Story::network(&CASH_AND_TICKETS)).unwrap()),
+            Status::Unknown
+        );
+    }
+}
+
+#[test]
+fn replicas_that_run_on_after_a_recovery_can_tell_no_client_anything() {
+    let mut story = start(4);
+    let survivor = follower(&mut story, CASH);
+    let is_old = move |id: NodeId| id.group == CASH && id != survivor;
+    let is_new = move |id: NodeId| id.group == ARCHIVES || id == survivor;
+    // A witness would stop them, by showing them a mark of the new generation.
+    story.lose(move |_, from, to, message| {
+        is_old(from) && is_new(to) || is_old(to) && (is_new(from) || is_witness_message(message))
+    });
+    story.wait_ms(1000);
+    let status = try_recovery(&mut story, survivor);
+    assert!(matches!(status, RecoveryStatus::Done { lost: 0, is_complete: true, .. }), "{status:?}");
+
+    story.kill(survivor);
+    restart(&mut story, &[GATEWAYS]);
+    assert!(is_old(story.leader(CASH)), "the story needs the old replicas to go on");
+    let signed = payment(&mut story, 1);
+    assert_eq!(story.send(&signed), Err(ApiError::Unavailable));
+}
+
+#[test]
+fn a_ledger_that_is_put_back_while_the_archives_are_down_stops_though_the_gateways_restart() {
+    let mut story = start(5);
+    switch_off(&mut story, &[ARCHIVES]);
+    story.wait_ms(1000);
+    let backups = back_up(&story, &[CASH]);
+    let lost = pay(&mut story, 0, 1);
+    switch_off(&mut story, &[CASH, GATEWAYS]);
+    put_back(&mut story, &backups);
+    boot(&mut story, &[CASH, GATEWAYS]);
+    story.wait_ms(5000);
+    assert!(has_stopped(&story, CASH));
+
+    boot(&mut story, &[ARCHIVES]);
+    assert_eq!(try_recovery(&mut story, CASH_0), RecoveryStatus::NeedsConsent { lost: 1, is_complete: true });
+    assert_eq!(story.lost_singles(CASH_0), [lost]);
+}
+
+/// A purchase lands. Then `group` and the archives are put back to before it, and the `witnesses` are down.
+fn put_back_with_archives(group: Name, witnesses: &[Name]) -> Story {
+    let mut story = start(6);
+    let backups = back_up(&story, &[group, ARCHIVES]);
+    buy(&mut story, 1);
+    story.wait_ms(100);
+    switch_off(&mut story, &[&[group, ARCHIVES, GATEWAYS], witnesses].concat());
+    put_back(&mut story, &backups);
+    boot(&mut story, &[ARCHIVES, GATEWAYS]);
+    story.boot(NodeId { group, number: 0 });
+    story.wait_ms(2000);
+    story
+}
+
+#[test]
+fn one_replica_with_no_leader_is_enough_to_refuse_a_recovery_that_would_split_a_bundle() {
+    for (survivor, witness) in [(CASH_0, BUILDER_0), (BUILDER_0, CASH_0)] {
+        let mut story = put_back_with_archives(survivor.group, &[witness.group, TICKETS]);
+        story.boot(witness);
+        let status = try_recovery(&mut story, survivor);
+        let is_right = |why: &str| why.contains("restore") && why.contains(&witness.to_string());
+        assert!(matches!(&status, RecoveryStatus::Refused(why) if is_right(why)), "{status:?}");
+    }
+}
+
+#[test]
+fn a_group_that_was_down_and_has_heard_more_stops_the_recovered_one_before_either_acts() {
+    for (survivor, witness) in [(CASH_0, BUILDER), (BUILDER_0, CASH)] {
+        let mut story = put_back_with_archives(survivor.group, &[witness, TICKETS]);
+        recover_whole(&mut story, survivor);
+        let has_voted = Rc::new(Cell::new(false));
+        let seen = has_voted.clone();
+        story.lose(move |_, from, _, message| {
+            seen.set(seen.get() || from.group == CASH && is_vote(message));
+            false
+        });
+        boot(&mut story, &[witness, TICKETS]);
+        for seat in 2..50 {
+            let signed = purchase(&mut story, seat);
+            story.begin(0, SendBundle { bundle: signed.into() });
+            story.wait_ms(100);
+        }
+        assert!(has_stopped(&story, survivor.group) && !has_voted.get(), "{survivor}");
+        assert!(matches!(try_recovery(&mut story, survivor), RecoveryStatus::Refused(_)));
+    }
+}
+
+#[test]
+fn no_offer_vote_or_certificate_leaves_a_group_before_its_archives_have_it() {
+    type Step = (Name, fn(Option<&sb_group::Message>) -> bool);
+    let steps: [Step; 3] = [(BUILDER, is_offer), (CASH, is_vote), (BUILDER, is_certificate)];
+    for (delay_ms, place) in [1, 100].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut story =
+            Story::start(7, Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) }, genesis(2, 100));
+        story.wait_ms(10_000);
+        story.wait_until_slot_age(0);
+        let signed = purchase(&mut story, 1);
+        let id = story.send(&signed).unwrap();
+        let ((group, is_step), mut is_cut_off) = (steps[place], place == 0);
+        story.lose(move |_, from, to, message| {
+            assert!(from.group != group || !is_step(message), "step {place} at {delay_ms} ms");
+            is_cut_off |= place > 0 && steps[place - 1].1(message);
+            is_cut_off && (from.group, to.group) == (group, ARCHIVES)
+        });
+        story.wait_ms(5000);
+        assert!(!matches!(story.ask(0, GetStatus { id }).map(|it| it.status), Ok(Status::Applied { .. })));
+        story.heal();
+        story.wait_ms(5000 + 20 * delay_ms);
+        for ledger in [CASH, TICKETS] {
+            assert!(matches!(story.ask(0, GetPart { ledger, id }), Ok(PartStatus::Included { .. })));
+        }
+    }
+}
+
+#[test]
+fn without_archives_bundles_are_refused_at_once_and_land_within_5_s_of_their_return() {
+    let mut story = start(8);
+    story.wait_until_slot_age(500);
+    let signed = purchase(&mut story, 1);
+    let waiting = story.send(&signed).unwrap();
+    kill(&mut story, &[ARCHIVES]);
+    story.wait_ms(60_000);
+    let (signed, sent_ms) = (purchase(&mut story, 2), story.now_ms());
+    assert!(matches!(story.send(&signed), Err(ApiError::Refused(Refusal::Overloaded { .. }))));
+    assert!(story.now_ms() < sent_ms + 100);
+
+    boot(&mut story, &[ARCHIVES]);
+    let back_ms = story.now_ms();
+    story.wait_ms(2000);
+    land(&mut story, 0, signed);
+    assert!(matches!(outcome(&mut story, 0, waiting), Status::Applied { .. }));
+    assert!(story.now_ms() < back_ms + 5000, "{} ms", story.now_ms() - back_ms);
+}
+
+#[test]
+fn singles_are_final_within_2_s_without_archives_though_their_leader_dies_and_the_gateways_disk_is_slow() {
+    for age_ms in (0..1000).step_by(90) {
+        let mut story = start(age_ms);
+        story.slow_disk(NodeId::gateway(0), 30);
+        kill(&mut story, &[ARCHIVES]);
+        story.wait_ms(2000 + age_ms);
+        let (mut waits, start_ms) = (BTreeMap::new(), story.now_ms());
+        let mut sends = BTreeMap::new();
+        for elapsed_ms in 0..6000 {
+            if elapsed_ms == 1000 {
+                let leader = story.leader(CASH);
+                story.kill(leader);
+            }
+            if elapsed_ms % 20 == 0 && elapsed_ms < 3900 {
+                let bundle = payment(&mut story, 1).into();
+                sends.insert(story.begin(0, SendBundle { bundle }), elapsed_ms);
+            }
+            story.wait_ms(1);
+            sends.retain(|&call, &mut sent_ms| {
+                let Some(saved) = story.answer_so_far::<SendBundle>(call) else { return true };
+                waits
+                    .insert(story.begin(0, WaitForOutcome { id: saved.unwrap(), timeout_ms: None }), sent_ms);
+                false
+            });
+            waits
+                .retain(|&call, _| story.answer_so_far::<WaitForOutcome>(call).map(Result::unwrap).is_none());
+            let oldest_ms = sends.values().chain(waits.values()).min();
+            assert!(
+                oldest_ms.is_none_or(|it| story.now_ms() < start_ms + it + 2000),
+                "{age_ms}: {oldest_ms:?}"
+            );
+        }
+        assert_eq!(story.balance(CASH, SHOP), Ok(195));
+        assert!(story.gateway(0).notes_bytes > 0);
+        boot(&mut story, &[ARCHIVES]);
+        story.wait_ms(5000);
+        assert_eq!(story.gateway(0).notes_bytes, 0);
+    }
+}
