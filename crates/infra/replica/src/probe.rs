@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{log::Position, membership::Membership};
 
-/// How far a group's committed log has come. An override begins a new epoch, so that what it gave
-/// up compares as earlier than all that follows.
+/// How far a group's committed log has come. What a recovery gave up compares as earlier than all
+/// that follows, since terms jump with the generation. An override of format 8 began a new epoch instead.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Progress {
     /// See [`Membership::epoch`].
@@ -123,7 +123,7 @@ pub enum Loss {
 pub enum Verdict {
     /// Nothing yet: these replicas have not answered, or must answer again.
     Unanswered(BTreeSet<u16>),
-    /// Nothing, until a disk comes back or an operator accepts the loss.
+    /// Nothing, until a disk comes back or an operator recovers the group.
     Stop(Loss),
     /// The replica may take part, in later terms and with logs that reach `last`.
     Floor {
@@ -216,11 +216,6 @@ impl<'a> Probe<'a> {
         entry.index <= self.greatest(|answer| answer.heard_commit)
             || Progress { epoch: members.epoch, position: entry } <= self.witnessed()
             || members.voters.iter().filter(never_held).count() < members.majority()
-    }
-
-    /// The epoch that an override would begin.
-    pub fn next_epoch(&self) -> u64 {
-        self.witnessed().epoch.max(self.members().epoch) + 1
     }
 
     /// The furthest that any witness knows the group to have come.

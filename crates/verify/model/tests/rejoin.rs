@@ -96,7 +96,7 @@ fn each_part_of_the_rule_is_needed() {
         (Weakness::MarksIgnored, witnessed(), Rule::NoSilentLoss),
         (Weakness::DamageUnclaimed, only(&[Harm::Damaged], three()), Rule::NoSilentLoss),
         (Weakness::RetiredLeadersIgnored, shrinking(), Rule::NoSilentLoss),
-        (Weakness::OverrideKeepsEpoch, overridden(), Rule::NoNeedlessStop),
+        (Weakness::OverrideKeepsTerms, overridden(), Rule::NoNeedlessStop),
     ] {
         let found = check(Scope { weakness: Some(weakness), ..scope });
         let counterexample = found.expect_err(&format!("{weakness:?} goes unnoticed"));

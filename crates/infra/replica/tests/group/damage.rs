@@ -87,7 +87,7 @@ fn a_new_replica_that_its_group_has_forgotten_gives_up_a_damaged_entry_too() {
 fn the_group_waits_when_no_copy_of_a_committed_entry_is_left() {
     let mut world = damage_last_command(2, &[0, 1]);
     assert_eq!(world.time_to_commit_ms(10_000), None);
-    assert!(world.status(2).waiting_for.unwrap().contains("override"));
+    assert!(world.status(2).waiting_for.unwrap().contains("a recovery"));
     assert!(matches!(world.status(2).stoppage.unwrap().loss, Loss::Missing { .. }));
 }
 

@@ -5,22 +5,19 @@ use sb_replica::{Operation, OperationError, Standing};
 use crate::{
     storm::for_seeds,
     tally::{Build, RARE_COMMAND},
-    world::{Weather, World, config},
+    world::{Weather, World},
 };
 
 /// A group at work, led by replica 0, whose replicas run these builds.
 fn running(seed: u64, builds: &[u64]) -> World {
-    let replicas = builds.len() as u16;
-    let mut world = World::empty(seed, replicas);
+    run_builds(World::empty(seed, builds.len() as u16), builds)
+}
+
+fn run_builds(mut world: World, builds: &[u64]) -> World {
     for (number, &build) in (0..).zip(builds) {
-        sb_replica::found(&*world.node(number).disk, &config(number, replicas)).unwrap();
         world.node(number).build = Build(build);
-        world.start(number);
     }
-    let warm_ms = 4_000 + world.below(1_000);
-    world.run(warm_ms);
-    assert_eq!(world.leader(), Some(0));
-    world
+    world.found().warm_up()
 }
 
 fn propose_the_rare_command(world: &mut World) {
@@ -111,7 +108,7 @@ fn a_diverged_replica_stays_stopped_until_it_is_rebuilt() {
         correct(&mut world, 1);
         assert_eq!(world.status(1).standing, Standing::Diverged);
         assert!(world.status(1).waiting_for.unwrap().contains("admin rebuild"));
-        assert_eq!(world.operate(1, Operation::Override), Err(OperationError::NoState));
+        assert_eq!(world.operate(1, Operation::Override), Err(OperationError::HasLeader));
 
         world.operate(1, Operation::Rebuild).unwrap();
         if seed % 2 == 1 {
@@ -159,11 +156,11 @@ fn one_against_one_stops_the_group_until_the_third_decides() {
 
 #[test]
 fn with_the_third_gone_for_good_an_override_decides() {
-    let mut world = running(1, &[1, 0, 0]);
+    let mut world = run_builds(World::empty(1, 3).with_archives(), &[1, 0, 0]);
     world.kill(2);
     propose_the_rare_command(&mut world);
     world.run(2_000);
-    world.operate(1, Operation::Override).unwrap();
+    world.recover(1);
     world.assert_recovers();
 }
 

@@ -111,7 +111,7 @@ fn a_replica_whose_checkpoint_is_damaged_keeps_all_the_entries_that_its_files_ho
 
 #[test]
 fn an_override_keeps_the_sound_commands_before_a_damaged_one() {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     let checkpoint = world.status(0).checkpoint_index;
     world.run_until(5_000, |world| world.status(0).checkpoint_index > checkpoint).unwrap();
     world.run(600);
@@ -131,7 +131,7 @@ fn an_override_keeps_the_sound_commands_before_a_damaged_one() {
     disk.flip_byte(&file, bytes.windows(command.len()).position(|it| it == command).unwrap() as u64);
     world.start(0);
     world.run(1_000);
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.run(1_000);
 
     let kept = world.replica(0).unwrap().machine().unwrap().0.count;
@@ -159,7 +159,7 @@ fn damage_entry(world: &mut World, number: u16, position: Position) {
 /// Replica 0 is cut off just after a checkpoint and some commands, and logs more that nobody gets. Another
 /// leader's entries replace those. Returns the first of these, and how many commands came before it.
 fn a_tail_is_replaced() -> (World, Position, u64) {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     let checkpoint = world.status(0).checkpoint_index;
     world.run_until(5_000, |world| world.status(0).checkpoint_index > checkpoint).unwrap();
     let checkpoint = world.status(0).checkpoint_index;
@@ -190,7 +190,7 @@ fn an_override_keeps_the_commands_before_a_damaged_first_entry_of_a_term_and_non
         world.start(0);
         world.run(1_000);
     }
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.run(1_000);
     assert_eq!(world.replica(0).unwrap().machine().unwrap().0.count, sound);
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use sb_host::{Disk, MemoryDisk, Point};
-use sb_replica::{Mark, Operation, Standing, Stoppage, probe::Loss};
+use sb_replica::{Mark, Standing, Stoppage, probe::Loss};
 use sb_store::{Manifest, fetch};
 
 use crate::{
@@ -58,7 +58,7 @@ fn show(world: &mut World, number: u16, mark: Mark) {
 
 /// The group commits without its minority, and then its majority restarts on the disks `given`.
 fn majority_loses_its_disks(seed: u64, given: fn(&World) -> Vec<MemoryDisk>) -> (World, Vec<MemoryDisk>) {
-    let mut world = World::running(seed, if seed.is_multiple_of(2) { 3 } else { 5 });
+    let mut world = World::unprotected(seed, if seed.is_multiple_of(2) { 3 } else { 5 });
     let majority = world.numbers().end / 2 + 1;
     let disks = given(&world);
     world.run(500);
@@ -101,16 +101,14 @@ fn so_does_a_majority_of_old_disks_if_a_peer_has_kept_running() {
 fn the_override_that_a_stopped_group_names_lets_it_go_on() {
     let (mut world, _) = majority_loses_its_disks(0, empty);
     assert_eq!(stoppage(&mut world).survivor, Some(id(2)));
-    world.operate(2, Operation::Override).unwrap();
-    let kept = world.replica(2).unwrap().machine().unwrap().0.count;
-    world.history.applied.truncate(kept as usize);
+    world.recover(2);
     world.assert_recovers();
     restart_all(&mut world);
     world.assert_recovers();
 }
 
 #[test]
-fn a_group_whose_disks_are_all_empty_says_that_it_needs_a_backup() {
+fn a_group_whose_disks_are_all_empty_says_that_it_has_no_state() {
     let mut world = World::running(1, 3);
     let disks = empty(&world);
     swap_disks(&mut world, &disks);
@@ -129,7 +127,10 @@ fn replicas_that_have_nothing_to_fetch_and_await_a_dead_peer_name_the_way_on() {
     for status in [1, 2].map(|number| world.status(number)) {
         assert_eq!((status.standing, status.bytes_to_fetch), (Standing::Fetching, 0));
         let awaited = status.waiting_for.unwrap();
-        assert!(awaited.contains("[0]") && awaited.contains("sound disk, or override"), "{awaited}");
+        assert!(
+            awaited.contains("[0]") && awaited.contains("sound disk, or else `superbuilder status`"),
+            "{awaited}"
+        );
     }
 
     world.start(0);
@@ -162,7 +163,7 @@ fn disks_from_before_a_group_grew_await_the_members_in_the_network_file() {
 /// Returns the group just after its restart on old disks, the disks that it had, its last mark,
 /// and how many commands it had applied at the backup.
 fn all_go_back(seed: u64) -> (World, Vec<MemoryDisk>, Mark, usize) {
-    let mut world = World::running(seed, 3);
+    let mut world = World::unprotected(seed, 3);
     let (backups, kept) = (copies(&world), world.history.applied.len());
     world.run(1_000);
     let mark = mark(&world);
@@ -217,7 +218,7 @@ fn a_late_mark_stops_a_group_that_has_made_new_entries_and_the_operator_may_keep
     swap_disk(&mut world, 0, &lost[0]);
     assert_eq!(stoppage(&mut world).loss, Loss::Forked);
     (1..3).for_each(|number| world.kill(number));
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.assert_recovers();
 }
 
@@ -230,7 +231,7 @@ fn a_group_with_two_histories_does_not_choose_one_for_the_operator() {
     let advice = stoppage(&mut world).to_string();
 
     assert!(world.numbers().all(|number| !advice.contains(&id(number).to_string())), "{advice}");
-    assert!(advice.contains("the history to keep"), "{advice}");
+    assert!(advice.contains("two histories") && advice.contains("superbuilder status"), "{advice}");
 }
 
 #[test]
@@ -249,7 +250,7 @@ fn a_true_disk_that_is_started_beside_a_second_history_can_still_be_overridden()
     world.run(2_000);
     (1..3).for_each(|number| world.kill(number));
     assert_ne!(world.status(0).standing, Standing::Diverged, "the only true state is given up");
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.assert_recovers();
 }
 
@@ -272,7 +273,7 @@ fn a_true_disk_stops_a_second_history_that_no_witness_has_noticed_and_is_kept_as
         world.load_every_ms = Some(20);
         assert_eq!(stoppage(&mut world).loss, Loss::Forked);
         world.numbers().filter(|&other| other != number).for_each(|other| world.kill(other));
-        world.operate(number, Operation::Override).unwrap();
+        world.recover(number);
         world.assert_recovers();
     });
 }
@@ -298,7 +299,7 @@ fn a_true_disk_that_is_damaged_takes_no_frames_from_a_second_history() {
     swap_disk(&mut world, 1, &lost[1]);
     world.run(5_000);
     world.kill(1);
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.load_every_ms = Some(20);
     world.assert_recovers();
 }
@@ -306,7 +307,7 @@ fn a_true_disk_that_is_damaged_takes_no_frames_from_a_second_history() {
 /// Only the longer log can tell that there are two, and a replica that has no floor does not take its word.
 #[test]
 fn a_true_disk_that_is_damaged_takes_no_frames_from_a_shorter_history_that_has_restarted() {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     let (backups, kept) = (copies(&world), world.history.applied.len());
     world.run(6_000);
     let lost = swap_disks(&mut world, &backups);
@@ -335,7 +336,7 @@ fn a_true_disk_that_is_damaged_takes_no_frames_from_a_shorter_history_that_has_r
     swap_disk(&mut world, 1, &lost[1]);
     world.run(5_000);
     world.kill(1);
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.load_every_ms = Some(20);
     world.assert_recovers();
 }
@@ -343,7 +344,7 @@ fn a_true_disk_that_is_damaged_takes_no_frames_from_a_shorter_history_that_has_r
 #[test]
 fn after_an_override_the_old_marks_no_longer_count() {
     let (mut world, _, mark, _) = forked();
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     for _ in 0..2 {
         world.kill(1);
         world.kill(2);

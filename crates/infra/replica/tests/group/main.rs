@@ -5,6 +5,8 @@
 
 #![allow(clippy::print_stdout, reason = "a test may panic")]
 
+mod archives;
+mod archiving;
 mod damage;
 mod divergence;
 mod elections;
@@ -13,6 +15,7 @@ mod intact_copies;
 mod loss;
 mod members;
 mod node;
+mod recovery;
 mod rejoining;
 mod storm;
 mod strange_disks;

@@ -122,13 +122,13 @@ fn a_group_that_ignores_its_leader_outlasts_a_restart_or_a_death_at_any_moment()
 
 #[test]
 fn an_override_lets_the_last_replica_carry_on_and_grow_again() {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     world.assert_recovers();
     world.numbers().for_each(|number| world.kill(number));
     world.start(2);
     assert_eq!(world.time_to_commit_ms(3_000), None);
 
-    world.operate(2, Operation::Override).unwrap();
+    world.recover(2);
     world.assert_recovers();
     grow(&mut world);
     grow(&mut world);
@@ -163,7 +163,7 @@ fn a_lone_voter_that_is_read_without_a_pause_can_grow() {
 /// A fetch would keep its frames, so there must be no way back into the group for that disk.
 #[test]
 fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     world.kill(2);
     world.run(3_000);
     assert!(world.status(0).checkpoint_index > 0);
@@ -171,7 +171,7 @@ fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
     world.kill(1);
     world.start(2);
     world.run(500);
-    world.operate(2, Operation::Override).unwrap();
+    world.recover(2);
     world.run_until(2_000, |world| world.leader() == Some(2)).expect("the survivor leads");
     assert_eq!(world.operate(2, Operation::AddMember(0)), Err(OperationError::Retired(0)));
 
@@ -188,7 +188,7 @@ fn a_disk_with_a_history_that_an_override_gave_up_never_serves_again() {
 
 #[test]
 fn an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal() {
-    let mut world = World::running(1, 3);
+    let mut world = World::unprotected(1, 3);
     world.load_every_ms = None;
     world.run(100);
     let held = world.status(2).last_index;
@@ -198,7 +198,7 @@ fn an_override_keeps_a_survivor_whose_log_ends_with_its_own_removal() {
     world.run(1_000);
     assert!(world.status(2).commit_index <= held, "the story needs a removal that is not committed");
 
-    world.operate(2, Operation::Override).unwrap();
+    world.recover(2);
 
     world.run_until(2_000, |world| world.leader() == Some(2)).expect("the survivor leads");
     world.kill(2);

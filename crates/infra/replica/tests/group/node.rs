@@ -48,6 +48,10 @@ pub(crate) struct Process {
     proposals: VecDeque<(ProposalId, Vec<u8>, u64)>,
     /// Its barriers, each with the number of commands that had been applied anywhere before it.
     barriers: VecDeque<(Barrier, u64)>,
+    /// The index of each command that it has applied and may not yet tell, and how many commands there were with it.
+    untold: VecDeque<(u64, u64)>,
+    /// What it has applied while the history was open, by sequence.
+    candidate: BTreeMap<u64, (Vec<u8>, u64)>,
 }
 
 /// What all replicas have done, against which each is checked.
@@ -58,7 +62,18 @@ pub(crate) struct History {
     /// When each acknowledged command was proposed, and when it was acknowledged.
     pub(crate) acknowledged_ms: Vec<(u64, u64)>,
     pub(crate) confirmed: u64,
+    /// How many commands could have been told to other groups.
+    pub(crate) protected: u64,
+    /// Whether the disks may hold different tails, and no recovery has yet chosen one.
+    is_open: bool,
     leaders: BTreeMap<u64, NodeId>,
+}
+
+impl History {
+    /// Until the next recovery is finished, holds replicas only to the protected commands.
+    pub(crate) fn forget_unprotected(&mut self) {
+        self.is_open = true;
+    }
 }
 
 impl Node {
@@ -72,8 +87,19 @@ impl Node {
 
 impl Process {
     pub(crate) fn new(replica: Replica<Tally>, build: Build, started_ms: u64) -> Self {
-        let (inbox, jobs, proposals, barriers) = Default::default();
-        Self { replica, build, started_ms, inbox, jobs, busy_until_ms: 0, proposals, barriers }
+        let (inbox, jobs, proposals, barriers, untold, candidate) = Default::default();
+        Self {
+            replica,
+            build,
+            started_ms,
+            inbox,
+            jobs,
+            busy_until_ms: 0,
+            proposals,
+            barriers,
+            untold,
+            candidate,
+        }
     }
 
     pub(crate) fn propose(&mut self, command: Vec<u8>, now_ms: u64) {
@@ -84,6 +110,33 @@ impl Process {
 
     pub(crate) fn read(&mut self, history: &History) {
         self.barriers.extend(self.replica.barrier().map(|barrier| (barrier, history.applied.len() as u64)));
+    }
+
+    /// Makes its own past the one that all are held to, if that has all that was protected. Returns its length.
+    #[track_caller]
+    pub(crate) fn make_history(&mut self, history: &mut History) -> u64 {
+        let (tally, _) = self.replica.machine().expect("it has a state");
+        assert!(
+            tally.count >= history.protected,
+            "{} of {} protected commands are kept",
+            tally.count,
+            history.protected
+        );
+        history.applied.resize(tally.count as usize, Default::default());
+        for (sequence, applied) in std::mem::take(&mut self.candidate) {
+            let known = &mut history.applied[sequence as usize];
+            assert!(
+                sequence >= history.protected || *known == applied,
+                "protected command {sequence} has changed"
+            );
+            *known = applied;
+        }
+        assert!(
+            history.applied.last().is_none_or(|(_, digest)| *digest == tally.digest),
+            "its state is of no known past"
+        );
+        history.is_open = false;
+        tally.count
     }
 
     /// Hands the replica all that has arrived, and checks what it makes of it.
@@ -99,6 +152,15 @@ impl Process {
         while let Some(event) = self.replica.poll(host)? {
             self.check(event, history, host.now_ms);
         }
+        if self.replica.machine().is_none() {
+            self.untold.clear();
+            self.candidate.clear();
+        }
+        while let Some((_, count)) =
+            self.untold.pop_front_if(|(index, _)| *index <= self.replica.confirmed_index())
+        {
+            history.protected = history.protected.max(count);
+        }
         self.replica.checkpoint_if_due(host);
         if !is_busy {
             self.replica.end_turn();
@@ -110,6 +172,7 @@ impl Process {
         match event {
             Event::Applied { applied: (sequence, command, digest), proposal_id } => {
                 assert_eq!(proposal_id.is_some(), self.replica.is_leading(), "a leader applies only its own");
+                self.untold.push_back((self.replica.applied_index(), sequence + 1));
                 if let Some(proposal_id) = proposal_id {
                     let (expected, proposed, proposed_ms) = self.proposals.pop_front().unwrap();
                     assert_eq!(
@@ -121,6 +184,7 @@ impl Process {
                 }
                 match history.applied.get(sequence as usize) {
                     _ if self.build != Build::default() => {}
+                    _ if history.is_open => drop(self.candidate.insert(sequence, (command, digest))),
                     Some(first) => {
                         assert!(*first == (command, digest), "replicas differ at command {sequence}")
                     }

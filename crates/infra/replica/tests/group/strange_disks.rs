@@ -36,7 +36,7 @@ fn founding_a_majority_again_stops_the_group() {
 
 /// Every replica has just been put back to a backup. Returns the disks that they had.
 fn restored(seed: u64) -> (World, Vec<MemoryDisk>) {
-    let mut world = World::running(seed, 3);
+    let mut world = World::unprotected(seed, 3);
     rest(&mut world);
     let (backups, kept) = (copies(&world), world.history.applied.clone());
     restart_all(&mut world);
@@ -62,7 +62,7 @@ fn overridden_on_a_backup(seed: u64) -> (World, MemoryDisk, MemoryDisk) {
     (1..3).for_each(|number| world.kill(number));
     let backup = world.node(0).disk.copy();
     world.run(1_000);
-    world.operate(0, Operation::Override).unwrap();
+    world.recover(0);
     world.run(1_000);
     grow(&mut world);
     grow(&mut world);
@@ -103,7 +103,7 @@ fn a_store_of_another_history_is_not_mixed_with_a_peers() {
         rest(&mut world);
         (1..3).for_each(|number| world.kill(number));
         world.run(1_000);
-        world.operate(0, Operation::Override).unwrap();
+        world.recover(0);
         world.run(1_000);
         grow(&mut world);
         grow(&mut world);

@@ -13,6 +13,7 @@ use sb_protocol::{Name, NodeId};
 use sb_replica::{Operation, OperationError, Replica, ReplicaConfig, ReplicaStatus, Standing};
 
 use crate::{
+    archives::{self, ARCHIVES, Archives, archive_id},
     node::{History, Node, Process, TestHost},
     tally::Tally,
 };
@@ -28,6 +29,9 @@ pub(crate) struct Weather {
 
 pub(crate) struct World {
     pub(crate) nodes: Vec<Node>,
+    pub(crate) archives: Archives,
+    /// Changes the sizes of the replicas that start from now on.
+    pub(crate) tune: fn(&mut ReplicaConfig),
     pub(crate) history: History,
     pub(crate) weather: Weather,
     /// Links that lose everything, from one node to another.
@@ -46,6 +50,8 @@ pub(crate) struct World {
     sequence: u64,
 }
 
+pub(crate) const NETWORK: Name = Name::new("test");
+
 pub(crate) fn id(number: u16) -> NodeId {
     NodeId { group: Name::new("tally"), number }
 }
@@ -53,7 +59,8 @@ pub(crate) fn id(number: u16) -> NodeId {
 pub(crate) fn config(number: u16, listed: u16) -> ReplicaConfig {
     ReplicaConfig {
         message_bytes: 1 << 10,
-        ..ReplicaConfig::tiny(id(number), (0..listed).collect(), Name::new("test"))
+        serves_unprotected: true,
+        ..ReplicaConfig::tiny(id(number), (0..listed).collect(), NETWORK)
     }
 }
 
@@ -64,6 +71,8 @@ impl World {
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             nodes: (0..replicas).map(|_| Node::default()).collect(),
+            archives: Archives::new(),
+            tune: |_| {},
             history: History::default(),
             weather: Weather::default(),
             cuts: BTreeSet::new(),
@@ -81,21 +90,28 @@ impl World {
 
     /// A group that has been founded and started this instant.
     pub(crate) fn founded(seed: u64, replicas: u16) -> Self {
-        let mut world = Self::empty(seed, replicas);
-        for number in 0..replicas {
-            sb_replica::found(&*world.node(number).disk, &config(number, replicas)).unwrap();
-            world.start(number);
-        }
-        world
+        Self::empty(seed, replicas).found()
     }
 
     /// A group that has been at work for some seconds, led by replica 0.
     pub(crate) fn running(seed: u64, replicas: u16) -> Self {
-        let mut world = Self::founded(seed, replicas);
-        let warm_ms = 4_000 + world.below(1_000);
-        world.run(warm_ms);
-        assert_eq!(world.leader(), Some(0));
-        world
+        Self::founded(seed, replicas).warm_up()
+    }
+
+    pub(crate) fn found(mut self) -> Self {
+        for number in self.numbers() {
+            let config = config(number, self.listed);
+            sb_replica::found(&*self.node(number).disk, &config).unwrap();
+            self.start(number);
+        }
+        self
+    }
+
+    pub(crate) fn warm_up(mut self) -> Self {
+        let warm_ms = 4_000 + self.below(1_000);
+        self.run(warm_ms);
+        assert_eq!(self.leader(), Some(0));
+        self
     }
 
     pub(crate) fn now_ms(&self) -> u64 {
@@ -147,8 +163,12 @@ impl World {
         assert!(self.replica(number).is_none());
         self.enter(number);
         let (disk, build) = (self.node(number).disk.clone(), self.node(number).build);
-        let replica =
-            Replica::new(config(number, self.listed), disk, Arc::new(build), &mut self.host).unwrap();
+        let mut config = config(number, self.listed);
+        (self.tune)(&mut config);
+        let mut replica = Replica::new(config, disk, Arc::new(build), &mut self.host).unwrap();
+        if !self.archives.is_empty() {
+            replica.set_archives(&archives::set(), &archives::key());
+        }
         self.node(number).process = Some(Process::new(replica, build, self.host.now_ms));
         self.carry_out(number);
     }
@@ -230,6 +250,7 @@ impl World {
             self.deliver();
             self.offer_load();
             self.numbers().for_each(|number| self.turn(number));
+            ARCHIVES.into_iter().for_each(|number| self.turn_archive(number));
         }
         Some(self.now_ms() - start_ms)
     }
@@ -260,7 +281,7 @@ impl World {
         self.load_every_ms = load_every_ms;
     }
 
-    fn describe(&self) -> String {
+    pub(crate) fn describe(&self) -> String {
         let line = |status: ReplicaStatus| format!("\n{:?}", ReplicaStatus { members: Vec::new(), ..status });
         self.numbers().filter_map(|number| self.replica(number)).map(Replica::status).map(line).collect()
     }
@@ -276,16 +297,28 @@ impl World {
     fn next_ms(&self) -> u64 {
         let arrival_ms = self.in_flight.keys().next().map(|(at_ms, _)| *at_ms);
         let load_ms = self.load_every_ms.map(|_| self.load_at_ms);
-        self.nodes.iter().map(Self::due_ms).chain(arrival_ms).chain(load_ms).min().unwrap_or(u64::MAX)
+        let archives_ms = self.archives.values().map(|archive| archive.due_ms());
+        self.nodes
+            .iter()
+            .map(Self::due_ms)
+            .chain(archives_ms)
+            .chain(arrival_ms)
+            .chain(load_ms)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     fn deliver(&mut self) {
         while let Some(arrival) = self.in_flight.first_entry().filter(|next| next.key().0 <= self.host.now_ms)
         {
             let (from, to, message) = arrival.remove();
-            if let Some(process) = self.nodes.get_mut(usize::from(to)).and_then(|node| node.process.as_mut())
+            let from = if ARCHIVES.contains(&from) { archive_id(from) } else { id(from) };
+            if let Some(process) = self.archives.get_mut(&to).and_then(|node| node.process.as_mut()) {
+                process.inbox.push_back((from, message));
+            } else if let Some(process) =
+                self.nodes.get_mut(usize::from(to)).and_then(|node| node.process.as_mut())
             {
-                process.inbox.push_back((id(from), message));
+                process.inbox.push_back((from, message));
             }
         }
     }
@@ -322,24 +355,30 @@ impl World {
         }
     }
 
-    /// Schedules what the node's last turn asked for.
-    fn carry_out(&mut self, from: u16) {
+    /// Puts what a replica or an archive has just sent on its way.
+    pub(crate) fn post(&mut self, from: u16) {
+        let (own_loss_percent, own_delay_ms) =
+            self.nodes.get(usize::from(from)).map_or((0, 0), |node| (node.loss_percent, node.delay_ms));
         for (to, message) in mem::take(&mut self.host.sent) {
             self.messages += 1;
             self.specimens.insert(message.len(), message.clone());
-            let loss_percent = self.weather.loss_percent.max(self.node(from).loss_percent);
+            let loss_percent = self.weather.loss_percent.max(own_loss_percent);
             if self.cuts.contains(&(from, to.number)) || self.below(100) < loss_percent {
                 continue;
             }
             let straggle_ms = (self.below(100) < self.weather.repeat_percent).then(|| self.below(45).pow(2));
             for extra_ms in [Some(0), straggle_ms].into_iter().flatten() {
-                let delay_ms =
-                    1 + self.node(from).delay_ms + self.below(self.weather.jitter_ms + 1) + extra_ms;
+                let delay_ms = 1 + own_delay_ms + self.below(self.weather.jitter_ms + 1) + extra_ms;
                 self.sequence += 1;
                 self.in_flight
                     .insert((self.now_ms() + delay_ms, self.sequence), (from, to.number, message.clone()));
             }
         }
+    }
+
+    /// Schedules what the node's last turn asked for.
+    fn carry_out(&mut self, from: u16) {
+        self.post(from);
         for (lane, job) in mem::take(&mut self.host.spawned) {
             let (reads_ms, job) = self.node(from).time_reads(job);
             let takes_ms =

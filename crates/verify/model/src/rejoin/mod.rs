@@ -44,7 +44,7 @@ pub struct Scope {
     pub joins: u8,
     /// Replicas that are removed.
     pub removals: u8,
-    /// Overrides, of any replica that has a state.
+    /// Recoveries, on any replica that has a state. They take the worst case, in which the archives add nothing to its log.
     pub overrides: u8,
     /// Whether a node of another group is sent a mark of each commit, and answers each probe.
     pub has_witness: bool,
@@ -80,8 +80,8 @@ pub enum Weakness {
     DamageUnclaimed,
     /// A probe does not make sure that nobody still follows a retired replica.
     RetiredLeadersIgnored,
-    /// An override begins no new epoch.
-    OverrideKeepsEpoch,
+    /// Terms do not jump with the generation.
+    OverrideKeepsTerms,
 }
 
 /// What must hold.

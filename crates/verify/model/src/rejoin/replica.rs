@@ -28,11 +28,11 @@ fn as_numbers(set: Set) -> BTreeSet<u16> {
     numbers(set).map(|number| number as u16).collect()
 }
 
-/// A committed position: its epoch, term and index.
-pub(super) type Point = (u8, u8, u8);
+/// A committed position: its term and index.
+pub(super) type Point = (u8, u8);
 
-fn progress((epoch, term, index): Point) -> Progress {
-    Progress { epoch: epoch.into(), position: position((term, index)) }
+fn progress(point: Point) -> Progress {
+    Progress { epoch: 0, position: position(point) }
 }
 
 pub(super) fn position((term, index): (u8, u8)) -> Position {
@@ -43,7 +43,7 @@ pub(super) fn position((term, index): (u8, u8)) -> Position {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Entry {
     pub(super) term: u8,
-    pub(super) epoch: u8,
+    pub(super) generation: u8,
     pub(super) voters: Set,
     pub(super) retired: Set,
 }
@@ -130,8 +130,7 @@ impl Replica {
     }
 
     pub(super) fn held(&self) -> Point {
-        let (term, index) = self.committed().last();
-        (self.members().epoch, term, index)
+        self.committed().last()
     }
 
     /// Nobody listens to a replica that it knows to be retired.
@@ -192,7 +191,6 @@ impl Replica {
                 witnessed: progress(if has(Weakness::MarksIgnored) { mark } else { Point::default() }),
             },
             members: Membership {
-                epoch: members.epoch.into(),
                 index: (0..=committed.length).find(has_same_members).unwrap_or(0).into(),
                 voters: as_numbers(members.voters),
                 learners: BTreeSet::new(),

@@ -6,6 +6,9 @@ use super::{
     verdicts::{Outcome, Respondents, Verdicts},
 };
 
+/// More than any scope uses.
+const TERMS_IN_A_GENERATION: u8 = 32;
+
 /// One step, for a counterexample to be read.
 #[derive(Debug, Clone, Copy)]
 #[allow(dead_code, reason = "the fields are printed")]
@@ -96,7 +99,7 @@ impl Group {
             }
             self.ping(scope, number, &mut next);
             self.restart(scope, number, &mut next);
-            self.override_with(scope, verdicts, number, &mut next);
+            self.override_with(scope, number, &mut next);
         }
         self.probe(scope, verdicts, covered, &mut next);
         if self.used.joins < scope.joins {
@@ -269,8 +272,8 @@ impl Group {
         };
         restart(None, own);
         // The operator is told to discard the backups from before an override.
-        let in_epoch = |length: &u8| own.log.at(*length).epoch == own.log.newest().epoch;
-        let shorter = (1..own.readable().length).filter(in_epoch);
+        let in_generation = |length: &u8| own.log.at(*length).generation == own.log.newest().generation;
+        let shorter = (1..own.readable().length).filter(in_generation);
         for &harm in scope.harms {
             match harm {
                 Harm::Empty => restart(Some(harm), Replica::empty()),
@@ -339,8 +342,7 @@ impl Group {
 
     /// Whether anything could have shown that committed entries come after `floor`.
     fn could_show_loss(&self, floor: (u8, u8)) -> bool {
-        let epoch = self.committed.newest().epoch;
-        let is_past_floor = |point: Point| point > (epoch, floor.0, floor.1);
+        let is_past_floor = |point: Point| point > floor;
         let knows = |it: &Replica| it.log.last() > floor || it.seen.into_iter().any(is_past_floor);
         !self.is_beyond_fault_model
             || !self.has_had_old_disk
@@ -363,16 +365,22 @@ impl Group {
         }
     }
 
-    fn override_with(&self, scope: &Scope, verdicts: &mut Verdicts, number: usize, next: &mut Successors) {
+    fn override_with(&self, scope: &Scope, number: usize, next: &mut Successors) {
         let (replica, bit) = (&self.replicas[number], 1 << number);
         if self.used.overrides == scope.overrides || replica.log.length == 0 || replica.acknowledged.is_some()
         {
             return;
         }
-        let next_epoch = verdicts.of(&self.respondents(scope), number, bit).next_epoch;
-        let epoch = next_epoch - u8::from(scope.weakness == Some(Weakness::OverrideKeepsEpoch));
-        let (term, mut log) = (replica.term + 1, replica.readable());
-        log.push(Entry { term, epoch, voters: bit, retired: (self.running | log.newest().retired) & !bit });
+        let generation = self.used.overrides + 1;
+        let jumps = scope.weakness != Some(Weakness::OverrideKeepsTerms);
+        let term = if jumps { generation * TERMS_IN_A_GENERATION } else { replica.term + 1 };
+        let mut log = replica.readable();
+        log.push(Entry {
+            term,
+            generation,
+            voters: bit,
+            retired: (self.running | log.newest().retired) & !bit,
+        });
         next.push(self.after(Step::Override(number), |group| {
             let survivor =
                 Replica { term, log, commit: log.length, floor: Floor::Reached, ..Replica::default() };

@@ -19,7 +19,6 @@ pub(super) struct Outcome {
     pub(super) awaited: Set,
     /// Whether the last entry that it claims may have been committed.
     pub(super) may_be_committed: bool,
-    pub(super) next_epoch: u8,
 }
 
 #[derive(Default)]
@@ -74,7 +73,6 @@ impl Verdicts {
                 awaited: probe.awaited().into_iter().map(|number| 1 << number).sum(),
                 may_be_committed: floor.is_none()
                     || probe.may_be_committed(position(replicas[me].log.last())),
-                next_epoch: probe.next_epoch() as u8,
             }
         })
     }

@@ -12,7 +12,7 @@ use sb_protocol::{NodeId, wire};
 
 use super::{reports::Relation, seats::count_together};
 use crate::{
-    Entry, Generation, Mark, Membership, OperationError, Position, Recovery, RecoveryStep,
+    Entry, Generation, Mark, Membership, OperationError, Position, Recovery, RecoveryStep, Standing,
     archival::MAX_FORGED,
     archive::{self, Choice, End, Holding, Report, Request, Run, SignedFence, ToArchive, Wanted},
     consensus::{Consensus, Local, MAX_BACKLOG_BYTES},
@@ -102,10 +102,12 @@ impl Consensus {
         Ok(())
     }
 
-    /// No leader talks to a retired replica, but its pings are still answered.
+    /// A retired or diverged replica follows no leader, but its pings are still answered.
     fn knows_of_leader(&self, now_ms: u64) -> bool {
         let mut reports = self.peers.values().filter_map(|peer| peer.recent_report(now_ms));
-        self.is_loyal(now_ms) || self.is_retired && reports.any(|report| report.is_elected)
+        self.is_loyal(now_ms)
+            || matches!(self.standing(), Standing::Retired | Standing::Diverged)
+                && reports.any(|report| report.is_elected)
     }
 
     pub(crate) fn refuse_recovery(&mut self, reason: String) {
