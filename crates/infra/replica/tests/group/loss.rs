@@ -3,7 +3,7 @@
 use std::mem;
 
 use sb_host::{Disk, MemoryDisk, Point};
-use sb_replica::{Mark, Standing, Stoppage, probe::Loss};
+use sb_replica::{Mark, Operation, Standing, Stoppage, probe::Loss};
 use sb_store::{Manifest, fetch};
 
 use crate::{
@@ -190,7 +190,7 @@ fn a_mark_stops_a_group_whose_disks_are_all_old() {
 }
 
 /// Checks the replicas against a second history, which begins with `kept` commands. Returns the first.
-fn go_back_to(world: &mut World, kept: usize) -> History {
+pub(crate) fn go_back_to(world: &mut World, kept: usize) -> History {
     let mut history = History::default();
     history.applied = world.history.applied[..kept].to_vec();
     mem::replace(&mut world.history, history)

@@ -10,7 +10,7 @@ use sb_replica::{
 
 use crate::{
     archives::{ARCHIVES, key},
-    loss::{copies, go_back_to, restart_all, stoppage, swap_disk, swap_disks},
+    loss::{copies, go_back_to, stoppage, swap_disk, swap_disks},
     members::grow,
     storm::for_seeds,
     tally::{BALLAST_COMMAND, Build, RARE_COMMAND},

@@ -74,15 +74,27 @@ fn history(deployment: &mut Deployment) -> Vec<Hash> {
     history
 }
 
+fn path(version: u16) -> String {
+    format!("{}/tests/format-{version}.bin", env!("CARGO_MANIFEST_DIR"))
+}
+
 #[test]
 fn what_this_version_of_the_format_once_wrote_is_still_read() {
-    let path = format!("{}/tests/format-{FORMAT_VERSION}.bin", env!("CARGO_MANIFEST_DIR"));
+    let path = path(FORMAT_VERSION);
     let Ok(bytes) = fs::read(&path) else {
         fs::write(&path, wire::encode(&Specimen::write())).unwrap();
-        panic!("{path} was missing, and has been written: commit it in place of the last version's");
+        panic!("{path} was missing, and has been written: commit it");
     };
     let specimen: Specimen = wire::decode(&bytes).unwrap();
     // Shown only on a failure, which is most likely a panic in a decoder.
     println!("if anything on disk has a new encoding or meaning, raise `FORMAT_VERSION` and `WIRE_VERSION`");
     assert_eq!(history(&mut specimen.start()), specimen.history);
+}
+
+#[test]
+fn format_8_opens_whole_and_again_once_it_has_been_written_to() {
+    let specimen: Specimen = wire::decode(&fs::read(path(8)).unwrap()).unwrap();
+    let mut deployment = specimen.start();
+    assert_eq!(history(&mut deployment), specimen.history);
+    assert_eq!(history(&mut Specimen::of(&deployment).start()), specimen.history);
 }
