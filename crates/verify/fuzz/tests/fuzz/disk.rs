@@ -101,7 +101,7 @@ fn change_frame(fuzzer: &mut Fuzzer, name: &str, file: &[u8]) -> Vec<u8> {
 }
 
 fn sample() -> Files {
-    Files::of(&*replication::live(0, |_, _| {})[0])
+    Files::of(&*replication::live(0, |_, _| {}).1[0])
 }
 
 /// Whether a replica gets as far as having a machine.

@@ -1,15 +1,17 @@
-//! Messages between replicas, into a live group whose machine takes any command.
+//! Messages between replicas and archives, into a live group whose machine takes any command.
 
 use std::sync::Arc;
 
 use rand::Rng;
+use sb_group::Configuration;
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, MemoryDisk, Process};
 use sb_protocol::{Name, NodeId};
-use sb_replica::{EncodeHead, Machine, Operation, Replica, ReplicaConfig};
+use sb_replica::{EncodeHead, Machine, Operation, RecoveryStep, Replica, ReplicaConfig};
 use sb_store::{IdIndex, RecordLog, Store, StoreError, StreamId, Table};
 
 use crate::{
     fuzzer,
+    roles::{self, ARCHIVE, PAYMENTS},
     world::{Letter, World},
 };
 
@@ -83,13 +85,14 @@ impl Process for Scribe {
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         while self.0.poll(host)?.is_some() {}
+        self.0.finish_recovery(vec![b"recovered".to_vec()]);
         self.0.checkpoint_if_due(host);
         Ok(self.0.wake_at_ms())
     }
 }
 
 pub(crate) fn scribe(number: u16) -> NodeId {
-    NodeId { group: Name::new("scribes"), number }
+    NodeId { group: PAYMENTS, number }
 }
 
 fn config(number: u16) -> ReplicaConfig {
@@ -97,18 +100,27 @@ fn config(number: u16) -> ReplicaConfig {
     ReplicaConfig { checkpoint_after_bytes: 2500, retained_log_bytes: 512, segment_bytes: 2048, ..tiny }
 }
 
+fn file() -> Configuration {
+    roles::file(roles::network(3), 3)
+}
+
 pub(crate) fn start(world: &mut World, number: u16, disk: Arc<dyn Disk>) {
     world.start(scribe(number), |host| {
-        Replica::new(config(number), disk, Arc::new(()), host).ok().map(Scribe)
+        let mut replica = Replica::new(config(number), disk, Arc::new(()), host).ok()?;
+        replica.set_archives(&file().archives().0[0], &roles::key(PAYMENTS));
+        Some(Scribe(replica))
     });
 }
 
-/// A group's life: commands, a wiped disk, a restart and a change of leader. Returns the disks.
-pub(crate) fn live(seed: u64, mut meddle: impl FnMut(&mut World, &Letter)) -> [Arc<MemoryDisk>; 3] {
+/// A group's life: commands, a wiped disk, a restart and a change of leader. Returns the replicas' disks too.
+pub(crate) fn live(seed: u64, mut meddle: impl FnMut(&mut World, &Letter)) -> (World, [Arc<MemoryDisk>; 3]) {
     let (mut world, disks) = (World::new(seed), [(); 3].map(|()| Arc::new(MemoryDisk::new())));
     for (number, disk) in (0..).zip(&disks) {
         sb_replica::found(&**disk, &config(number)).unwrap();
         start(&mut world, number, disk.clone());
+    }
+    for number in 0..3 {
+        roles::start(&mut world, &file(), NodeId { number, ..ARCHIVE }, Arc::default(), |config| config);
     }
     for round in 0..80_u8 {
         for number in 0..3 {
@@ -129,7 +141,17 @@ pub(crate) fn live(seed: u64, mut meddle: impl FnMut(&mut World, &Letter)) -> [A
         }
         world.run(40, &mut meddle);
     }
-    disks
+    (world, disks)
+}
+
+/// The group loses every disk, and is recovered. Returns whether that has worked.
+fn recover(mut world: World, mut meddle: impl FnMut(&mut World, &Letter)) -> bool {
+    (0..3).for_each(|number| start(&mut world, number, Arc::new(MemoryDisk::new())));
+    let (Scribe(replica), host) = world.node(scribe(0)).expect("it has an empty disk");
+    replica.operate(host, Operation::Override).unwrap();
+    world.run(1_500, &mut meddle);
+    let recovery = world.node(scribe(0)).and_then(|(Scribe(replica), _)| replica.recovery());
+    recovery.is_some_and(|recovery| recovery.step == RecoveryStep::Done)
 }
 
 /// Most mutants are of the message that is about to arrive, so that they name the right incarnations.
@@ -137,16 +159,20 @@ pub(crate) fn live(seed: u64, mut meddle: impl FnMut(&mut World, &Letter)) -> [A
 #[test]
 fn messages() {
     let mut earlier = Vec::new();
-    live(u64::MAX, |_, letter| earlier.push(letter.clone()));
+    let mut keep = |_: &mut World, letter: &Letter| earlier.push(letter.clone());
+    assert!(recover(live(u64::MAX, &mut keep).0, keep), "the samples must include a whole recovery");
     fuzzer::episodes(|fuzzer| {
         let calm_ms = fuzzer.below(3200) as u64;
-        live(fuzzer.random.random(), |world, real| {
+        // Some episodes leave the archives alone until the recovery, so that it has a log to fetch.
+        let (seed, calm_ms) = (fuzzer.random.random(), if fuzzer.one_in(4) { 3200 } else { calm_ms });
+        let mut meddle = |world: &mut World, real: &Letter| {
             for _ in 0..if world.stage.now_ms > calm_ms { 4 } else { 0 } {
                 let sample = if fuzzer.one_in(16) { fuzzer.pick(&earlier) } else { real };
                 let bytes = fuzzer.bytes(&sample.bytes).into();
                 world.deliver(Letter { bytes, ..sample.clone() });
                 fuzzer.count(true);
             }
-        });
+        };
+        recover(live(seed, &mut meddle).0, meddle);
     });
 }

@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc};
 
+use sb_archive::{Archive, ArchiveConfig};
 use sb_builder::{Builder, BuilderConfig};
 use sb_client::api::{self, Method, MethodVisitor, Reply, Request};
 use sb_execution::Rulebook;
 use sb_gateway::{CallId, Gateway, GatewayConfig, Origin, Output};
-use sb_group::SealCheck;
+use sb_group::{Configuration, SealCheck};
 use sb_host::MemoryDisk;
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
 use sb_protocol::{
-    BuilderInfo, Bundle, Genesis, GroupKey, LedgerInfo, Name, Network, NodeId, Salt, ScarceEvent, Step,
-    Wallet,
+    ArchiveSet, ArchiveSets, BuilderInfo, Bundle, Genesis, GroupKey, LedgerInfo, Name, Network, NodeId, Salt,
+    ScarceEvent, Step, Wallet,
     action::{self, kind},
 };
 use sb_replica::{Operation, ReplicaConfig};
@@ -26,13 +27,14 @@ const MARKETPLACE: Name = Name::new("marketplace-0");
 pub(crate) const BUILDER: Name = Name::new("builder-0");
 const GIG: Name = Name::new("gig");
 pub(crate) const GATEWAY: NodeId = NodeId::gateway(0);
+pub(crate) const ARCHIVE: NodeId = NodeId { group: Name::new("archive-0"), number: 0 };
 
 /// The one user, who is also the issuer and the merchant.
 pub(crate) fn wallet() -> Wallet {
     Wallet::derive(0, "fuzz", 0)
 }
 
-fn key(group: Name) -> GroupKey {
+pub(crate) fn key(group: Name) -> GroupKey {
     GroupKey::from_secret([group.as_bytes()[0]; 32])
 }
 
@@ -186,29 +188,43 @@ pub(crate) struct Deployment {
     methods: Vec<&'static str>,
 }
 
-pub(crate) fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
+fn replica_config(network: &Network, id: NodeId) -> ReplicaConfig {
     ReplicaConfig::tiny(id, network.members(id.group).unwrap().into(), NAME)
 }
 
-/// Starts a replica of a ledger or of the builder group.
+/// The file of `network` with so many archives.
+pub(crate) fn file(network: Network, archives: u16) -> Configuration {
+    let set = ArchiveSet {
+        name: ARCHIVE.group,
+        members: (0..archives).collect(),
+        groups: network.groups().collect(),
+    };
+    Configuration::with_archives(network.into(), ArchiveSets(Vec::from_iter((archives > 0).then_some(set))))
+}
+
+/// Starts a replica or an archive, with a replica's config changed by `adjust`.
 pub(crate) fn start(
     world: &mut World,
-    network: &Arc<Network>,
-    replica: ReplicaConfig,
+    file: &Configuration,
+    id: NodeId,
     disk: Arc<MemoryDisk>,
+    adjust: fn(ReplicaConfig) -> ReplicaConfig,
 ) {
-    let (id, network) = (replica.id, network.clone());
+    if id.group == ARCHIVE.group {
+        world.start(id, |host| Archive::new(ArchiveConfig::tiny(id, file.clone()), disk, host).ok());
+    } else {
+        start_replica(world, file.clone(), adjust(replica_config(&file.network, id)), disk);
+    }
+}
+
+/// Starts a replica of a ledger or of the builder group.
+fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig, disk: Arc<MemoryDisk>) {
+    let id = replica.id;
     let (key, rulebook) = (key(id.group), Rulebook::standard());
     if id.group == BUILDER {
         world.start(id, |host| {
             sb_builder::start(
-                BuilderConfig {
-                    replica,
-                    file: network.into(),
-                    seal_check: SealCheck::accept_all(),
-                    key,
-                    rulebook,
-                },
+                BuilderConfig { replica, file, seal_check: SealCheck::accept_all(), key, rulebook },
                 disk,
                 host,
             )
@@ -218,7 +234,7 @@ pub(crate) fn start(
         let (policy, genesis) = (Box::<StandardPolicy>::default(), Box::new(|| Ok(genesis())));
         let config = LedgerConfig {
             replica,
-            file: network.into(),
+            file,
             seal_check: SealCheck::accept_all(),
             key,
             rulebook,
@@ -242,10 +258,11 @@ impl Deployment {
         let network = network(replicas);
         let ids =
             network.groups().flat_map(|group| (0..replicas).map(move |number| NodeId { group, number }));
-        let disks: BTreeMap<_, Arc<MemoryDisk>> = ids.map(|id| (id, Arc::default())).collect();
+        let mut disks: BTreeMap<_, Arc<MemoryDisk>> = ids.map(|id| (id, Arc::default())).collect();
         for (&id, disk) in &disks {
             sb_replica::found(&**disk, &replica_config(&network, id)).unwrap();
         }
+        disks.insert(ARCHIVE, Arc::default());
         Self::on(disks, World::new(seed), network, |config| config)
     }
 
@@ -256,11 +273,11 @@ impl Deployment {
         network: Network,
         adjust: fn(ReplicaConfig) -> ReplicaConfig,
     ) -> Self {
-        let network = Arc::new(network);
+        let file = file(network, disks.contains_key(&ARCHIVE).into());
         for (&id, disk) in &disks {
-            start(&mut world, &network, adjust(replica_config(&network, id)), disk.clone());
+            start(&mut world, &file, id, disk.clone(), adjust);
         }
-        let config = GatewayConfig { number: 0, network, rulebook: Rulebook::standard() };
+        let config = GatewayConfig { number: 0, network: file.network, rulebook: Rulebook::standard() };
         world
             .start(GATEWAY, |host| Gateway::new(config, Arc::new(sb_host::MemoryDisk::default()), host).ok());
         world.run(1500, |_, _| {});

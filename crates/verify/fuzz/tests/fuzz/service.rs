@@ -1,7 +1,5 @@
 //! What clients send to a live network, what its roles send each other, and what comes back.
 
-use std::sync::Arc;
-
 use rand::Rng;
 use sb_group::Message;
 use sb_host::Channel;
@@ -123,16 +121,16 @@ fn blocks_certificates_and_receipts() {
     });
 }
 
-/// Real ledgers and builders, where `disk` has only their replicas. No checksum is mended here: what
+/// Real ledgers, builders and archives, where `disk` has only their replicas. No checksum is mended here: what
 /// passes one was written by the group itself, and a role panics if it cannot apply that.
 #[test]
 fn damaged_directories() {
-    let (network, (deployment, _)) = (Arc::new(roles::network(1)), sample_run());
+    let (file, (deployment, _)) = (roles::file(roles::network(1), 1), sample_run());
     let samples: Vec<_> = deployment.disks.iter().map(|(id, disk)| (*id, Files::of(&**disk))).collect();
     fuzzer::inputs(|fuzzer| {
         let (id, files) = fuzzer.pick(&samples);
         let disk = files.with_one_changed(fuzzer, &[""], disk::damage);
-        roles::start(&mut World::new(0), &network, roles::replica_config(&network, *id), disk);
+        roles::start(&mut World::new(0), &file, *id, disk, |config| config);
         true
     });
 }

@@ -155,7 +155,7 @@ impl Consensus {
 
     /// The end of the disk's checkpoint, if a majority has borne out its state.
     pub(crate) fn checkpoint_for_archives(&self) -> Option<End> {
-        let is_sound = |end: &End| end.is_hashed() && end.index() <= self.confirmed_index();
+        let is_sound = |end: &End| end.is_hashed() && end.lead != 0 && end.index() <= self.confirmed_index();
         Some(self.local.checkpoint).filter(|end| is_sound(end) && self.floor.is_some())
     }
 
