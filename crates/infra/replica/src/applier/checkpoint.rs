@@ -1,7 +1,7 @@
 //! A store's manifest, together with its place in the log.
 
 use sb_host::{Disk, Fatal};
-use sb_protocol::wire;
+use sb_protocol::{GroupSignature, wire};
 use sb_store::{Manifest, StoreError};
 
 use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
@@ -10,6 +10,8 @@ use crate::{Heard, archive::End, log::SnapshotMeta, migrate};
 #[derive(Debug, Clone)]
 pub struct Checkpoint {
     pub(crate) snapshot_meta: SnapshotMeta,
+    /// Present in those that archives keep.
+    pub(super) signature: Option<GroupSignature>,
     /// It names the frames, and holds the machine's head.
     pub manifest: Manifest,
 }
@@ -17,10 +19,13 @@ pub struct Checkpoint {
 impl Checkpoint {
     /// Reads the metadata of `manifest`.
     pub fn new(manifest: Manifest) -> Result<Self, StoreError> {
-        let snapshot_meta =
-            wire::decode(&manifest.metadata).ok().or_else(|| migrate::snapshot_meta(&manifest.metadata));
-        let snapshot_meta = snapshot_meta.filter(|it| it.archival.end.position == it.position);
-        Ok(Self { snapshot_meta: snapshot_meta.ok_or(StoreError::Malformed("place in the log"))?, manifest })
+        let read = match postcard::take_from_bytes(&manifest.metadata) {
+            Ok((snapshot_meta, rest)) => Some((snapshot_meta, wire::decode(rest).ok())),
+            Err(_) => migrate::snapshot_meta(&manifest.metadata).zip(Some(None)),
+        };
+        let read = read.filter(|(it, _)| it.archival.end.position == it.position);
+        let (snapshot_meta, signature) = read.ok_or(StoreError::Malformed("place in the log"))?;
+        Ok(Self { snapshot_meta, signature, manifest })
     }
 
     /// The disk's own. Blocks.

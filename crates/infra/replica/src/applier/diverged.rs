@@ -37,7 +37,7 @@ impl<M: Machine> Applier<M> {
             Ok(StoreNews::Nothing)
         });
         self.leave_for(host, State::Diverged);
-        self.checkpoint = None;
+        (self.checkpoint, self.signing) = Default::default();
         self.offered_heads.clear();
     }
 

@@ -8,10 +8,12 @@ use std::mem;
 
 use bytes::Bytes;
 use sb_host::{Host, Lane, Point};
-use sb_protocol::NodeId;
+use sb_protocol::{NodeId, PublicKey};
 use sb_store::{FrameRange, Gap, fetch};
 
-use super::{Applier, Checkpoint, State, StoreNews, Transfer, download::Download, head::HeadDownload, spawn};
+use super::{
+    Applier, Checkpoint, State, StoreNews, Transfer, download::Download, fatal, head::HeadDownload, spawn,
+};
 use crate::{Machine, consensus::Consensus};
 
 /// A fetch that is getting nowhere asks for a manifest this often.
@@ -38,11 +40,16 @@ pub(crate) struct Target {
     /// It gets its head when it is installed.
     pub(super) checkpoint: Checkpoint,
     pub(super) head: HeadDownload,
+    pub(super) is_from_archive: bool,
 }
 
 impl Target {
     pub(super) fn own(checkpoint: Checkpoint) -> Self {
-        Self { head: HeadDownload::whole(checkpoint.manifest.head.clone()), checkpoint }
+        Self {
+            head: HeadDownload::whole(checkpoint.manifest.head.clone()),
+            checkpoint,
+            is_from_archive: false,
+        }
     }
 }
 
@@ -105,11 +112,18 @@ impl<M: Machine> Applier<M> {
         self.state = fetching(Step::Downloading(target));
     }
 
-    fn install(&mut self, host: &mut dyn Host) {
-        let Target { mut checkpoint, head } = *self.begin_job().expect("it has been downloaded");
+    /// A checkpoint from an archive must be signed with `key`.
+    fn install(&mut self, host: &mut dyn Host, key: Option<PublicKey>) {
+        let Target { mut checkpoint, head, is_from_archive } =
+            *self.begin_job().expect("it has been downloaded");
         let (disk, own) = (self.disk.clone(), self.checkpoint.clone());
         spawn(host, Lane::Store, move || {
             checkpoint.manifest.head = head.join();
+            match key.filter(|_| is_from_archive).map_or(Ok(true), |key| checkpoint.is_signed(&key, &*disk)) {
+                Ok(true) => {}
+                Ok(false) | Err(StoreError::Damaged { .. }) => return Ok(StoreNews::Forged),
+                Err(error) => return Err(fatal(error)),
+            }
             Gap::open(&*disk, own.as_ref().map(|own| &own.manifest), &checkpoint.manifest)?;
             fetch::install(&*disk, &checkpoint.manifest)?;
             Ok(StoreNews::Installed(checkpoint))
@@ -173,7 +187,7 @@ impl<M: Machine> Applier<M> {
         fetch.stuck_since_ms = fetch.stuck_since_ms.or(Some(now_ms)).filter(|_| is_stuck);
         let has_given_up = fetch.stuck_since_ms.is_some_and(|since_ms| now_ms >= since_ms + GIVE_UP_MS);
         if is_done {
-            self.install(host);
+            self.install(host, consensus.archives().map(|archives| archives.public_key));
         } else if is_stuck && now_ms >= fetch.ask_at_ms {
             fetch.ask_at_ms = now_ms + ASK_EVERY_MS;
             if !(has_given_up && self.fall_back(host, consensus)) {

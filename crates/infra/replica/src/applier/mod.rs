@@ -10,6 +10,7 @@ mod fetch;
 mod head;
 mod running;
 mod scrub;
+mod signing;
 mod transfer;
 
 use std::{any::Any, collections::BTreeMap, sync::Arc};
@@ -28,6 +29,7 @@ pub use transfer::Transfer;
 use self::{
     fetch::{Fetch, Target},
     running::Running,
+    signing::{RangeHashes, Signing},
     transfer::OfferedHead,
 };
 use crate::{
@@ -63,6 +65,9 @@ pub(crate) enum StoreNews {
     /// Answers have been written, which left out these ranges.
     Accepted(Vec<FrameRange>),
     Installed(Checkpoint),
+    /// What a recovery has fetched is not what its group signed.
+    Forged,
+    Signed(Result<(Checkpoint, RangeHashes), FrameRange>),
     Served {
         to: NodeId,
         message: Bytes,
@@ -90,6 +95,7 @@ pub(crate) struct Applier<M: Machine> {
     serving: usize,
     /// By the peer or archive that is fetching it.
     offered_heads: BTreeMap<NodeId, OfferedHead>,
+    signing: Signing,
 }
 
 enum State<M> {
@@ -121,6 +127,7 @@ impl<M: Machine> Applier<M> {
             download,
             serving: 0,
             offered_heads: BTreeMap::new(),
+            signing: Signing::default(),
         }
     }
 
@@ -206,6 +213,11 @@ impl<M: Machine> Applier<M> {
             StoreNews::Surveyed(target, missing) => self.surveyed(target, missing),
             StoreNews::Accepted(unserved) => self.download.written(unserved),
             StoreNews::Installed(checkpoint) => self.installed(host, consensus, checkpoint),
+            StoreNews::Forged => {
+                consensus.distrust_source();
+                self.rebuild(host);
+            }
+            StoreNews::Signed(result) => self.signed(host, result),
             StoreNews::Served { to, message, lacking } => {
                 self.serving -= 1;
                 host.send(to, Channel::Replication, message);

@@ -83,15 +83,26 @@ impl<M: Machine> Applier<M> {
         let is_archive = from.group != self.config.id.group;
         match message {
             Transfer::WantManifest | Transfer::WantHead { .. } | Transfer::WantRange(_) if is_in_doubt => {}
-            Transfer::WantManifest if is_archive && consensus.checkpoint_for_archives().is_none() => {}
+            Transfer::WantManifest if is_archive => {
+                if let Some((archives, _)) = consensus.archives().zip(consensus.checkpoint_for_archives()) {
+                    self.offer_signed(host, from, &archives.key);
+                }
+            }
             Transfer::Manifest { .. } if is_archive && consensus.recovery_source() != Some(from) => {}
-            Transfer::WantManifest => self.offer(host, from),
+            Transfer::Range(..) if is_archive && !consensus.sources(host.uptime_ms()).contains(&from) => {}
+            Transfer::WantManifest => {
+                self.checkpoint.clone().into_iter().for_each(|own| self.offer(host, from, own))
+            }
             Transfer::Manifest { manifest, head_bytes } => {
                 match Manifest::decode(&manifest).and_then(Checkpoint::new) {
                     Ok(checkpoint) => {
                         let first = checkpoint.manifest.head.clone();
                         let head = HeadDownload::new(from, checkpoint.index(), head_bytes, first);
-                        self.consider_offer(host, consensus, Target { checkpoint, head });
+                        self.consider_offer(
+                            host,
+                            consensus,
+                            Target { checkpoint, head, is_from_archive: is_archive },
+                        );
                     }
                     Err(error) => {
                         tracing::warn!(node = %self.config.id, %from, %error, "an offered manifest is unusable")
@@ -109,9 +120,8 @@ impl<M: Machine> Applier<M> {
         }
     }
 
-    fn offer(&mut self, host: &mut dyn Host, to: NodeId) {
-        let Some(checkpoint) = &self.checkpoint else { return };
-        let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest.clone());
+    pub(super) fn offer(&mut self, host: &mut dyn Host, to: NodeId, checkpoint: Checkpoint) {
+        let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest);
         let (head, until_ms) = (manifest.head.clone(), host.uptime_ms() + KEEP_HEAD_MS);
         manifest.head.truncate(self.config.message_bytes as usize);
         let offer = Transfer::Manifest { manifest: manifest.encode().into(), head_bytes: head.len() as u64 };

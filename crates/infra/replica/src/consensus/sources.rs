@@ -27,8 +27,8 @@ impl Consensus {
         let mut sources = Vec::from_iter(self.checkpoints_of_peers(now_ms).map(|(_, id)| id));
         sources.sort_by_key(|id| self.leader() == Some(id.number));
         sources.extend(self.recovery_source());
-        // Without a state of its own, a replica cannot tell whether an archive's is of the same history.
-        if self.local.checkpoint.is_hashed() || self.is_recovering() {
+        // A peer's checkpoint has no signature by which to check an archive's frames.
+        if self.local.absence.is_none() || self.mixes_sources() {
             sources
                 .extend(self.archives_with_frames(now_ms).filter(|&id| Some(id) != self.recovery_source()));
         }

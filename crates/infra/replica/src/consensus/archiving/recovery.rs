@@ -45,6 +45,8 @@ pub(super) struct Attempt {
     /// The archive whose log is taken, and what it holds.
     source: Option<(NodeId, Holding)>,
     passed_over: Option<NodeId>,
+    /// Whether a state that it fetched was not what the group had signed.
+    has_met_forgery: bool,
     /// What each archive's log holds at an index, where a choice has needed that.
     ends: BTreeMap<(NodeId, u64), End>,
     /// The batch that records that it has given up its state, if it has.
@@ -69,6 +71,20 @@ impl Consensus {
     pub(crate) fn recovery_source(&self) -> Option<NodeId> {
         let attempt = self.archiving.attempt.as_ref()?;
         (self.writer.durable() >= attempt.started_over_in?).then_some(attempt.source?.0)
+    }
+
+    /// Turns to another archive, and takes the state from that one alone.
+    pub(crate) fn distrust_source(&mut self) {
+        tracing::error!(node = %self.config.id, "an archive has given a state that the group did not sign");
+        if let Some(attempt) = &mut self.archiving.attempt {
+            (attempt.passed_over, attempt.has_met_forgery) = (attempt.source.take().map(|(id, _)| id), true);
+        }
+    }
+
+    /// Whether a recovery may get what its source lacks of the state from the other archives.
+    pub(in crate::consensus) fn mixes_sources(&self) -> bool {
+        self.is_recovering()
+            && self.archiving.attempt.as_ref().is_some_and(|attempt| !attempt.has_met_forgery)
     }
 
     pub(crate) fn is_forged(&self, mark: &Mark) -> bool {

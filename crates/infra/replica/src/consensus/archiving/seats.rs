@@ -19,8 +19,8 @@ const ROUNDS_PER_MS: u64 = 1 << 12;
 /// A group's archives.
 pub(crate) struct Archives {
     pub(super) set: ArchiveSet,
-    pub(super) key: GroupKey,
-    pub(super) public_key: PublicKey,
+    pub(crate) key: GroupKey,
+    pub(crate) public_key: PublicKey,
     pub(super) seats: BTreeMap<NodeId, Seat>,
     /// That of the last question.
     round: u64,

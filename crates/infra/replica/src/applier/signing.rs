@@ -1,0 +1,106 @@
+//! The group's signature of a checkpoint, so that no archive can give a recovery a state of its own making.
+//!
+//! It covers the manifest, with the head, and the frames of the live state. It follows the rest of the manifest's
+//! metadata. History is not covered, since it is far too long to read.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use sb_host::{Disk, Host, Lane};
+use sb_protocol::{GroupKey, Hash, Hasher, NodeId, PublicKey, wire};
+use sb_store::{FrameRange, StoreError, fetch};
+
+use super::{Applier, Checkpoint, StoreNews, fatal, spawn};
+use crate::Machine;
+
+/// The hash of each range of a checkpoint's live state. Frames never change, so the next need read only its new ones.
+pub(super) type RangeHashes = BTreeMap<FrameRange, Hash>;
+
+/// What a running replica offers to archives.
+#[derive(Default)]
+pub(super) struct Signing {
+    last: Option<(Checkpoint, RangeHashes)>,
+    /// The archives that have asked since the job began. It is empty unless one runs.
+    askers: BTreeSet<NodeId>,
+}
+
+impl Checkpoint {
+    /// Whether the group with this key signed it, with the live state that `disk` holds. Blocks.
+    pub fn is_signed(&self, key: &PublicKey, disk: &dyn Disk) -> Result<bool, StoreError> {
+        let (digest, _) = self.digest(disk, &RangeHashes::new())?;
+        Ok(self.signature.is_some_and(|signature| key.signed(&digest, &signature)))
+    }
+
+    fn sign(
+        mut self,
+        key: &GroupKey,
+        disk: &dyn Disk,
+        known: &RangeHashes,
+    ) -> Result<(Self, RangeHashes), StoreError> {
+        let (digest, hashes) = self.digest(disk, known)?;
+        let signature = self.signature.insert(key.sign(&digest));
+        self.manifest.metadata = wire::encode(&(&self.snapshot_meta, signature)).into();
+        Ok((self, hashes))
+    }
+
+    fn digest(&self, disk: &dyn Disk, known: &RangeHashes) -> Result<(Hash, RangeHashes), StoreError> {
+        let mut unsigned = self.manifest.clone();
+        unsigned.metadata = wire::encode(&self.snapshot_meta).into();
+        let (mut hasher, mut hashes) = (Hasher::new("checkpoint"), RangeHashes::new());
+        hasher.bytes(&unsigned.encode());
+        for range in fetch::ranges(&unsigned.live_state()) {
+            let hash = known.get(&range).copied().map_or_else(|| hash_frames(disk, range), Ok)?;
+            hasher.bytes(&hash.0);
+            hashes.insert(range, hash);
+        }
+        Ok((hasher.finish(), hashes))
+    }
+}
+
+fn hash_frames(disk: &dyn Disk, range: FrameRange) -> Result<Hash, StoreError> {
+    let frames = fetch::serve(disk, range)?;
+    let is_whole = frames.len() == range.bytes();
+    is_whole.then(|| Hasher::new("frames").bytes(&frames).finish()).ok_or(StoreError::Damaged { range })
+}
+
+impl<M: Machine> Applier<M> {
+    /// Offers the disk's checkpoint to an archive, once it is signed.
+    pub(super) fn offer_signed(&mut self, host: &mut dyn Host, to: NodeId, key: &GroupKey) {
+        let Some(checkpoint) = self.checkpoint.clone() else { return };
+        if let Some((signed, _)) = self.signing.last.as_ref().filter(|(it, _)| it.end() == checkpoint.end()) {
+            return self.offer(host, to, signed.clone());
+        }
+        let is_idle = self.signing.askers.is_empty();
+        self.signing.askers.insert(to);
+        if is_idle {
+            let last = self.signing.last.take().filter(|(last, _)| checkpoint.continues(last));
+            let (disk, key, known) =
+                (self.disk.clone(), key.clone(), last.map(|it| it.1).unwrap_or_default());
+            spawn(host, Lane::Read, move || match checkpoint.sign(&key, &*disk, &known) {
+                Ok(signed) => Ok(StoreNews::Signed(Ok(signed))),
+                Err(StoreError::Damaged { range }) => Ok(StoreNews::Signed(Err(range))),
+                Err(error) => Err(fatal(error)),
+            });
+        }
+    }
+
+    /// Takes the job's result, or the range that it could not read.
+    pub(super) fn signed(
+        &mut self,
+        host: &mut dyn Host,
+        result: Result<(Checkpoint, RangeHashes), FrameRange>,
+    ) {
+        let askers = mem::take(&mut self.signing.askers);
+        match result {
+            // The store has been given up meanwhile.
+            _ if askers.is_empty() => {}
+            Ok(signed) => {
+                askers.into_iter().for_each(|to| self.offer(host, to, signed.0.clone()));
+                self.signing.last = Some(signed);
+            }
+            Err(range) => self.repair(host, range),
+        }
+    }
+}
