@@ -9,7 +9,10 @@
 //! | `log`, `wal` | the log in memory and on disk, with one fsync for each batch |
 //! | `consensus` | timers, rule 9, members, handing over to a fitter replica, comparing states |
 //! | [`probe`], `lineage` | whether a restarted group may go on, and whether a [`Mark`] is of its past |
-//! | `applier` | the machine and its store: loading, checkpoints, fetching from peers |
+//! | [`archive`], `archival` | the messages to and from the archives, and what the log records about them |
+//! | `consensus::archiving` | shipping the log to the archives, waiting for them, and recovering from them |
+//! | `applier` | the machine and its store: loading, checkpoints, fetching from peers and archives |
+//! | `migrate` | opening a directory of format 8 |
 //! | `peer`, `clock` | what pings tell of each peer, and the group's time (rule 8) |
 //!
 //! # Protocol
@@ -25,13 +28,21 @@
 //!    campaigns only when its own does. If acknowledged data may be gone it gets none: see [`Stoppage`].
 //! 4. **A damaged replica still claims all that it held**, and fetches what is lost from any peer:
 //!    entries by position, the store by range, live state before history. If no copy is left, the group
-//!    waits for an operator.
+//!    waits for a recovery.
 //! 5. **Only [`found`] founds a group.** Empty disks never do.
 //! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
 //!    once. A leader that is merely slow hands over.
 //! 7. **Replicas compare a digest of their states.** Raft does not pass between two that differ, and one
 //!    that differs from a majority gives up its state until an operator rebuilds it. A role must tell
 //!    nothing of its state beyond [`Replica::confirmed_index`].
+//! 8. **Archived before it is told.** That index also waits until most archives have the log, and a barrier
+//!    until they show no later generation. A ledger waits only 100 ms and a round trip for the sake of its
+//!    singles: see [`Replica::confirmed_for_singles`]. Its followers then ship the log too.
+//! 9. **A group stops if an archive shows what it lacks**, or a later fence, with the group's own signature.
+//!    Most archives can vouch for a restarted group, as a witness can.
+//! 10. **A [`Recovery`] loses nothing that was archived.** Any replica can do it, on any disk. It fences the
+//!     archives, takes their log, keeps its own only where that extends theirs, and logs a new [`Generation`]
+//!     in which it is the only voter.
 //!
 //! # What it persists
 //!
@@ -39,7 +50,7 @@
 //! | --- | --- |
 //! | `marker` | twice: the format's version, the network, the node, and the founders if it is one |
 //! | `log-NUMBER-SALT` | checksummed entries, and after each batch the term, the vote, where the log ends, and any evidence of a loss |
-//! | `store-*` | the machine's state, as `sb-store` keeps it, with each checkpoint's position, members and leads |
+//! | `store-*` | the machine's state, as `sb-store` keeps it, with each checkpoint's position, members, leads, hash, generation and heard marks |
 //! | `diverged` | nothing: it says that the store has been given up |
 
 mod applier;

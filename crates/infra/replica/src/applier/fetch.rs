@@ -9,7 +9,7 @@ use std::mem;
 use bytes::Bytes;
 use sb_host::{Host, Lane, Point};
 use sb_protocol::{NodeId, PublicKey};
-use sb_store::{FrameRange, Gap, fetch};
+use sb_store::{FrameRange, Gap, StoreError, fetch};
 
 use super::{
     Applier, Checkpoint, State, StoreNews, Transfer, download::Download, fatal, head::HeadDownload, spawn,

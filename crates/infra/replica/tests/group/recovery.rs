@@ -3,10 +3,11 @@
 use sb_host::{Bytes, Disk, MemoryDisk};
 use sb_protocol::wire;
 use sb_replica::{
-    Heard, Mark, Operation, OperationError, Position, RecoveryStep, Standing,
+    Heard, Mark, Operation, OperationError, Position, RecoveryStep, Standing, Transfer,
     archive::FromArchive,
     probe::{Loss, Progress},
 };
+use sb_store::Manifest;
 
 use crate::{
     archives::{ARCHIVES, key},
@@ -274,12 +275,38 @@ fn alter_entries(message: Bytes) -> Bytes {
     wire::encode(&FromArchive::Entries { wanted, run: Some(run) }).into()
 }
 
+fn alter_head(message: Bytes) -> Bytes {
+    let Ok(FromArchive::Transfer(Transfer::Manifest { manifest, head_bytes })) = wire::decode(&message)
+    else {
+        return message;
+    };
+    let mut manifest = Manifest::decode(&manifest).unwrap();
+    manifest.head = [&[manifest.head[0] ^ 1], &manifest.head[1..]].concat().into();
+    wire::encode(&FromArchive::Transfer(Transfer::Manifest {
+        manifest: manifest.encode().into(),
+        head_bytes,
+    }))
+    .into()
+}
+
+/// Changes the last frame of each range of the table. Adding CRC-32's own polynomial keeps the checksum right.
+fn alter_state(message: Bytes) -> Bytes {
+    let Ok(FromArchive::Transfer(Transfer::Range(range, frames))) = wire::decode(&message) else {
+        return message;
+    };
+    let mut frames = frames.to_vec();
+    if let Some(start) = frames.len().checked_sub(20).filter(|_| range.to_string().contains("store-000")) {
+        frames[start..].iter_mut().zip([0x41, 0x06, 0x71, 0xdb, 0x01]).for_each(|(byte, term)| *byte ^= term);
+    }
+    wire::encode(&FromArchive::Transfer(Transfer::Range(range, frames.into()))).into()
+}
+
 #[test]
-fn an_archive_that_withholds_or_alters_the_log_is_passed_over() {
-    for_seeds(0..6, |seed| {
+fn an_archive_that_withholds_or_alters_the_log_or_the_state_is_passed_over() {
+    for_seeds(0..12, |seed| {
         let mut world = World::protected(seed, 3);
         world.archive(ARCHIVES[seed as usize % 3]).lie =
-            Some([only_report, alter_entries][seed as usize / 3]);
+            Some([only_report, alter_entries, alter_head, alter_state][seed as usize / 3]);
         assert_survives_total_loss(world);
     });
 }
