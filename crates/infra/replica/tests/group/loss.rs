@@ -48,7 +48,7 @@ pub(crate) fn stoppage(world: &mut World) -> Stoppage {
 }
 
 fn mark(world: &World) -> Mark {
-    world.replica(world.leader().unwrap()).unwrap().mark().unwrap()
+    world.replica(world.leader().unwrap()).unwrap().applied_mark().unwrap()
 }
 
 fn show(world: &mut World, number: u16, mark: Mark) {

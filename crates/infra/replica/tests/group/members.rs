@@ -18,7 +18,8 @@ fn voters(world: &World) -> Vec<u16> {
 pub(crate) fn grow(world: &mut World) {
     let number = world.add_node();
     world.operate(world.leader().unwrap(), Operation::AddMember(number)).unwrap();
-    world.run_until(2_000, |world| voters(world).contains(&number)).expect("the learner is promoted");
+    let took_ms = world.run_until(2_000, |world| voters(world).contains(&number));
+    assert!(took_ms.is_some(), "the learner is not promoted: {}", world.describe());
 }
 
 #[test]

@@ -126,6 +126,7 @@ fn a_recovery_can_be_killed_at_any_point_and_repeated_on_any_replica() {
         let backups = copies(&world);
         world.run(seed % 10 * 2_000);
         kill_all(&mut world);
+        world.tune = |config| config.has_witnesses = true;
         world.node(0).disk.wipe();
         world.node(1).disk.roll_back_to(&backups[1]);
         world.weather = Weather { loss_percent: seed % 3 * 5, repeat_percent: 5, jitter_ms: seed % 7 };
@@ -147,6 +148,7 @@ fn a_recovery_can_be_killed_at_any_point_and_repeated_on_any_replica() {
         world.start(number);
         world.recover(number);
         world.weather = Weather::default();
+        world.tune = |_| {};
         assert_is_whole(world, number);
     });
 }

@@ -1,7 +1,8 @@
 //! Disks that look sound, and hold what is not of the group's past.
 
 use sb_host::{Fatal, MemoryDisk};
-use sb_replica::{Operation, Standing, probe::Loss};
+use sb_replica::probe::Loss;
+use sb_store::Manifest;
 
 use crate::{
     loss::{copies, restart_all, stoppage, swap_disk, swap_disks},
@@ -113,8 +114,9 @@ fn a_store_of_another_history_is_not_mixed_with_a_peers() {
         world.assert_recovers();
         swap_disk(&mut world, 0, &later[0]);
         world.run(5_000);
-        assert_eq!(world.status(0).standing, Standing::Diverged);
-        world.operate(0, Operation::Rebuild).unwrap();
+        assert!(matches!(world.node(0).fatal.take(), Some(Fatal::Mismatch(_))));
+        assert_eq!(Manifest::read(&*world.node(0).disk).unwrap(), Manifest::read(&later[0]).unwrap());
+        swap_disk(&mut world, 0, &MemoryDisk::new());
         world.assert_recovers();
     });
 }

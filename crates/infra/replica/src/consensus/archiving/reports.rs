@@ -105,7 +105,7 @@ impl Consensus {
     }
 
     fn hear_report(&mut self, host: &mut dyn Host, from: NodeId, report: Report) -> Option<Mark> {
-        let (now_ms, holding, round) = (host.uptime_ms(), report.holding, report.round);
+        let (now_ms, &Report { holding, round, taken, .. }) = (host.uptime_ms(), &report);
         let archives = self.archives()?;
         let last = archives.seats.get(&from)?.report.as_ref();
         let is_news = report.incarnation == self.incarnation
@@ -119,7 +119,7 @@ impl Consensus {
         let relation = self.relation(holding.end());
         let seat = self.archiving.archives.as_mut()?.seats.get_mut(&from)?;
         seat.hear(report, now_ms);
-        seat.stream.hear(round, relation, now_ms);
+        seat.stream.hear(round, taken, relation, now_ms);
         if self.is_recovering() || self.is_retired {
             return None;
         }

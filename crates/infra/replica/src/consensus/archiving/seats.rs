@@ -149,6 +149,11 @@ impl Archives {
     }
 }
 
+/// Whether the question that `report` answers was asked lately.
+pub(super) fn is_recent(report: &Report, now_ms: u64) -> bool {
+    now_ms < report.round / ROUNDS_PER_MS + SILENCE_MS
+}
+
 /// Whether neither archive has restarted between the two reports.
 pub(super) fn count_together((id, report): (NodeId, &Report), (other, theirs): (NodeId, &Report)) -> bool {
     report.archives.agree_with(id.number, &theirs.archives, other.number)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use sb_host::Host;
 use sb_protocol::NodeId;
 
-use super::{reports::Relation, seats::Seat};
+use super::{reports::Relation, seats::{Seat, is_recent}};
 use crate::{
     OperationError, Payload, Position,
     archive::{End, Report, Request, Run, SignedEnd, SignedFence, WINDOW_BYTES},
@@ -43,7 +43,8 @@ impl Stream {
         self.sent.is_some()
     }
 
-    pub(super) fn hear(&mut self, round: u64, relation: Relation, now_ms: u64) {
+    /// Takes the report of `round`, in which the archive had `taken` entries up to that index.
+    pub(super) fn hear(&mut self, round: u64, taken: u64, relation: Relation, now_ms: u64) {
         while self.in_flight.pop_front_if(|(sent_in, _)| *sent_in <= round).is_some() {
             self.moved_at_ms = if relation == Relation::Parted { now_ms } else { self.moved_at_ms };
         }
@@ -54,7 +55,7 @@ impl Stream {
         let Some(sent) = self.sent else { return };
         let answered = self.in_flight.front().map_or(sent, |&(_, after)| after);
         let is_overdue = now_ms >= self.moved_at_ms + (REPEAT_AFTER_MS << self.repeats.min(MAX_DOUBLINGS));
-        if matched >= sent || matched < answered && is_overdue {
+        if matched >= sent || (matched == 0 || taken < answered) && is_overdue {
             self.repeats = self.repeats.saturating_add((matched < sent).into());
             (self.sent, self.in_flight) = (None, VecDeque::new());
         }
@@ -177,7 +178,7 @@ impl Consensus {
     }
 
     pub(super) fn needs_seed(&self, report: &Report) -> bool {
-        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind)
+        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind) && is_recent(report, self.turn_at_ms)
     }
 
     /// Seeds every archive that cannot go on from what it has, until none that answers is left.
