@@ -270,10 +270,11 @@ impl<M: Machine> Applier<M> {
         if let State::Running(running) = &mut self.state {
             let is_overdue =
                 running.fresh_bytes >= self.config.checkpoint_after_bytes.saturating_mul(MAX_OVERDUE);
-            // An archive's copy of the log must begin at a checkpoint that has a hash.
-            let is_seed_due = running.applied.archival.end.is_hashed()
-                && self.checkpoint.as_ref().is_some_and(|it| !it.end().is_hashed());
-            if is_overdue || is_seed_due {
+            // Archives need a checkpoint that has a hash, and new members one of the present generation.
+            let (end, era) = (running.applied.archival.end, |end: End| (end.is_hashed(), end.generation));
+            let is_outdated =
+                end.lead != 0 && self.checkpoint.as_ref().is_some_and(|it| era(it.end()) != era(end));
+            if is_overdue || is_outdated {
                 running.checkpoint(host, consensus);
             }
             if let Some(job) = running.store.take_writes() {

@@ -91,7 +91,10 @@ impl<M: Machine> Applier<M> {
             Transfer::Manifest { .. } if is_archive && consensus.recovery_source() != Some(from) => {}
             Transfer::Range(..) if is_archive && !consensus.sources(host.uptime_ms()).contains(&from) => {}
             Transfer::WantManifest => {
-                self.checkpoint.clone().into_iter().for_each(|own| self.offer(host, from, own))
+                // An earlier generation may have retired this replica, and then the peer would not listen to it.
+                let own =
+                    self.checkpoint.clone().filter(|own| own.end().generation == consensus.generation());
+                own.into_iter().for_each(|own| self.offer(host, from, own));
             }
             Transfer::Manifest { manifest, head_bytes } => {
                 match Manifest::decode(&manifest).and_then(Checkpoint::new) {

@@ -148,7 +148,7 @@ impl Consensus {
                 self.probe(host);
             }
         }
-        if pong.report.answer.members.retired.contains(&self.me()) {
+        if theirs.retired.contains(&self.me()) && pong.report.commit.term >= self.archival.recovered_at.term {
             self.is_retired = true;
             self.step_aside(0);
         }

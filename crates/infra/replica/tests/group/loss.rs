@@ -342,8 +342,19 @@ fn a_true_disk_that_is_damaged_takes_no_frames_from_a_shorter_history_that_has_r
 }
 
 #[test]
-fn after_an_override_the_old_marks_no_longer_count() {
+fn a_mark_that_the_recovered_log_lacks_stops_the_group_again() {
     let (mut world, _, mark, _) = forked();
+    world.recover(0);
+    world.time_to_commit_ms(2_000).unwrap();
+    show(&mut world, 0, mark);
+    world.run(1_000);
+    assert_eq!((world.leader(), world.status(0).stoppage.unwrap().loss), (None, Loss::Forked));
+}
+
+#[test]
+fn after_an_override_the_marks_that_were_called_forged_no_longer_count() {
+    let (mut world, _, mark, _) = forked();
+    world.operate(0, Operation::CallForged(mark.lead)).unwrap();
     world.recover(0);
     for _ in 0..2 {
         world.kill(1);

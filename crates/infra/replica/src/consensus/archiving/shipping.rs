@@ -9,7 +9,10 @@ use bytes::Bytes;
 use sb_host::Host;
 use sb_protocol::NodeId;
 
-use super::{reports::Relation, seats::{Seat, is_recent}};
+use super::{
+    reports::Relation,
+    seats::{Seat, is_recent},
+};
 use crate::{
     OperationError, Payload, Position,
     archive::{End, Report, Request, Run, SignedEnd, SignedFence, WINDOW_BYTES},
@@ -178,7 +181,8 @@ impl Consensus {
     }
 
     pub(super) fn needs_seed(&self, report: &Report) -> bool {
-        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind) && is_recent(report, self.turn_at_ms)
+        matches!(self.relation(report.holding.end()), Relation::Empty | Relation::Behind)
+            && is_recent(report, self.turn_at_ms)
     }
 
     /// Seeds every archive that cannot go on from what it has, until none that answers is left.
