@@ -219,6 +219,15 @@ impl Story {
         self.world.node(id).role().map_or_else(Vec::new, |role| role.lost_singles())
     }
 
+    /// What an archive says of itself, if it runs.
+    pub fn archive(&self, id: NodeId) -> Option<sb_archive::ArchiveStatus> {
+        if let crate::world::Role::Archive(archive) = self.world.node(id).role()? {
+            Some(archive.status())
+        } else {
+            None
+        }
+    }
+
     /// How often any node has reached `point`.
     pub fn times_reached(&self, point: Point) -> u64 {
         self.world.times_reached(point)
@@ -277,9 +286,19 @@ impl Story {
 
     /// Holds a node's process up, as a busy machine does, and waits until it runs again.
     pub fn pause(&mut self, id: NodeId, duration_ms: u64) {
-        self.change_conditions(id, |it| it.is_paused = true);
+        self.freeze(id, true);
         self.wait_ms(duration_ms);
-        self.change_conditions(id, |it| it.is_paused = false);
+        self.freeze(id, false);
+    }
+
+    /// Stops a node's process in its tracks, or lets it run on.
+    pub fn freeze(&mut self, id: NodeId, is_frozen: bool) {
+        self.change_conditions(id, |it| it.is_paused = is_frozen);
+    }
+
+    /// Fills a node's disk, so that it stops at one of its next writes. Or makes room, and starts it again.
+    pub fn fill_disk(&mut self, id: NodeId, is_full: bool) {
+        self.change_conditions(id, |it| it.is_disk_failing = is_full);
     }
 
     /// From now on, all that a node sends takes `delay_ms` longer.
@@ -329,9 +348,15 @@ impl Story {
         self.world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(message).into() });
     }
 
-    /// From now on, loses nothing.
+    /// From now on, each message about logs and checkpoints is replaced by what `lies` makes of its sender, its
+    /// receiver and its bytes.
+    pub fn lie(&mut self, lies: impl FnMut(NodeId, NodeId, sb_host::Bytes) -> sb_host::Bytes + 'static) {
+        self.world.lies = Some(Box::new(lies));
+    }
+
+    /// From now on, loses nothing, and alters nothing.
     pub fn heal(&mut self) {
-        self.world.loses = None;
+        (self.world.loses, self.world.lies) = (None, None);
     }
 
     /// Gives a replica an operator's command, and says whether it took it.

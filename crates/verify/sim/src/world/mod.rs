@@ -69,6 +69,9 @@ pub(crate) enum News {
 /// Picks the messages to lose, by the time, the sender, the receiver, and the message unless it is Raft's.
 type Loses = Box<dyn FnMut(u64, NodeId, NodeId, Option<&Message>) -> bool>;
 
+/// Gives what a node says on `Channel::Replication` in place of the truth, by the sender and the receiver.
+type Lies = Box<dyn FnMut(NodeId, NodeId, Bytes) -> Bytes>;
+
 pub(crate) struct World {
     pub(crate) plan: Arc<Plan>,
     /// The time since [`EPOCH_MS`].
@@ -104,6 +107,7 @@ pub(crate) struct World {
     pub(crate) with_lost_witness: BTreeSet<Name>,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
+    pub(crate) lies: Option<Lies>,
     /// How long a message takes in a story, by its sender and its receiver.
     pub(crate) delays_ms: Option<Box<dyn Fn(NodeId, NodeId) -> u64>>,
     /// Every process stalls briefly before one call on its host in so many.
@@ -150,6 +154,7 @@ impl World {
             with_lost_witness: BTreeSet::new(),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
             loses: None,
+            lies: None,
             delays_ms: None,
             short_stalls_one_in: plan.short_stalls_one_in,
             reached: BTreeMap::new(),
@@ -357,10 +362,13 @@ impl World {
     }
 
     /// Takes what a process sends.
-    fn send(&mut self, place: usize, letter: Letter) {
+    fn send(&mut self, place: usize, mut letter: Letter) {
         let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
         if length > MAX_MESSAGE_BYTES {
             return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
+        }
+        if let Some(lies) = self.lies.as_mut().filter(|_| channel == Channel::Replication) {
+            letter.bytes = lies(from, to, letter.bytes);
         }
         let letter = match &mut self.liar {
             Some(liar) => liar.intercept(self.now_ms, &self.network, letter),

@@ -37,7 +37,8 @@ impl Role {
     ) -> Result<Self, Fatal> {
         if file.archives().named(id.group).is_some() {
             let sizes = if plan.has_tiny_files { ArchiveConfig::tiny } else { ArchiveConfig::new };
-            return Ok(Self::Archive(Archive::new(sizes(id, file), disk, host)?.into()));
+            let config = ArchiveConfig { seal_check: SealCheck::accept_all(), ..sizes(id, file) };
+            return Ok(Self::Archive(Archive::new(config, disk, host)?.into()));
         }
         if id.is_gateway() {
             let config = GatewayConfig { number: id.number, network: file.network, rulebook };
@@ -73,12 +74,13 @@ impl Role {
         }
     }
 
-    /// The newest revision that a replica knows, from its file or from its log.
+    /// The newest revision that a replica or an archive knows, from its file or from others.
     pub(super) fn newest(&self) -> Option<&Configuration> {
         match self {
             Self::Ledger(ledger) => Some(ledger.newest()),
             Self::Builder(builder) => Some(builder.newest()),
-            Self::Gateway(_) | Self::Archive(_) => None,
+            Self::Archive(archive) => Some(archive.newest()),
+            Self::Gateway(_) => None,
         }
     }
 
@@ -100,6 +102,10 @@ impl Role {
         match self {
             Self::Ledger(ledger) => ledger.operate(host, operation),
             Self::Builder(builder) => builder.operate(host, operation),
+            Self::Archive(archive) if operation == Operation::Vouch => {
+                archive.operate(host, sb_archive::Operation::Vouch);
+                Ok(())
+            }
             Self::Gateway(_) | Self::Archive(_) => Err(OperationError::NotLeading),
         }
     }
