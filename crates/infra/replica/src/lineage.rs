@@ -128,9 +128,4 @@ impl Lineage {
         self.0.len() >= MAX_TERMS
             && (self.terms() == MAX_TERMS && is_before(&self.0[0]) || is_forgotten_renewal())
     }
-
-    /// The last entry that a leader wrote before `term`.
-    pub(crate) fn end_before(&self, term: u64) -> Position {
-        self.0.iter().map(|&(_, last)| last).rfind(|last| last.term < term).unwrap_or_default()
-    }
 }

@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use sb_store::{Store, StoreError};
 
-use crate::Mark;
-
 /// Encodes a copy of a machine's [head](Machine::head).
 pub type EncodeHead = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
@@ -23,9 +21,6 @@ pub trait Machine: Sized + Send + 'static {
 
     /// Applies one committed command.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Applied;
-
-    /// Learns that a new lead has begun, so the one before has ended at this mark.
-    fn end_lead(&mut self, _last: Mark) {}
 
     /// Learns that a recovery or a restore has begun this generation. Its commands follow.
     fn begin_generation(&mut self, _generation: u64) {}

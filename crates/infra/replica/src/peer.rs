@@ -2,7 +2,6 @@
 
 use crate::{
     Mark, Standing,
-    log::Position,
     message::{Incarnation, Ping, Pong, Report},
     probe::Progress,
     samples::Samples,
@@ -30,8 +29,6 @@ pub(crate) struct Peer {
     pub(crate) report: Option<Report>,
     /// The most of the committed log that any of its incarnations has said it held.
     pub(crate) held: Progress,
-    /// Its term, and where its log ended, when this incarnation was first heard in good standing.
-    rejoined_at: Option<(u64, u64)>,
     /// Its steady clock less this process's uptime. Kept while it is silent.
     pub(crate) clock_offset_ms: Option<i64>,
     pub(crate) is_clock_leaning: bool,
@@ -82,7 +79,7 @@ impl Peer {
             return News::Stale;
         }
         if is_restart {
-            (self.incarnation, self.rejoined_at) = (pong.from, None);
+            self.incarnation = pong.from;
             self.pings_at_adoption = self.pings;
             (self.newest_sent_ms, self.unanswered, self.round_trips_ms) = (0, 0, Samples::default());
         } else if number <= self.newest_answer {
@@ -97,9 +94,6 @@ impl Peer {
         self.heard_at_ms = now_ms;
         self.awaited_since_ms = (number < self.pings).then_some(self.pinged_at_ms);
         self.held = self.held.max(pong.report.answer.held);
-        if pong.report.standing == Standing::Good {
-            self.rejoined_at.get_or_insert((pong.report.answer.term, pong.report.last_index));
-        }
         self.report = Some(pong.report.clone());
         self.round_trips_ms.push(now_ms - sent_ms);
         (self.is_clock_leaning, self.foreseen_step_ms) = (pong.is_clock_leaning, pong.foreseen_step_ms);
@@ -153,17 +147,6 @@ impl Peer {
     pub(crate) fn checkpoint(&self, now_ms: u64) -> Option<u64> {
         let report = self.recent_report(now_ms).filter(|report| !report.answer.evidence.has_forked);
         report.map(|report| report.checkpoint).filter(|&index| index > 0)
-    }
-
-    /// Whether it answers, and has been running since before the entry at `position` was written.
-    pub(crate) fn has_run_since(&self, position: Position, now_ms: u64) -> bool {
-        let is_earlier = |(term, index)| term <= position.term && index < position.index;
-        self.recent_report(now_ms).is_some() && self.rejoined_at.is_some_and(is_earlier)
-    }
-
-    /// Counts it as silent until it answers again.
-    pub(crate) fn lose_track(&mut self) {
-        self.heard_at_ms = 0;
     }
 
     pub(crate) fn is_healthy(&self, now_ms: u64) -> bool {

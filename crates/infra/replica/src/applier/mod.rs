@@ -254,13 +254,6 @@ impl<M: Machine> Applier<M> {
         }
     }
 
-    /// Whether each other member, and each archive that answers, has said that it lacks this damaged `range` too.
-    pub(crate) fn is_beyond_mending(&self, consensus: &Consensus, range: FrameRange) -> bool {
-        let others = consensus.other_holders().into_iter();
-        let needed = self.machine().and_then(|(_, store)| store.needs(range));
-        needed.is_some_and(|range| self.download.is_lacked_by(range, others))
-    }
-
     /// Does all that is due. The machine is dropped only if `may_drop`.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, consensus: &mut Consensus, may_drop: bool) {
         self.offered_heads.retain(|_, offered| host.uptime_ms() < offered.until_ms);
@@ -333,7 +326,6 @@ impl<M: Machine> Applier<M> {
         let State::Running(running) = &mut self.state else { unreachable!("`next_index` named the entry") };
         assert_eq!(entry.previous(), running.applied.position, "entries are applied in order");
         running.applied.position = entry.position;
-        let last = running.applied.lineage.mark(running.applied.members.epoch);
         running.applied.lineage.extend(entry);
         let end = end.unwrap_or_else(|| running.applied.archival.end.then(entry));
         running.applied.archival.extend(entry, end);
@@ -342,7 +334,6 @@ impl<M: Machine> Applier<M> {
             running.applied.members = members.clone();
         }
         match &entry.payload {
-            Payload::Lead(_) => last.into_iter().for_each(|last| running.machine.end_lead(last)),
             Payload::Command(command) => return Some(running.apply(command)),
             Payload::Generation(generation) => {
                 running.machine.begin_generation(generation.number);

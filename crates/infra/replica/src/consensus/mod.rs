@@ -31,14 +31,8 @@ use sb_protocol::sabotage::Bug;
 
 pub(crate) use self::divergence::Digest;
 use self::{
-    archiving::Archiving,
-    divergence::Comparisons,
-    election::Election,
-    lead::Lead,
-    loss::LossDetector,
-    outbox::Outbox,
-    rejoin::{Floor, Sleep},
-    repair::Repair,
+    archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
+    outbox::Outbox, rejoin::Floor, repair::Repair,
 };
 use crate::{
     Membership, ReplicaConfig, Standing,
@@ -93,7 +87,8 @@ pub(crate) struct Consensus {
     local: Local,
     /// `None` until the replica knows what it may have forgotten.
     floor: Option<Floor>,
-    sleep: Sleep,
+    /// The uptime and the wall clock at the last look. Either leaps if the machine is put back from a snapshot.
+    clocks_ms: Option<[u64; 2]>,
     evidence: Evidence,
     loss_detector: LossDetector,
     repair: Repair,
@@ -170,7 +165,7 @@ impl Consensus {
                 checkpoint: End::default(),
             },
             floor: None,
-            sleep: Sleep::default(),
+            clocks_ms: None,
             evidence: Evidence::default(),
             loss_detector: LossDetector::default(),
             repair: Repair::default(),

@@ -19,15 +19,6 @@ use crate::{
 /// It takes longer than this to put a machine back from a snapshot.
 const LEAST_SLEEP_MS: u64 = 2000;
 
-/// What tells a process that its machine may have been put back from a snapshot, with its memory.
-#[derive(Default)]
-pub(super) struct Sleep {
-    /// The uptime and the wall clock at the last look.
-    clocks_ms: Option<[u64; 2]>,
-    /// Its term, and where its log ended, when it last woke.
-    woke_at: Position,
-}
-
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Floor {
     pub(super) last: Position,
@@ -68,36 +59,7 @@ impl Consensus {
             && self.writer.durable() >= self.loss_detector.restored_batch
     }
 
-    /// Whether a majority has been running since before the entry at `position` was written. Then no later one that was
-    /// committed can have gone with a disk.
-    pub(crate) fn has_run_since(&self, position: Position, now_ms: u64) -> bool {
-        let has_run = |&&voter: &&u16| {
-            if voter == self.me() {
-                let is_earlier = |term, index| term <= position.term && index < position.index;
-                self.floor.is_some_and(|floor| is_earlier(floor.term, floor.last.index))
-                    && is_earlier(self.sleep.woke_at.term, self.sleep.woke_at.index)
-            } else {
-                self.peers.get(&voter).is_some_and(|peer| peer.has_run_since(position, now_ms))
-            }
-        };
-        self.members.voters.iter().filter(has_run).count() >= self.members.majority()
-    }
-
-    /// After a leap of either clock, this replica no longer counts as having run on, here or to its peers. Nor does it
-    /// go on leading: another past may have used the same lead, and marks could not tell the two apart.
-    pub(crate) fn notice_sleep(&mut self, host: &mut dyn Host) {
-        if self.has_slept(host) {
-            self.sleep.woke_at = Position { term: self.raft.term, index: self.log().last().index };
-            self.incarnation = host.random().max(1);
-            self.peers.values_mut().for_each(Peer::lose_track);
-            self.step_aside(0);
-            self.discard_messages();
-            self.probe(host);
-            self.ping_all(host);
-        }
-    }
-
-    /// After such a leap a leader only draws a new number for its lead. If there is another past, no mark of it then
+    /// After a leap of either clock a leader draws a new number for its lead. If there is another past, no mark of it then
     /// looks like one of this log, however long that grows.
     pub(crate) fn renew_lead_after_sleep(&mut self, host: &mut dyn Host) -> bool {
         let has_slept = self.has_slept(host);
@@ -108,7 +70,7 @@ impl Consensus {
 
     fn has_slept(&mut self, host: &dyn Host) -> bool {
         let clocks_ms = [host.uptime_ms(), host.wall_ms()];
-        let before_ms = self.sleep.clocks_ms.replace(clocks_ms).unwrap_or(clocks_ms);
+        let before_ms = self.clocks_ms.replace(clocks_ms).unwrap_or(clocks_ms);
         let has_slept =
             clocks_ms.into_iter().zip(before_ms).any(|(now_ms, then_ms)| now_ms > then_ms + LEAST_SLEEP_MS);
         if has_slept {

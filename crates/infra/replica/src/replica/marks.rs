@@ -3,14 +3,9 @@
 use sb_host::Host;
 
 use super::Replica;
-use crate::{Machine, Mark, log::Position};
+use crate::{Machine, Mark};
 
 impl<M: Machine> Replica<M> {
-    /// How far the group has come, for witnesses to keep. `None` unless leading.
-    pub fn mark(&self) -> Option<Mark> {
-        self.told_mark().filter(|mark| self.is_leading() && mark.progress.position.term == self.term())
-    }
-
     /// The mark of what is both applied and archived. No recovery takes that back.
     pub fn told_mark(&self) -> Option<Mark> {
         let archived = self.consensus.tellable_index();
@@ -29,43 +24,14 @@ impl<M: Machine> Replica<M> {
         })
     }
 
-    /// Whether an earlier generation made `mark`, and the log lacks what it marks. A gateway may hold such a mark, of
-    /// an answer that was unprotected. No group does, unless the archives have lost data.
-    pub fn is_given_up(&self, mark: &Mark) -> bool {
-        self.consensus.has_given_up(mark)
-    }
-
-    /// Whether it accounts for `mark` only because it no longer remembers a lead that old.
-    pub fn is_too_old(&self, mark: &Mark) -> bool {
-        let applied = self.applier.applied().filter(|it| it.members.epoch == mark.progress.epoch);
-        applied.is_some_and(|it| it.lineage.is_too_old(mark))
-    }
-
-    /// Where the applied log ended before the present term.
-    pub fn inherited_end(&self) -> Position {
-        self.applier.applied().map(|it| it.lineage.end_before(self.term())).unwrap_or_default()
-    }
-
-    /// Whether its group still has all that it had when it made `mark`, with no override since.
+    /// Whether its group still has all that it had when it made `mark`.
     pub fn has_kept(&self, mark: &Mark, now_ms: u64) -> bool {
         mark.progress.epoch == self.epoch()
             && (self.accounts_for(mark) || self.consensus.has_yet_to_commit(mark, now_ms))
     }
 
-    /// Whether so many replicas may have restarted since the entry at `position` that old disks could have lost later ones.
-    pub fn may_have_gone_back_to(&self, position: Position, now_ms: u64) -> bool {
-        !self.consensus.has_run_since(position, now_ms)
-    }
-
-    /// Looks for a sign that its machine has gone on from a snapshot. For [`Replica::may_have_gone_back_to`] that counts as
-    /// a restart. Call it before anything else in a turn.
-    pub fn notice_sleep(&mut self, host: &mut dyn Host) {
-        if self.has_started {
-            self.consensus.notice_sleep(host);
-        }
-    }
-
-    /// In place of [`Replica::notice_sleep`], for a group that must serve on. It only lets witnesses tell the two pasts apart.
+    /// Looks for a sign that its machine has gone on from a snapshot, and then lets witnesses tell the two pasts apart.
+    /// Call it before anything else in a turn.
     pub fn renew_lead_after_sleep(&mut self, host: &mut dyn Host) {
         self.is_stirred |= self.has_started && self.consensus.renew_lead_after_sleep(host);
     }

@@ -332,11 +332,6 @@ impl<M: Machine> Replica<M> {
         self.consensus.members().epoch
     }
 
-    /// The numbers that its group has taken away for good.
-    pub fn retired(&self) -> impl Iterator<Item = u16> {
-        self.consensus.members().retired.iter().copied()
-    }
-
     /// The Raft term.
     pub fn term(&self) -> u64 {
         self.consensus.term()
@@ -408,11 +403,6 @@ impl<M: Machine> Replica<M> {
             self.reported.push(error);
         }
         self.is_stirred = true;
-    }
-
-    /// Whether `error` is damage that no other member can mend. They are asked once it has been [reported](Self::report).
-    pub fn is_beyond_mending(&self, error: &StoreError) -> bool {
-        matches!(*error, StoreError::Damaged { range } if self.applier.is_beyond_mending(&self.consensus, range))
     }
 
     /// Whether the log or the store is so far behind the proposals that new work should be refused.

@@ -126,6 +126,11 @@ impl World {
         }
     }
 
+    pub(crate) fn heal_archives(&mut self) {
+        self.archives.values_mut().for_each(|archive| archive.slow_disk_ms = 0);
+        self.start_archives();
+    }
+
     pub(crate) fn kill_archive(&mut self, number: u16) {
         self.archive(number).process = None;
     }

@@ -36,10 +36,10 @@ fn nothing_is_told_and_no_read_passes_with_only_one_archive() {
 
     world.part(0..3, &ARCHIVES[..2]);
     world.run(50);
-    let mark = world.replica(0).unwrap().mark();
+    let mark = world.replica(0).unwrap().told_mark();
     assert_eq!(gains(&mut world, 5_000), (0, 0));
     assert_eq!(
-        (world.replica(0).unwrap().mark(), world.status(0).protection),
+        (world.replica(0).unwrap().told_mark(), world.status(0).protection),
         (mark, Protection::Unprotected)
     );
 

@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, ops::Range, panic, thread};
 use sb_host::{MemoryDisk, Point};
 use sb_replica::Operation;
 
-use crate::world::{Weather, World};
+use crate::{
+    archives::ARCHIVES,
+    world::{Weather, World},
+};
 
 /// Runs `test` on every seed, on all cores, and names the seeds that fail.
 pub(crate) fn for_seeds<T: Send>(default: Range<u64>, test: fn(u64) -> T) -> Vec<T> {
@@ -60,7 +63,11 @@ impl Storm {
     }
 
     fn of(seed: u64, replicas: u16) -> Self {
-        let mut world = World::founded(seed, replicas);
+        Self::over(World::founded(seed, replicas))
+    }
+
+    fn over(mut world: World) -> Self {
+        let replicas = world.numbers().end;
         world.load_every_ms = Some([5, 20, 20, 300][world.below(4) as usize]);
         let changes_members = world.below(3) == 0;
         let max_harmed = usize::from((replicas - 1) / 2).min(if changes_members { 1 } else { usize::MAX });
@@ -106,6 +113,18 @@ impl Storm {
             13 | 14 => self.operate(other),
             15 | 16 => self.start_all(),
             _ => self.heal(),
+        }
+    }
+
+    fn strike_archives(&mut self) {
+        let (any, world) = (self.any(), &mut self.world);
+        let target = ARCHIVES[world.below(3) as usize];
+        match world.below(8) {
+            0 => world.kill_archive(target),
+            1 => world.part([world.leader().unwrap_or(any)], &ARCHIVES),
+            2 => world.part(world.numbers().chain(ARCHIVES), &[target]),
+            3 => world.archive(target).slow_disk_ms = world.below(20).pow(2),
+            _ => world.heal_archives(),
         }
     }
 
@@ -185,6 +204,9 @@ impl Storm {
             if self.breaks_connections {
                 self.break_connections();
             }
+            if !self.world.archives.is_empty() {
+                self.strike_archives();
+            }
         }
         self.heal();
         self.world.weather = Weather::default();
@@ -213,6 +235,22 @@ fn nothing_is_lost_in_a_storm_and_the_group_recovers() {
 #[test]
 fn so_does_a_group_of_any_size_whose_replicas_are_far_apart_and_hang_up() {
     for_seeds(0..100, |seed| drop(Storm::awkward(seed).blow()));
+}
+
+#[test]
+fn archives_that_are_struck_too_catch_up_and_hold_all_that_was_told() {
+    for_seeds(0..60, |seed| {
+        let mut world = Storm::over(World::empty(seed, 3).with_archives().found()).blow();
+        world.heal_archives();
+        let applied = world.history.applied.len() as u64;
+        let took_ms = world.run_until(5_000, |world| world.history.protected >= applied);
+        assert!(took_ms.is_some(), "the archives lag: {}", world.describe());
+        world.numbers().for_each(|number| world.kill(number));
+        world.node(0).disk.wipe();
+        world.start(0);
+        world.recover(0);
+        world.assert_recovers();
+    });
 }
 
 #[test]
