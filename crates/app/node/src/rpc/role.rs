@@ -72,11 +72,11 @@ impl Hosted for Bridge {
             committed: None,
         };
         if let Some(certificate) = &self.certificate {
-            let health = certificate.health(host.wall_ms());
             role.gauges.insert("public_certificate_expiry_s".into(), certificate.expiry_s() as f64);
-            role.gauges.insert("public_certificate_needs_renewal".into(), f64::from(health != Health::Good));
-            role.worsen(health);
         }
+        let health = self.certificate.as_ref().map_or(Health::Good, |it| it.health(host.wall_ms()));
+        role.gauges.insert("public_certificate_needs_renewal".into(), f64::from(health != Health::Good));
+        role.worsen(health);
         role
     }
 
