@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use sb_client::api::{Cancel, GetReceipt, GetStatus, WaitForOutcome};
-use sb_group::{Message, Request, SignedMark};
+use sb_group::{Message, RecoveryStatus, Request, SignedMark};
 use sb_protocol::{BundleId, GroupKey, Hasher, Name, Network, NodeId, Status, Step};
 use sb_replica::{
-    Mark,
+    Mark, Operation,
     probe::{Position, Progress},
 };
 use sb_sim::Story;
@@ -159,12 +159,12 @@ fn a_bundle_that_a_silent_ledger_has_applied_does_not_fail_when_it_is_sent_again
 fn a_bundle_that_no_ledger_has_staged_expires_while_they_are_all_down() {
     let (mut story, _) = start(Story::network(&THREE_LEDGERS));
     kill(&mut story, &[CASH, TICKETS]);
-    let purchase = purchase(&mut story, 1, 5);
-    let id = story.send(&purchase).unwrap();
-    let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
-    assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Pending(_)));
+    let purchases = [1, 2].map(|buyer| purchase(&mut story, buyer, 5));
+    let ids = story.send_all(&purchases);
+    let cancellation = Story::user(2).cancel(purchases[1].bundle.network, ids[1]);
+    assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
     story.wait_ms(7000);
-    assert_eq!(story.tally(&[id]), [("expired", 1)].into());
+    assert_eq!(story.tally(&ids), [("cancelled", 1), ("expired", 1)].into());
 }
 
 /// The ledger drops the staged bundle after 30 s, and moves that record to its disk while the part is open.
@@ -245,6 +245,10 @@ fn an_override_gets_past_an_epoch_that_a_thief_has_signed() {
     let kept: Vec<_> = story.members(BUILDER).into_iter().filter(|&it| it != thief).collect();
     story.kill(kept[1]);
     story.wait_ms(3000);
+    story.begin_recovery(kept[0]);
+    let status = story.await_recovery(kept[0]);
+    assert!(matches!(&status, RecoveryStatus::Refused(reason) if reason.contains("lead 1)")), "{status:?}");
+    assert!(story.operate(kept[0], Operation::CallForged(1)));
     story.begin_recovery(kept[0]);
     story.revise(|network| network.builders[0].members = vec![kept[0].number]);
     story.wait_ms(8000);

@@ -1511,9 +1511,8 @@ fn a_link_from_before_the_retention_stays_whole_though_it_is_open_for_over_a_day
     assert_eq!((story.balance(CASH, SHOP), owner), (Ok(1), Some(Story::user(1).address())));
 }
 
-/// The blocks from before the retention go once the group has said that every ledger has settled their links.
 #[test]
-fn a_link_that_is_open_when_the_retention_is_first_set_holds_up_pruning_only_until_it_is_settled() {
+fn a_link_that_is_open_when_the_retention_is_first_set_holds_up_no_other_ledgers_pruning() {
     let (mut story, _) = start(Story::network(&THREE_LEDGERS));
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     let id = buy(&mut story, 1);
@@ -1521,10 +1520,10 @@ fn a_link_that_is_open_when_the_retention_is_first_set_holds_up_pruning_only_unt
     let Ok(PartStatus::Included { height }) = story.ask(0, GetPart { ledger: CASH, id }) else { panic!() };
     story.revise(|network| network.retention_s = Some(8));
     story.wait_ms(25_000);
-    assert_eq!(story.ask(0, GetBlock { ledger: CASH, height }).err(), None);
+    assert_eq!(story.ask(0, GetBlock { ledger: CASH, height }).err(), Some(ApiError::Pruned));
     story.heal();
     story.wait_ms(15_000);
-    assert_eq!(story.ask(0, GetBlock { ledger: CASH, height }).err(), Some(ApiError::Pruned));
+    assert!(story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat: 1 }).unwrap().value.is_some());
 }
 
 #[test]

@@ -133,6 +133,7 @@ fn a_survivor_that_is_cut_off_from_the_ledgers_grows_while_a_client_keeps_asking
     });
     story.wait_ms(1000);
     story.begin_recovery(survivor);
+    story.await_recovery(survivor);
     story.wait_ms(1000);
     let alice = Story::user(1);
     let sale = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 1));

@@ -59,7 +59,8 @@ fn a_link_that_snapshots_have_open_ends_as_the_ledger_that_was_down_has_settled_
             assert_eq!(seated, Err(ApiError::InDoubt), "it is split, with {case:?} and {clocks:?}");
             stop_and_override(&mut story, &[CASH]);
             let parts = [CASH, TICKETS].map(|it| has_part(&mut story, it, id));
-            assert_eq!(parts, [Ok(is_committed), Ok(is_committed)]);
+            assert_eq!(parts, [Ok(true), Ok(true)]);
+            assert_eq!(story.status(id) == Status::Applied { at: 1 }, is_committed, "a void one lands later");
         }
     }
 }

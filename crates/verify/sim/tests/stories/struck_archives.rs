@@ -174,14 +174,16 @@ fn nothing_is_lost(strike: Strike) {
                 homes.filter(|it| groups.contains(&it.0)).flat_map(|it| it.1).copied(),
             ));
 
-            let Scene { mut story, auditor, .. } = scene;
+            let Scene { mut story, mut auditor, .. } = scene;
             groups.iter().for_each(|&group| override_on(&mut story, NodeId { group, number: 0 }));
             if matches!(setback, Setback::Snapshots(ResumedClocks::Stale)) {
                 nodes(&story, groups).into_iter().for_each(|id| story.set_clock_right(id));
                 story.wait_ms(30_000);
             }
             let told = [("applied", 4), ("cancelled", 1), ("insufficient_funds", 2)];
-            assert_eq!(story.tally(&[&singles[..], &bundles].concat()), told.into());
+            let ids = [&singles[..], &bundles].concat();
+            assert_eq!(story.tally(&ids), told.into());
+            ids.into_iter().for_each(|id| auditor.ask_status(&mut story, id));
             assert_eq!(story.balance(CASH, SHOP), Ok(3));
             for seat in [1, 2, 9] {
                 let owner = story.ask(0, GetSeatOwner { ledger: TICKETS, event: GIG, seat }).unwrap().value;
@@ -224,6 +226,10 @@ fn the_override_is_refused(strike: Strike) {
             let forgotten = if groups[0] == CASH { &singles[..] } else { &bundles };
             scene.go_back(groups, setback, strike);
             scene.restart_the_gateways();
+            if matches!(setback, Setback::Snapshots(_)) {
+                // No process of the group restarts, so it hears a later mark only when it next sends its own.
+                scene.story.wait_ms(1000);
+            }
             scene.assert_no_status(forgotten);
             let status = scene.try_to_override(groups[0]);
             assert!(

@@ -204,8 +204,7 @@ fn override_without_tickets(story: &mut Story, backups: &Backups, meanwhile: imp
     kill_peers(story, survivor);
     story.heal();
     story.wait_ms(3000);
-    story.begin_recovery(survivor);
-    story.wait_ms(1000);
+    recover_within(story, survivor, 3000);
 }
 
 /// Starts `TICKETS` again, and says whether the first user has paid and has the seat.

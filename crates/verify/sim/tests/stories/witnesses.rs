@@ -18,7 +18,7 @@ use sb_sim::Story;
 use crate::{
     ARCHIVES, BUILDER, CASH, CASH_AND_TICKETS, FEES, GATEWAYS, PAYMENTS, SHOP, THREE_LEDGERS, TICKETS,
     buy_seats,
-    chance::Dice,
+    chance::{Dice, tell_each},
     genesis, is_certificate,
     machines::{back_up, boot, kill, kill_peers, nodes, put_back},
     messages::is_witness_message,
@@ -46,14 +46,19 @@ fn pay(story: &mut Story) -> (BundleId, u64) {
     land(story, vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)])
 }
 
-/// A payment lands, its ledger, the archives and `others` lose power, and the ledger's disks go back to before it.
-fn lose_a_payment(story: &mut Story, others: &[Name]) -> BundleId {
+/// A payment lands, its ledger and `others` lose power, and the ledger's disks go back to before it.
+fn lose_an_archived_payment(story: &mut Story, others: &[Name]) -> BundleId {
     let backups = back_up(story, &[CASH]);
     let (id, _) = pay(story);
     story.wait_ms(3_000);
-    kill(story, &[&[CASH, ARCHIVES], others].concat());
+    kill(story, &[&[CASH], others].concat());
     put_back(story, &backups);
     id
+}
+
+/// The same, and the archives lose power too.
+fn lose_a_payment(story: &mut Story, others: &[Name]) -> BundleId {
+    lose_an_archived_payment(story, &[&[ARCHIVES], others].concat())
 }
 
 #[track_caller]
@@ -74,17 +79,20 @@ fn assert_stopped_without_a_fork(story: &mut Story) {
 
 #[test]
 fn a_ledger_restarts_while_the_whole_builder_and_a_gateway_are_down() {
-    let mut story = start();
-    kill(&mut story, &[BUILDER, ARCHIVES]);
-    story.kill(NodeId::gateway(1));
-    // The gateway has its mark again half a second after a restart.
-    story.kill(NodeId::gateway(0));
-    story.boot(NodeId::gateway(0));
-    story.wait_ms(1_000);
-    kill(&mut story, &[CASH]);
-    boot(&mut story, &[CASH]);
-    let (_, wait_ms) = pay(&mut story);
-    assert!(wait_ms <= 2_000, "{wait_ms} ms");
+    tell_each((0..1_000).step_by(50), |age_ms| {
+        let mut story = start();
+        story.wait_until_slot_age(age_ms);
+        kill(&mut story, &[BUILDER, ARCHIVES]);
+        story.kill(NodeId::gateway(1));
+        // The gateway has its mark again half a second after a restart.
+        story.kill(NodeId::gateway(0));
+        story.boot(NodeId::gateway(0));
+        story.wait_ms(1_000);
+        kill(&mut story, &[CASH]);
+        boot(&mut story, &[CASH]);
+        let (_, wait_ms) = pay(&mut story);
+        assert!(wait_ms <= 2_000, "{wait_ms} ms");
+    });
 }
 
 #[test]
@@ -375,9 +383,9 @@ fn old_disks_stop_once_a_gateway_is_heard_that_has_a_mark_of_an_unchecked_lead()
 fn old_disks_do_not_lose_a_payment_that_only_gateways_have_seen_though_those_restart() {
     let mut story = start();
     story.lose(|_, from, to, _| from.group == CASH && to.group == BUILDER);
-    lose_a_payment(&mut story, &[GATEWAYS]);
+    lose_an_archived_payment(&mut story, &[GATEWAYS]);
     story.heal();
-    boot(&mut story, &[CASH, GATEWAYS, ARCHIVES]);
+    boot(&mut story, &[CASH, GATEWAYS]);
     is_never_led(&mut story, 3_000);
 }
 
@@ -734,7 +742,7 @@ fn cut_the_power_at_random(seed: u64) {
         }
     }
     story.wait_ms(6_000);
-    for id in nodes(&story, &groups).into_iter().filter(|it| !it.is_gateway()) {
+    for id in nodes(&story, &groups).into_iter().filter(|it| ![GATEWAYS, ARCHIVES].contains(&it.group)) {
         let replica = story.replica(id).unwrap();
         assert!(replica.leader.is_some(), "seed {seed}: {id} waits for {:?}", replica.waiting_for);
     }
