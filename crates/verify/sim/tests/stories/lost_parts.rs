@@ -1082,7 +1082,7 @@ fn lose_parts_of_damaged_links() -> (Sale, NodeId) {
     damage_links(&mut sale, &builders[..2]);
     sale.story.wait_ms(3000);
     sale.override_on(survivor, 3000);
-    assert_each_landed_once(&mut sale);
+    assert!(is_sold(&mut sale.story, sale.ids.len() as u32), "the ledger needs no builder group");
     (sale, builders[2])
 }
 

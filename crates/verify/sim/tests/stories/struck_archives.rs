@@ -176,7 +176,8 @@ fn nothing_is_lost(strike: Strike) {
 
             let Scene { mut story, mut auditor, .. } = scene;
             groups.iter().for_each(|&group| override_on(&mut story, NodeId { group, number: 0 }));
-            if matches!(setback, Setback::Snapshots(ResumedClocks::Stale)) {
+            if matches!(setback, Setback::Snapshots(_)) {
+                // A group takes no bundles until it has believed the step of its clocks.
                 nodes(&story, groups).into_iter().for_each(|id| story.set_clock_right(id));
                 story.wait_ms(30_000);
             }
