@@ -221,7 +221,7 @@ pub struct GroupMachine<C> {
     pub(crate) witness: Witness,
     /// The latest expiry of any bundle that it has ever saved.
     latest_saved_s: u32,
-    seal_check: SealCheck,
+    pub(crate) seal_check: SealCheck,
     /// Of all that was ever given to [`Change::compare`].
     digest: u32,
     pub(crate) given_up: GivenUp,

@@ -1,6 +1,7 @@
 //! A ledger or builder node: a replica, and while it leads, a [`Leadership`].
 
 mod recovery;
+mod revisions;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -71,6 +72,7 @@ pub struct Server<L: Leader> {
     proposed_revision: Option<u64>,
     /// The revision of the node's own file, if that contradicts the log.
     refused_revision: Option<u64>,
+    revision_check: revisions::RevisionCheck,
     settings: L::Settings,
     replica: Replica<GroupMachine<L::RoleState>>,
     early_calls: Option<EarlyCalls>,
@@ -119,6 +121,7 @@ impl<L: Leader> Server<L> {
             compared: (0, None),
             proposed_revision: None,
             refused_revision: None,
+            revision_check: Default::default(),
             settings,
             replica,
             early_calls: None,
@@ -377,9 +380,7 @@ impl<L: Leader> Server<L> {
             any = true;
             match event {
                 Event::Leading => self.proposed_revision = None,
-                Event::Deposed => {
-                    self.lead.take().into_iter().for_each(|(lead, _)| self.witnessed = lead.witness)
-                }
+                Event::Deposed => self.drop_lead(),
                 Event::Confirmed(barrier) => {
                     self.as_leader(host, |lead, cx| lead.confirmed(cx, barrier));
                 }
@@ -396,8 +397,15 @@ impl<L: Leader> Server<L> {
         }
         self.keep_early_calls(host);
         self.send_confirmed_polls(host);
-        self.as_leader(host, |_, cx| cx.release());
+        if self.check_revision(host) {
+            self.as_leader(host, |_, cx| cx.release());
+        }
         Ok(any)
+    }
+
+    fn drop_lead(&mut self) {
+        self.lead.take().into_iter().for_each(|(lead, _)| self.witnessed = lead.witness);
+        self.revision_check = Default::default();
     }
 
     fn checked_here(&mut self, host: &mut dyn Host, CheckedHere { job, verdicts, asked_by }: CheckedHere) {

@@ -1,0 +1,58 @@
+//! A builder group that has missed the addition of another takes that one's bundles for its own, and could fail
+//! one that has landed. Its archives get each network file first, so its leader learns such a revision from them.
+
+use std::sync::Arc;
+
+use sb_host::Host;
+use sb_protocol::wire;
+
+use super::Server;
+use crate::{Configuration, Leader};
+
+/// A leader asks for a newer file this often. A new one waits this long for it, since an archive's claim may be false.
+const PATIENCE_MS: u64 = 500;
+
+/// How far one lead has come with comparing its revision to the archives'.
+#[derive(Default)]
+pub(super) struct RevisionCheck {
+    /// The newest revision that it has seen to add no builder group.
+    harmless: u64,
+    /// The uptime from which it may ask again, if it has asked.
+    ask_at_ms: Option<u64>,
+    has_passed: bool,
+}
+
+impl<L: Leader> Server<L> {
+    /// Asks the archives for a newer file, if they claim one. Says whether this lead may answer yet.
+    pub(super) fn check_revision(&mut self, host: &mut dyn Host) -> bool {
+        let (network, check) = (&self.newest.network, &mut self.revision_check);
+        let is_checked = self.lead.is_some() && network.builder(self.group).is_some();
+        // Until its archives have answered, nothing is confirmed that it could tell.
+        let Some(claimed) = self.replica.archives_revision().filter(|_| is_checked) else { return true };
+        if claimed <= network.revision.max(check.harmless) {
+            check.has_passed = true;
+        } else if check.ask_at_ms.is_none_or(|at_ms| at_ms <= host.uptime_ms()) {
+            let next_ms = host.uptime_ms() + PATIENCE_MS + 2 * network.delay_ms;
+            check.has_passed |= check.ask_at_ms.replace(next_ms).is_some();
+            self.replica.ask_for_configuration(host);
+        }
+        check.has_passed
+    }
+
+    /// Takes the file that an archive has just sent, if any.
+    pub(super) fn hear_archives_file(&mut self) {
+        let Some(bytes) = self.replica.take_configuration() else { return };
+        let Ok(told) = wire::decode::<Configuration>(&bytes) else { return };
+        let is_genuine = told.network.revision > self.newest.network.revision
+            && told.may_follow(&self.newest)
+            && self.replica.machine().is_some_and(|(machine, _)| (machine.seal_check.0)(&told));
+        if is_genuine && told.network.builders.len() > self.newest.network.builders.len() {
+            // What it has yet to tell rests on the old homes. It leads again once the new file is committed.
+            self.drop_lead();
+            self.adopt(Arc::new(told));
+        } else if is_genuine {
+            // The operator says when any other change takes effect.
+            self.revision_check.harmless = self.revision_check.harmless.max(told.network.revision);
+        }
+    }
+}
