@@ -201,15 +201,10 @@ impl Network {
         self.timing_with(0)
     }
 
-    /// Whether bases and offers can each wait one more round trip, for a majority to confirm the state that
-    /// they come from, and still meet the slot's deadlines.
+    /// Whether a base can wait for a majority and the archives to confirm the state that it comes from, and still
+    /// meet the slot's deadlines.
     pub fn has_time_to_confirm_bases(&self) -> bool {
         self.delay_ms <= self.slot_ms / 40
-    }
-
-    /// The same of offers alone. A link then takes ten delays to reach its ledgers, and no grace is over 85% of a slot.
-    pub fn has_time_to_confirm_offers(&self) -> bool {
-        self.delay_ms <= self.slot_ms / 12
     }
 
     /// Bounds a wait for more bundles to share a message. A gateway or builder sends one to each
@@ -225,14 +220,15 @@ impl Network {
         let allow = |usual_ms: u64, delays: u64, percent_of_slot: u64| {
             (usual_ms + delays * self.delay_ms).min(self.slot_ms * percent_of_slot / 100)
         };
-        // A vote waits a round trip to be confirmed, and so may the base and the offer before it.
+        // An offer and a vote each wait a round trip to be confirmed, and so may the base before them.
         let vote_ms = (2 * self.delay_ms).saturating_sub(USUAL_CONFIRMING_MS);
         let base_ms = if self.has_time_to_confirm_bases() { vote_ms } else { 0 };
-        let far_offer_ms = if self.has_time_to_confirm_offers() { 2 * self.delay_ms } else { 0 };
-        let offer_ms = if self.has_time_to_confirm_bases() { vote_ms } else { far_offer_ms };
+        let offer_ms = if self.has_time_to_confirm_bases() { vote_ms } else { 2 * self.delay_ms };
+        // A link takes eight delays to reach its ledgers.
+        let grace_percent = if self.delay_ms <= self.slot_ms / 12 { 85 } else { 95 };
         let read_ms = allow(200 + extra_ms / 2 + base_ms, 4, 45);
-        let grace_ms = allow(400 + extra_ms + base_ms + offer_ms, 7, 85);
-        let overtime_ms = allow(470 + extra_ms + base_ms + offer_ms, 7, 85);
+        let grace_ms = allow(400 + extra_ms + base_ms + offer_ms, 7, grace_percent);
+        let overtime_ms = allow(470 + extra_ms + base_ms + offer_ms, 7, grace_percent);
         // After the reads the link must be logged and reach the ledgers. That takes its delays and
         // its share of `extra_ms` as ever, but gets only half of the usual time to spare.
         let margin_ms = (grace_ms - read_ms + 3 * self.delay_ms + offer_ms + extra_ms / 2) / 2;

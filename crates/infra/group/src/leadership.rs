@@ -120,7 +120,7 @@ impl<L: Leader> Leadership<L> {
             Request::Save { bundles, watch, within_ms } => {
                 self.take_in(cx, call, (bundles, within_ms), watch)
             }
-            request if !request.reads() => self.role.request(cx, call, request),
+            request if !request.reads(cx.network) => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
         }
     }

@@ -158,7 +158,11 @@ pub enum Request {
 impl Request {
     /// Whether its answer is about the present, so that the leader must first make sure that it
     /// still leads. The other answers are about what the log has committed, which stays true.
-    pub(crate) fn reads(&self) -> bool {
+    pub(crate) fn reads(&self, network: &Network) -> bool {
+        if let Self::Read { .. } = self {
+            // An unconfirmed base fails no bundle, and the true leader refuses an offer on a false one.
+            return network.has_time_to_confirm_bases();
+        }
         !matches!(
             self,
             Self::Save { .. }

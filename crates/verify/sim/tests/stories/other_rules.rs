@@ -126,9 +126,7 @@ fn a_ledgers_leader_shows_no_base_that_its_followers_have_not_confirmed() {
     assert!(!tells_unconfirmed(20, CASH, Point::AfterCut, is_base));
 }
 
-// Known issue: where nodes are over a twelfth of a slot apart, offers do not wait for a majority.
 #[test]
-#[should_panic(expected = "it has sent the offer")]
 fn a_far_builders_leader_sends_no_offer_that_its_followers_have_not_confirmed() {
     assert!(!tells_unconfirmed(100, BUILDER, Point::AfterOpen, is_offer), "it has sent the offer");
 }

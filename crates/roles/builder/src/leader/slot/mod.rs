@@ -421,8 +421,8 @@ impl Slot {
         {
             over.calls.into_iter().for_each(|call| drop(ledgers.cancel(call)));
         }
-        // A ledger would hold for good the parts of a link that this leader's group does not have.
-        let may_offer = cx.confirmed_index() >= self.opened_at || !cx.network.has_time_to_confirm_offers();
+        // A ledger would hold for good the parts of a link that this leader's group does not have, or could lose.
+        let may_offer = cx.confirmed_index() >= self.opened_at;
         let Some(number) = open.filter(|_| may_offer) else { return u64::MAX };
         let voting = self.voting.get_or_insert_with(|| offer(cx, ledgers, self.timing));
         if voting.close_at_ms.take_if(|due_ms| cx.host.uptime_ms() >= *due_ms).is_some()
