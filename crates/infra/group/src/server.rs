@@ -622,7 +622,10 @@ impl<L: Leader> Process for Server<L> {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         self.replica.renew_lead_after_sleep(host);
         match channel {
-            Channel::Replication => self.replica.receive(host, from, message),
+            Channel::Replication => {
+                self.replica.receive(host, from, message);
+                self.hear_archives_file();
+            }
             Channel::Service => match Message::decode(&message, from) {
                 Ok(message) => self.serve(host, from, message),
                 Err(error) if self.dropped.allows(host.uptime_ms()) => {
