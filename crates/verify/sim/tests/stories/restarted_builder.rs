@@ -945,8 +945,11 @@ fn a_builder_group_whose_restored_file_lacks_another_does_not_fail_what_that_one
     _ = story.ask(1, SendBundle { bundle: sale.into() });
     story.wait_ms(30_000);
     let status = story.ask(1, GetStatus { id }).map(|it| it.status);
-    assert!(!matches!(status, Ok(Status::Failed(_))), "it has landed, and reads as {status:?}");
-    assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::InDoubt));
+    assert!(status.is_err(), "it has landed, and reads as {status:?}");
+    assert_eq!(story.ask(1, GetReceipt { id }).err(), Some(ApiError::Unavailable));
+    story.publish(NodeId::gateway(1));
+    story.wait_ms(1000);
+    assert!(story.ask(1, GetReceipt { id }).is_ok(), "the gateway now knows its home");
 }
 
 /// `FEES` is down all along. The group restarts or is overridden, and then a ledger is added.
