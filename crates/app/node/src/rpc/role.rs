@@ -71,9 +71,8 @@ impl Hosted for Bridge {
             replica: None,
             committed: None,
         };
-        if let Some(certificate) = &self.certificate {
-            role.gauges.insert("public_certificate_expiry_s".into(), certificate.expiry_s() as f64);
-        }
+        let expiry_s = self.certificate.as_ref().map_or(0, |it| it.expiry_s());
+        role.gauges.insert("public_certificate_expiry_s".into(), expiry_s as f64);
         let health = self.certificate.as_ref().map_or(Health::Good, |it| it.health(host.wall_ms()));
         role.gauges.insert("public_certificate_needs_renewal".into(), f64::from(health != Health::Good));
         role.worsen(health);
